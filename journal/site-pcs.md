@@ -68,7 +68,6 @@ cofit had four PCs at each site. BOLT-LMM 2.4.0 fitted its infinitesimal model t
 - A hold shows that some site has a duplicate or a person of unusual ancestry.
 - The sites take the freeze's word for where the autosomes lie.
 - A running scan that does not analyse somebody who withdraws keeps its columns, which that person's genotypes helped to make. It ends if the site loses them, or if it needs a new plan.
-- A gateway's restart loses an unfinished computation. A rebuild and a study's dry runs wait for the components in their own jobs, and admissions wait behind those.
+- A gateway's restart loses an unfinished computation.
 - A new pass waits up to 20 s for its analyst's other scans, and so also for one that awaits its components.
-- While a site computes, a hung read of its files is not counted either.
 - Pruning does not remove long-range LD, so a later component can describe the MHC or an inversion, and absorb associations there.

@@ -135,7 +135,7 @@ gets a driver when that reaches its timeout.
 All drivers now wake on one tick and share one census of the sites. Before, each computed every site's health and its own site set ten times a second.
 The gain has not been measured.
 
-**What remains.** If a gateway itself hangs while another site restarts five times or more, the one that restarts is lost, and the reason names both.
+A gateway whose own read hangs [now reports that too](bugs/hung-gateway-outlasts-restarts.md).
 
 ## What a queued scan shows
 

@@ -77,6 +77,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Two scans can differ by the one absent site that has a variant](absent-sites-hold-variant.md)
 - [Accepting a loss made a damaged hash permanent](accepted-loss-seals-damage.md)
 - [One submission can fill every gateway](admission-fills-gateway.md)
+- [Admissions waited for the PCs of a rebuild or of a study's dry run](admissions-wait-for-site-pcs.md)
 - [A site that recomputes its sets of people loses those of conditional scans](admission-forgets-conditional-scans.md)
 - [Analysts did not keep later editions of the charter](analysts-forget-later-editions.md)
 - [An analyst's position has no effect once its signer's key is revoked](analysts-position-of-revoked-key.md)
@@ -313,6 +314,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A hold on `rint(PC1)` advises `rint()`](hold-advises-ranks-again.md)
 - [An approval can cover a difference of one person that its hold did not mark](hold-misses-few-people.md)
 - [The largest `--site-timeout` crashes the coordinator](huge-timeout-crashes-coordinator.md)
+- [A hung gateway was not charged, or another site was lost in its place](hung-gateway-outlasts-restarts.md)
 - [A coordinator whose ledger reads hang keeps its scans for two minutes](hung-reader-keeps-lease.md)
 - [An id that R wrote as `1e+05` drops its person](id-in-scientific-notation.md)
 - [Damage at a running site is never noticed, and then costs its whole log](idle-site-loses-log.md)
@@ -388,6 +390,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A site loses a sound SNP whose third allele is the major one](major-third-allele-costs-snp.md)
 - [A keeper counts for batches that it lacks, if its mark is beyond the ledger's head](mark-beyond-head.md)
 - [After a flipped bit in its write-ahead log, a keeper can claim batches that it lacks](mark-outlasts-bodies.md)
+- [A site that was lost for declining never rejoined](mended-site-never-rejoins.md)
 - [A merged batch that has only HDS in some records was missing there](merged-batch-loses-hds.md)
 - [Males of a merged batch without calls were halved on X](merged-batch-without-calls-halved.md)
 - [-9 in a categorical covariate drops people with no warning](minus-nine-level-unreported.md)
@@ -436,6 +439,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A person gets another family's line](other-familys-phenotype.md)
 - [After an outage, a sound site was accused of mismatched people](outage-accuses-sound-site.md)
 - [An outage withheld variants for good](outage-withholds-variants.md)
+- [A scan of an old freeze waited out its timeout](outdated-scan-waits-for-timeout.md)
 - [Commands panicked on an output name that is not UTF-8](output-name-not-utf8.md)
 - [A command could replace its own input](output-replaces-input.md)
 - [After an accepted loss, an export or a report replaced the last copy](output-replaces-last-copy.md)
@@ -459,6 +463,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A pid file begins with spaces](pid-file-begins-with-spaces.md)
 - [PLINK's -9 is read as a value where it could be one](plink-code-among-true-values.md)
 - [plink2's missing category becomes a level](plink-none-is-a-level.md)
+- [A polygenic scan made no progress while sites kept restarting](polygenic-plan-starts-over.md)
 - [An analyst's position from another consortium marks a new ledger as rolled back](position-of-another-consortium.md)
 - [A damaged PostgreSQL page defeats export, check, backup and repair](postgres-damaged-page.md)
 - [A coordinator that restarts while PostgreSQL's disk is full serves nothing](postgres-restart-on-full-disk.md)

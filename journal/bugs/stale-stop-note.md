@@ -1,6 +1,6 @@
 # A scan that is planned without a withdrawn person fails for that person
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of faults under load.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `Sweeper::sweep` replaces the first attempt's columns by a note that names only the scan. The site goes on reporting that note, and the coordinator applies it to any plan.
 
-**Fix.** None yet. The note could carry the columns' digest, and count only against a plan that pins them. Deleting it would race with a report that is already sent.
+**Fix.** The note's name and the site's report carry the columns' digest, and count only against a plan that pins them. Deleting the note would race with a report that is already sent.
 
-**Test.** `test_a_scan_that_is_planned_without_a_withdrawn_person_does_not_fail_for_them` is expected to fail.
+**Test.** `test_a_scan_that_is_planned_without_a_withdrawn_person_does_not_fail_for_them`.

@@ -169,3 +169,18 @@ def test_the_largest_site_timeout_does_not_crash_the_coordinator(tmp_path):
         scan = cluster.submit("--pheno", "height", "--site-timeout", f"{2**64 - 1}s 999ms")
         until(is_over, "the decline")
         assert cluster.node(name="coordinator-1")["pid"]
+
+
+def test_a_site_that_was_lost_for_declining_rejoins_once_it_is_mended(tmp_path):
+    data = synth(tmp_path / "data", sites=6, people=2400, variants=1500)
+    with Cluster(data, tmp_path / "state", {"min_group_size": 3}) as cluster:
+        (point := cluster.state / "pause-points/batch").mkdir(parents=True)
+        (point / "0").touch()
+        away = (table := data / "sites/site01/phenotypes.tsv").rename(tmp_path / "away")
+        scan = cluster.submit("--pheno", "height", "--site-intercepts", *REDUCE)
+        until(lambda: cluster.scan_status(scan)["published"], "rows without the site's group")
+        away.rename(table)
+        columns = cluster.state / "state/site01-gateway/columns"
+        until(lambda: list(columns.glob(f"{scan}*")), "the site to take part again")
+        point.rename(tmp_path / "opened")
+        assert cluster.outcome(scan)["state"] == "complete"

@@ -14,7 +14,8 @@ import pytest
 from e2e.cluster import COFIT, NO_ADMISSION, Cluster, cofit, paused, processes_under, synth, until
 from e2e.settings import give_room_for_32_scans
 
-from .rig import signal_all
+from .failing_disk import FailingDisk
+from .rig import repeating, signal_all
 from .test_blocking import file_system_hangs
 
 FIRST, SECOND, GATEWAY = "coordinator-1", "coordinator-2", "site02-gateway"
@@ -234,3 +235,29 @@ def test_a_freeze_names_a_stopped_site_before_it_gives_up(cluster):
         said = next((line for line in freeze.stderr if "site02" in line), "")
         freeze.kill()
     assert "waiting for site site02" in said
+
+
+def test_a_gateway_whose_read_hangs_is_lost_before_one_that_restarts(data, tmp_path):
+    def restart():
+        cluster.kill(GATEWAY)
+        cluster.start(GATEWAY)
+        time.sleep(1)
+
+    data = shutil.copytree(data, tmp_path / "data")
+    with (
+        Cluster(data, tmp_path / "state") as cluster,
+        file_system_hangs(data / "sites/site01/phenotypes.tsv", tmp_path / "mount"),
+        repeating(restart),
+    ):
+        status = cluster.outcome(cluster.submit(*HEIGHT, "--site-timeout", "20s"))
+    assert status["reason"].startswith("site site01 did not respond"), status["reason"]
+
+
+def test_a_disk_that_hangs_in_a_sync_is_named(cluster, tmp_path):
+    disk = FailingDisk(tmp_path)
+    disk.restart(cluster, GATEWAY)
+    cluster.scan(*HEIGHT)
+    with disk.fault("sync", "/audit/", 75_000):
+        scan = cluster.submit(*DISEASE)
+        until(lambda: "disk of site site02" in reason(cluster, scan), "the disk to be named")
+    cluster.wait(scan)

@@ -60,6 +60,18 @@ def test_new_fids_need_a_new_freeze_and_then_take_effect(study, tmp_path):
         compare(study.accept(), MODEL, cluster.scan(*MODEL.arguments()), jobs=1).require()
 
 
+def test_a_scan_of_the_old_freeze_ends_once_there_is_a_new_one(study, tmp_path):
+    with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
+        change_fids(study, cluster)
+        cluster.kill("a-worker-1")
+        cluster.start("a-worker-1")
+        scan_id = cluster.submit(*MODEL.arguments())
+        until(lambda: "put them back" in str(cluster.scan_status(scan_id)), "the site to decline")
+        assert not freeze(cluster).returncode
+        status = cluster.outcome(scan_id)
+        assert status["state"] == "incomplete" and status["reason"].endswith("the scan again")
+
+
 def test_local_up_freezes_new_fids(study, tmp_path):
     with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
         write_samples(study, strangers=10)

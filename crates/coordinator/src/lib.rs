@@ -77,7 +77,7 @@ use cofit_protocol::analyst::{Request, Response};
 use cofit_protocol::history::ConsentGiven;
 use cofit_protocol::peer::FromRelay;
 use cofit_protocol::site::{StoppedScans, ToSite};
-use cofit_transport::{HandshakeError, Link, Live, MemoryBudget, handshake};
+use cofit_transport::{HandshakeError, Link, Live, MemoryBudget, MemoryPool, handshake};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
@@ -137,6 +137,8 @@ pub struct Coordinator {
     /// One budget for each member rather than each link, since a member can open any number of
     /// links.
     memory_budgets: std::sync::Mutex<BTreeMap<PublicKey, MemoryBudget>>,
+    /// The memory that all analysts and approvers hold together.
+    analysts_memory: Arc<MemoryPool>,
 }
 
 /// The error for a coordinator whose key the charter does not list as a coordinator's.
@@ -195,6 +197,7 @@ impl Coordinator {
             last_rejections: std::sync::Mutex::default(),
             web_login: OnceLock::new(),
             peer_memory_bytes: OnceLock::new(),
+            analysts_memory: Arc::default(),
             memory_budgets: std::sync::Mutex::default(),
         }))
     }
@@ -277,7 +280,13 @@ impl Coordinator {
         let leaving = charter.former_site(&link.peer).filter(|_| self.admits(&link.peer));
         let former = leaving.as_ref().map(|(name, _)| ("former site", name.as_str()));
         let Some((role, name)) = holder.or(former) else { return };
-        let new_budget = || MemoryBudget::new(self.peer_memory_bytes());
+        self.analysts_memory.set_peers(charter.analysts.len());
+        let new_budget = || match role {
+            "site" | "former site" | "coordinator" | "custodian" => {
+                MemoryBudget::new(self.peer_memory_bytes())
+            }
+            _ => MemoryBudget::within(self.peer_memory_bytes(), &self.analysts_memory),
+        };
         link.set_budget(lock(&self.memory_budgets).entry(link.peer).or_insert_with(new_budget));
         match handshake(&mut link, Some(charter.root())).await {
             Ok(()) => drop(lock(&self.last_rejections).remove(&link.peer)),

@@ -6,11 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cofit_core::{Digest, SiteName};
+use cofit_core::{Digest, SiteName, SiteSet};
 use cofit_ledger::LedgerError;
 use cofit_protocol::analyst::ScanState;
 use cofit_protocol::site::{SealedWithdrawals, StoppedScans, ToSite};
-use cofit_protocol::{Freeze, ScanId};
+use cofit_protocol::{Admitted, Certified, Freeze, Plan, ScanId, Verdict, keys};
 use cofit_transport::Sender;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -200,29 +200,48 @@ impl Coordinator {
         }
     }
 
-    /// Waits until a site of one of the scan's plans says that a withdrawal has stopped it.
+    /// Waits until a site says that somebody has withdrawn from the columns of one of the scan's plans.
     pub(crate) async fn stopping_site(&self, id: &ScanId, freeze: &Freeze) -> SiteName {
         let (mut stopped, mut registry) =
             (self.stopped_scans.subscribe(), self.view.registry.subscribe());
+        let mut plans = BTreeMap::new();
         loop {
-            let stops = |(site, report): &(&SiteName, &StoppedScans)| {
-                let frozen = freeze.sites.index_of(site).and_then(|at| freeze.genotypes.get(at));
-                let is_planned =
-                    |scan: RegisteredScan| scan.site_sets.iter().any(|sites| sites.contains(site));
-                report.scans.contains(id)
-                    && frozen.is_some_and(|frozen| report.genotypes.matches(frozen))
-                    && self.view.scan(id).is_some_and(is_planned)
+            let reported = |(site, report): (&SiteName, &StoppedScans)| {
+                let frozen = freeze.genotypes.get(freeze.sites.index_of(site)?)?;
+                let columns = report.scans.get(id).filter(|_| report.genotypes.matches(frozen))?;
+                Some((site.clone(), columns.clone()))
             };
-            if let Some((site, _)) = stopped.borrow_and_update().iter().find(stops) {
-                return site.clone();
+            let reports = Vec::from_iter(stopped.borrow_and_update().iter().filter_map(reported));
+            let is_reported = !reports.is_empty();
+            for (site, columns) in reports {
+                for sites in self.view.scan(id).map(|scan| scan.site_sets).unwrap_or_default() {
+                    if !plans.contains_key(&sites) {
+                        plans.extend(self.admitted(id, &sites).await.map(|it| (sites.clone(), it)));
+                    }
+                    let pinned =
+                        plans.get(&sites).into_iter().flat_map(|it| it.columns_at(&sites, &site));
+                    if pinned
+                        .map(|it| it.to_string())
+                        .any(|it| columns.iter().any(|start| it.starts_with(start)))
+                    {
+                        return site;
+                    }
+                }
             }
-            let is_reported = stopped.borrow().values().any(|report| report.scans.contains(id));
             tokio::select! {
                 biased;
                 _ = stopped.changed() => {}
                 _ = registry.changed(), if is_reported => {}
             }
         }
+    }
+
+    /// Returns what the scan's plan for `sites` admits, if that plan can be read now.
+    async fn admitted(&self, id: &ScanId, sites: &SiteSet) -> Option<Box<Admitted>> {
+        let bytes = self.document(&keys::plan(id, sites)).await.ok()?;
+        let plan =
+            Certified::<Plan>::from_bytes(&bytes).ok()?.verify_published(&self.charter()).ok()?;
+        if let Verdict::Admitted(admitted) = plan.verdict { Some(admitted) } else { None }
     }
 }
 

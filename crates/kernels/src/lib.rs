@@ -77,6 +77,10 @@ impl Engine {
     }
 }
 
+/// About how many matrices over its columns a prepared design keeps: changes of basis, moments, and the
+/// carrier limit's factors. They matter only with hundreds of columns.
+const SQUARE_MATRICES: usize = 16;
+
 /// A scan's design, in the memory layout that its engine reads.
 ///
 /// Preparing takes a pass over all samples, so a worker does it once per scan and shares the result
@@ -160,6 +164,7 @@ impl PreparedDesign {
             _ => self.samples * (self.shape.columns + 2) * size_of::<f64>(),
         };
         layout
+            + SQUARE_MATRICES * self.shape.columns.pow(2) * size_of::<f64>()
             + self.part_sets.memory_bytes()
             + self.cox.as_ref().map_or(0, CoxRows::memory_bytes)
             + self.carrier_limits.as_ref().map_or(0, |limits| limits.memory_bytes)

@@ -69,6 +69,14 @@ impl Cohort {
 }
 
 impl Admitted {
+    /// Returns the digests that pin the columns of `site`, with any polygenic offsets and without them.
+    /// `sites` are the plan's.
+    pub fn columns_at(&self, sites: &SiteSet, site: &cofit_core::SiteName) -> Vec<Digest> {
+        let of_source = self.details.0.source_scan.iter().map(|source| &source.columns);
+        let all = [&self.columns].into_iter().chain(of_source);
+        all.filter_map(|pins| pins.get(sites.index_of(site)?).copied()).collect()
+    }
+
     /// Returns the people whom the plan analyses.
     pub fn cohort(&self) -> Cohort {
         Cohort {

@@ -26,7 +26,7 @@ pub struct SourceScan {
 }
 
 /// What a [`SourceScan`] keeps of one variant's row.
-#[derive(Clone, Copy, serde::Serialize)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub struct PooledScore {
     /// The dosages' product with the null residuals, over `spread` and the root of the total weight.
     pub score: f64,

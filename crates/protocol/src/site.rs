@@ -3,7 +3,7 @@
 //! The coordinator gives an increasing id to everything that it asks a gateway to hold: a job
 //! context, an epoch or a job. The gateway forgets all of them when the link ends.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use cofit_core::{AnyId, ContextId, EpochId, JobId};
 use cofit_core::{Digest, PROTOCOL_VERSION, SiteSet};
@@ -216,6 +216,9 @@ pub enum FromSite {
     Room(crate::room::Room),
     /// Reports whether the site is making a long computation that takes no rounds.
     Computing(bool),
+    /// Reports whether a read of the site's files has not returned for an unusual time. It serves as
+    /// [`Self::WorkersSilent`] does.
+    ReadOverdue(bool),
 }
 
 /// A part of a site's record of withdrawals, which is padded, and which only that site can decrypt.
@@ -234,8 +237,8 @@ impl SealedWithdrawals {
 pub struct StoppedScans {
     /// The fingerprints of the site's present genotypes. The report holds for freezes that have one.
     pub genotypes: cofit_disclosure::checks::GenotypeDigests,
-    /// The scans.
-    pub scans: BTreeSet<ScanId>,
+    /// The scans, each with the leading digits of the digests of its columns that have such a person.
+    pub scans: BTreeMap<ScanId, BTreeSet<String>>,
 }
 
 impl StoppedScans {
@@ -319,6 +322,11 @@ pub enum DeclineReason {
     /// agrees.
     Expired,
 }
+
+/// The reason to decline a job whose freeze pins other genotypes than the site has.
+pub const NOT_AS_FROZEN: &str = "its genotypes or its key are no longer those of the freeze; put them \
+    back or start a worker that has them, or if the change is meant, run `cofit freeze` and submit the \
+    scan again";
 
 /// A plain text is a problem that the operator can fix.
 impl<T: Into<String>> From<T> for DeclineReason {

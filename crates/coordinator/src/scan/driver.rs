@@ -11,7 +11,7 @@ use std::time::Duration;
 use cofit_core::{Digest, SiteName, SiteSet};
 use cofit_ledger::{Lease, LedgerError};
 use cofit_protocol::analyst::ScanState;
-use cofit_protocol::site::{JobContext, StoppedScans, ToSite};
+use cofit_protocol::site::{JobContext, NOT_AS_FROZEN, StoppedScans, ToSite};
 use cofit_protocol::{
     CharterChain, Member, OnSiteLoss, REQUEST_EXPIRED, ScanId, ScanRequest, Verdict,
 };
@@ -304,6 +304,12 @@ impl ScanDriver {
                         .await;
                 }
                 Err(RunError::Job(JobFailure::Declined(site, reason))) => {
+                    if reason == NOT_AS_FROZEN
+                        && !self.could_go_on_without(&site)
+                        && self.coordinator.has_frozen_anew(&site, &self.freeze.record).await?
+                    {
+                        return self.end_as_outdated(&site).await;
+                    }
                     let published = self.count_published().await?;
                     tracing::warn!(scan = %self.scan.id, %site, "declined: {reason}");
                     retry_pause =
@@ -340,6 +346,11 @@ impl ScanDriver {
         self.coordinator
             .charter()
             .whole_groups(&self.request().sites, |site| detector.is_lost(site))
+    }
+
+    fn could_go_on_without(&self, site: &SiteName) -> bool {
+        let charter = self.coordinator.charter();
+        self.may_reduce_to(&charter.whole_groups(&self.request().sites, |other| other == site))
     }
 
     fn may_reduce_to(&self, left: &SiteSet) -> bool {
@@ -426,6 +437,16 @@ impl ScanDriver {
         view.append(Some(&self.lease), vec![event.entry(None)]).await?;
         recorder.mark_recorded(waits);
         view.catch_up().await
+    }
+
+    /// Ends a scan whose genotypes `site` has given up for those of a newer freeze.
+    async fn end_as_outdated(&self, site: &SiteName) -> Result<TerminalStatus, LedgerError> {
+        let TerminalStatus { state, reason } = self.conclude(String::new()).await?;
+        let advice = format!(
+            "the genotypes of site {site} are no longer those of the freeze, and a newer freeze has \
+             replaced them; submit the scan again"
+        );
+        Ok(TerminalStatus { state, reason: reason.and(Some(advice)) })
     }
 
     /// Returns `Complete` if the ledger has every result, and otherwise `Incomplete` because of

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use cofit_core::Digest;
+use cofit_core::{Digest, SiteName};
 use cofit_ledger::LedgerError;
 use cofit_protocol::analyst::FreezeSummary;
 use cofit_protocol::site::JobContext;
@@ -90,6 +90,19 @@ impl Coordinator {
         };
         let freeze = self.freezes.get(self, summary.digest).await?;
         Ok(newest.filter(|_| freeze.is_ok_and(|freeze| freeze.check(&charter).is_ok())))
+    }
+
+    /// Returns whether the newest freeze pins other genotypes at `site` than an `earlier` one does.
+    pub(crate) async fn has_frozen_anew(
+        &self,
+        site: &SiteName,
+        earlier: &Freeze,
+    ) -> Result<bool, LedgerError> {
+        let Some(newest) = self.view.registry.borrow().freeze else { return Ok(false) };
+        let pinned = |freeze: &Freeze| freeze.genotypes.get(freeze.sites.index_of(site)?).copied();
+        let newest =
+            self.freezes.get(self, newest.digest).await?.ok().and_then(|it| pinned(&it.record));
+        Ok(newest.is_some() && newest != pinned(earlier))
     }
 
     /// Reads a document that is expected to exist. A missing one is reported as a temporary error,

@@ -49,6 +49,8 @@ pub(super) struct SiteActivity {
 pub(super) enum LastingDebt {
     /// Its workers have tasks, and answer none. A worker keeps its tasks when their job ends.
     Workers,
+    /// A read of its files has not returned. That goes on when its job ends, too.
+    Read,
     /// It has not answered the scans that this one waits behind: in another coordinator's admission, or
     /// with its workers since before this scan had a driver.
     Elsewhere,
@@ -58,7 +60,7 @@ impl SiteActivity {
     pub(super) fn silence_cause(&self) -> WaitCause {
         match self.lasting_debt {
             Some(LastingDebt::Elsewhere) => WaitCause::NoReplyElsewhere,
-            Some(LastingDebt::Workers) | None => WaitCause::NoReply,
+            Some(LastingDebt::Workers | LastingDebt::Read) | None => WaitCause::NoReply,
         }
     }
 }
@@ -100,6 +102,7 @@ impl ScanDriver {
                 is_computing: state.is_computing,
                 lasting_debt: match still_silent.contains(site) {
                     true => Some(LastingDebt::Elsewhere),
+                    false if is_in_use && state.has_overdue_read => Some(LastingDebt::Read),
                     false => {
                         (needs_workers && state.are_workers_silent).then_some(LastingDebt::Workers)
                     }

@@ -1,15 +1,17 @@
 //! Obtains a scan's plan: the signed verdict of a site set on whether and how the scan may run.
 
+use std::sync::Arc;
+
 use cofit_core::SiteSet;
 use cofit_ledger::Entry;
 use cofit_protocol::analyst::ScanState;
-use cofit_protocol::site::Job;
-use cofit_protocol::{Certified, Plan, PlanOutline, SitePcsReady, Verdict, keys};
+use cofit_protocol::site::{Job, JobContext};
+use cofit_protocol::{Certified, Plan, PlanOutline, ScanRequest, SitePcsReady, Verdict, keys};
 
 use super::driver::{RunError, ScanDriver, ended};
 use crate::admission::Applicant;
 use crate::ledger_view::{LedgerEvent, TerminalStatus};
-use crate::sites::{CertifiedOutput, JobAttempts, JobFailure};
+use crate::sites::{CertifiedOutput, JobAttempts, JobFailure, SharedJobContext};
 
 impl ScanDriver {
     /// Returns this scan's only plan for `sites`. If the ledger has none, the sites make it first.
@@ -71,6 +73,29 @@ impl ScanDriver {
         Ok(obstacle.map(|reason| ended(ScanState::Incomplete, reason)))
     }
 
+    /// Returns the context of a scan whose principal components this one's admission needs. The dry runs
+    /// of a study are admitted together, so each waits for those of the others.
+    fn context_with_pcs(&self) -> Option<Arc<SharedJobContext>> {
+        let has_pcs = |request: &ScanRequest| request.analysis.options.site_pcs > 0;
+        if has_pcs(self.request()) {
+            return Some(self.context.clone());
+        }
+        let study = self.request().study().filter(|_| self.request().dry_run)?;
+        let registry = self.coordinator.view.registry.borrow();
+        let other = registry.scans.values().find(|scan| {
+            let request = &scan.request.body;
+            has_pcs(request)
+                && request.dry_run
+                && scan.awaits_admission()
+                && (request.freeze, &request.sites)
+                    == (self.request().freeze, &self.request().sites)
+                && request.study().is_some_and(|place| place.is_beside(&study))
+        })?;
+        let (freeze, request) = (self.freeze.context.clone(), Box::new((*other.request).clone()));
+        let context = JobContext::Scan { freeze: freeze.id, request };
+        Some(SharedJobContext::new(&self.coordinator.site_connections, context, Some(freeze)))
+    }
+
     /// Has the scan admitted, and then planned. It goes back to admission whenever its columns turn
     /// out to differ from those that were checked.
     async fn ask_for_plan(
@@ -80,10 +105,10 @@ impl ScanDriver {
         let coordinator = &*self.coordinator;
         let (scan, freeze, uploaded) = (&self.scan.id, &*self.freeze.context, &self.uploaded);
         let applicant = Applicant { coordinator, scan, sites, freeze, uploaded };
-        if self.request().analysis.options.site_pcs > 0 {
+        if let Some(context) = self.context_with_pcs() {
             crate::pause::point("site-pcs", scan).await;
-            let job = Job::SitePcs { scan: self.context.id };
-            let mut attempts = JobAttempts::new(sites, job, Some(&*self.context), uploaded);
+            let job = Job::SitePcs { scan: context.id };
+            let mut attempts = JobAttempts::new(sites, job, Some(&*context), uploaded);
             while coordinator.epochs.attempt::<SitePcsReady>(&mut attempts).await?.is_none() {}
         }
         loop {

@@ -23,7 +23,9 @@ pub(crate) struct SiteState {
     pub disconnections: u64,
     /// Whether its gateway says that its workers have tasks, and have stopped answering.
     pub are_workers_silent: bool,
-    /// Whether its gateway says that it is making a long computation, and its workers are answering.
+    /// Whether its gateway says that a read of its files has not returned.
+    pub has_overdue_read: bool,
+    /// Whether its gateway says that it is making a long computation, and reports neither of those faults.
     pub is_computing: bool,
     pub(super) connection: Option<Arc<SiteConnection>>,
 }

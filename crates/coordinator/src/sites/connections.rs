@@ -52,6 +52,7 @@ pub(crate) struct SiteConnection {
     pub debts: Mutex<Debts>,
     worker_threads: AtomicU32,
     are_workers_silent: AtomicBool,
+    has_overdue_read: AtomicBool,
     is_computing: AtomicBool,
     is_open: AtomicBool,
 }
@@ -149,6 +150,7 @@ impl SiteConnections {
             debts: Mutex::default(),
             worker_threads: AtomicU32::new(0),
             are_workers_silent: AtomicBool::default(),
+            has_overdue_read: AtomicBool::default(),
             is_computing: AtomicBool::default(),
             is_open: AtomicBool::new(true),
         });
@@ -184,6 +186,7 @@ impl SiteConnections {
                 }
                 FromSite::Keep(message) => keeper.receive(message, receiver.keep_last()),
                 FromSite::WorkersSilent(are) => connection.are_workers_silent.store(are, Relaxed),
+                FromSite::ReadOverdue(is) => connection.has_overdue_read.store(is, Relaxed),
                 FromSite::Computing(is) => connection.is_computing.store(is, Relaxed),
                 FromSite::Room(room) => *lock(&connection.counters.room) = Some(room),
                 FromSite::Capacity(threads) => {
@@ -334,15 +337,19 @@ impl SiteConnections {
     pub(crate) fn state(&self, site: &SiteName) -> SiteState {
         let connection = self.connections.borrow().get(site).cloned();
         let counters = lock(&self.counters).get(site).cloned().unwrap_or_default();
+        let has_overdue_read =
+            connection.as_ref().is_some_and(|it| it.has_overdue_read.load(Relaxed));
         SiteState {
             health: self.health(site),
             disconnections: counters.disconnections.load(Relaxed),
             are_workers_silent: connection
                 .as_ref()
                 .is_some_and(|it| it.are_workers_silent.load(Relaxed)),
-            is_computing: connection.as_ref().is_some_and(|it| {
-                it.is_computing.load(Relaxed) && !it.are_workers_silent.load(Relaxed)
-            }),
+            has_overdue_read,
+            is_computing: !has_overdue_read
+                && connection.as_ref().is_some_and(|it| {
+                    it.is_computing.load(Relaxed) && !it.are_workers_silent.load(Relaxed)
+                }),
             connection,
         }
     }

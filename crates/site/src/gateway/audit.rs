@@ -2,14 +2,20 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cofit_protocol::site::{AnyId, FromSite, Reply};
 use cofit_transport::{AbortOnDrop, Frame, Reservation, Sender, spawn};
 use metrics::counter;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::timeout;
 
 use super::GatewayState;
 use crate::blocking::run_blocking;
+
+/// A disk that takes longer than this to sync counts as failing. The site could send nothing meanwhile,
+/// and would look sound.
+const MAX_SYNC_TIME: Duration = Duration::from_secs(60);
 
 /// The sending half of a link to a coordinator. Every message of a session leaves through it.
 #[derive(Clone)]
@@ -40,7 +46,8 @@ impl AuditedSender {
         let mut messages = Vec::new();
         while waiting.recv_many(&mut messages, usize::MAX).await > 0 {
             let site = self.site.clone();
-            if let Err(error) = run_blocking(move || site.audit.sync()).await {
+            let synced = timeout(MAX_SYNC_TIME, run_blocking(move || site.audit.sync())).await;
+            if let Err(error) = synced.unwrap_or_else(|late| Err(late.into())) {
                 return self.disconnect(&error);
             }
             for (frame, reservation) in messages.drain(..) {
@@ -80,6 +87,8 @@ impl AuditedSender {
     }
 
     fn record(&self, line: &str, must_sync: bool) -> bool {
+        // If this sync hangs, the report of it is a message whose own sync times out.
+        let _sync = must_sync.then(|| self.site.reads.begin());
         let written = self.site.audit.write(&self.coordinator, line);
         let written =
             written.and_then(|()| if must_sync { self.site.audit.sync() } else { Ok(()) });
@@ -132,6 +141,9 @@ fn describe(message: &FromSite) -> String {
         }
         FromSite::Computing(is) => {
             return format!("sent whether it makes a long computation: {is}");
+        }
+        FromSite::ReadOverdue(is) => {
+            return format!("sent whether a read of its files is overdue: {is}");
         }
         FromSite::Instance(_) => return "sent the random number of this process".into(),
         FromSite::Charter(charter) => {

@@ -71,6 +71,7 @@ impl GatewayState {
     /// operator has acted, if a file is unreadable or is not whole.
     pub(super) fn inputs(&self, manifest: &SiteManifest) -> Result<Inputs, DeclineReason> {
         let withdrawn = self.withdrawn(manifest)?;
+        let _read = self.reads.begin();
         let table = self.input_files.phenotypes.read(cohort(manifest), &withdrawn.flags);
         let table = table.map_err(|error| format!("its phenotypes cannot be used yet: {error}"))?;
         Ok(Inputs { table, withdrawn })
@@ -82,6 +83,7 @@ impl GatewayState {
         &self,
         manifest: &SiteManifest,
     ) -> Result<Arc<Withdrawn>, DeclineReason> {
+        let _read = self.reads.begin();
         self.input_files.withdrawals.read(cohort(manifest)).map_err(unknown_withdrawals)
     }
 
@@ -112,7 +114,7 @@ impl GatewayState {
         OpenedCopy { copy, unreadable }: &OpenedCopy,
         is_following: &AtomicBool,
     ) -> (Result<u32, DeclineReason>, Option<WithdrawalCopy>) {
-        let list = &self.input_files.withdrawals;
+        let (list, _read) = (&self.input_files.withdrawals, self.reads.begin());
         match list.restore(copy, !is_following.load(Ordering::SeqCst)) {
             Err(error) => return (Err(unknown_withdrawals(error)), None),
             Ok(0) => {}
@@ -219,6 +221,7 @@ pub(super) async fn stamp(site: &Arc<GatewayState>) -> Digest {
     let site = site.clone();
     run_blocking(move || {
         let (InputFiles { phenotypes, withdrawals }, own) = (&site.input_files, &site.settings);
+        let _read = site.reads.begin();
         let paths = phenotypes.paths().into_iter().chain(Consents::new(&own.history_dir).answers());
         let stamps = BTreeMap::from_iter(paths.map(|path| {
             let stamp = path.metadata().ok().map(|it| (it.len(), it.ctime(), it.ctime_nsec()));

@@ -63,7 +63,8 @@ pub(super) fn cannot_save(error: io::Error) -> DeclineReason {
     format!("it cannot save the scan's columns: {error}; its disk is full or failing").into()
 }
 
-fn path(site: &GatewayState, scan: Digest, pinned: Digest) -> PathBuf {
+/// Returns the path of the columns of `scan` that have the digest `pinned`.
+pub(super) fn path(site: &GatewayState, scan: Digest, pinned: Digest) -> PathBuf {
     folder(site).join(format!("{scan:.32}-{pinned:.32}"))
 }
 
@@ -87,11 +88,6 @@ pub(super) fn load(site: &GatewayState, scan: Digest, pinned: Digest) -> Option<
     let log =
         |error: &_| tracing::warn!("will read the phenotypes again: {}: {error}", path.display());
     kept.inspect_err(log).ok().map(|kept| kept.columns)
-}
-
-/// Iterates over the readable columns that were kept for any of the plans of `scan`.
-pub(super) fn of_any_plan(site: &GatewayState, scan: Digest) -> impl Iterator<Item = Columns> {
-    files_of(site, scan).filter_map(|path| read(&path)).map(|kept| kept.columns)
 }
 
 /// Returns the columns in the file at `path`, if it has any.

@@ -22,12 +22,14 @@
 
 mod accepted;
 mod audit;
+mod cache_file;
 mod computing;
 mod context_cache;
 mod copy_check;
 mod decline;
 mod failed_read;
 mod history_lock;
+mod hung_reads;
 mod inputs;
 mod jobs;
 mod keeper;
@@ -150,6 +152,7 @@ struct GatewayState {
     null_fits: null_fits::NullFits,
     site_pcs: site_pcs::SitePcCache,
     computing: computing::LongComputations,
+    reads: hung_reads::RunningReads,
     recent_records: keeper::RecentRecords,
     /// Lets one model be built at a time, because building takes several times the model's memory.
     model_build_lock: Mutex<()>,
@@ -222,6 +225,7 @@ impl Gateway {
             null_fits: null_fits::NullFits::new(&self.state_dir),
             site_pcs: site_pcs::SitePcCache::new(&self.state_dir),
             computing: Default::default(),
+            reads: Default::default(),
             quality: QualityState::default(),
             recent_records: Default::default(),
             model_build_lock: Mutex::default(),

@@ -75,6 +75,7 @@ pub(super) async fn serve(
     let _reporting = spawn(report_capacity(sender.clone()));
     let _reporting_silence = spawn(report_silence(sender.clone()));
     let _reporting_computations = spawn(super::computing::report(sender.clone()));
+    let _reporting_reads = spawn(super::hung_reads::report(sender.clone()));
     let ledger_withdrawals = Arc::<LedgerWithdrawals>::default();
     let _following = spawn(ledger_withdrawals.clone().follow(sender.clone()));
     let (to_keeper, requests) = tokio::sync::mpsc::unbounded_channel();

@@ -2,9 +2,10 @@
 //! has no job then.
 //!
 //! A note of which samples those were takes the place of the scan's files. With it, the scan's next job
-//! ends the scan although its columns are gone.
+//! ends the scan although its columns are gone. A note names the columns that it replaces, and counts only
+//! against a plan that pins those. Others were of an attempt at a plan that was abandoned.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -31,8 +32,9 @@ impl Stored for StopNote {
     const FORMAT: u8 = 1;
 }
 
-fn note_path(site: &GatewayState, scan: &ScanId) -> PathBuf {
-    kept_columns::folder(site).join(format!("{NOTE_PREFIX}{scan}"))
+/// Returns the path of the note that replaces the file of `columns`.
+fn note_path(columns: &Path) -> PathBuf {
+    columns.with_file_name(format!("{NOTE_PREFIX}{}", kept_columns::name(columns)))
 }
 
 /// Returns a flag for each of the manifest's samples, which says whether the note at `path` has it.
@@ -42,14 +44,15 @@ fn read_note(path: &Path, manifest: &SiteManifest) -> Option<Vec<bool>> {
     Some((0..manifest.samples.len()).map(|sample| samples.contains(&sample)).collect())
 }
 
-/// Stops `scan` for good if its columns were deleted for a withdrawal that still stands.
+/// Stops `scan` for good if any of its `pinned` columns were deleted for a withdrawal that still stands.
 pub(super) fn check(
     site: &GatewayState,
     manifest: &SiteManifest,
     scan: Digest,
+    pinned: &[Digest],
 ) -> Result<(), DeclineReason> {
-    let note = read_note(&note_path(site, &ScanId::of(scan)), manifest);
-    note.map_or(Ok(()), |analysed| site.check_consent(manifest, &analysed))
+    let note = |&pinned| read_note(&note_path(&kept_columns::path(site, scan, pinned)), manifest);
+    pinned.iter().filter_map(note).try_for_each(|analysed| site.check_consent(manifest, &analysed))
 }
 
 /// Returns the scans that [`check`] would stop, or `None` while the site cannot tell.
@@ -60,10 +63,15 @@ pub(super) fn stopped(site: &GatewayState) -> Option<StoppedScans> {
         kept_columns::name(path).starts_with(NOTE_PREFIX)
             && read_note(path, &manifest).is_some_and(|it| withdrawn.check_consent(&it).is_err())
     };
-    let scans = kept_columns::files(site)
-        .filter(is_stopped)
-        .filter_map(|path| kept_columns::scan_of(&path));
-    Some(StoppedScans { genotypes: manifest.fingerprints(site.identity()), scans: scans.collect() })
+    let mut scans = BTreeMap::<_, BTreeSet<_>>::new();
+    for path in kept_columns::files(site).filter(is_stopped) {
+        // An earlier release's note names no columns, and so holds for all.
+        let columns = kept_columns::name(&path).split('-').nth(2).unwrap_or_default();
+        if let Some(scan) = kept_columns::scan_of(&path) {
+            scans.entry(scan).or_default().insert(columns.into());
+        }
+    }
+    Some(StoppedScans { genotypes: manifest.fingerprints(site.identity()), scans })
 }
 
 /// Remembers which files have been compared with the present withdrawals, so that each is read once.
@@ -88,18 +96,20 @@ impl Sweeper {
         if self.withdrawn.1.is_empty() {
             return;
         }
-        let before = std::mem::take(&mut self.compared);
+        let (before, mut stopped) = (std::mem::take(&mut self.compared), BTreeSet::new());
         for path in kept_columns::files(site) {
             let kept = (!before.contains(&path)).then(|| kept_columns::read(&path)).flatten();
             if let Some((kept, scan)) = kept.zip(kept_columns::scan_of(&path)) {
                 let samples = withdrawn_rows(&kept, &manifest.samples, &self.withdrawn.1);
                 if !samples.is_empty() {
-                    stop(site, &scan, samples);
+                    write_note(&path, samples);
+                    stopped.insert(scan);
                     continue;
                 }
             }
             self.compared.insert(path);
         }
+        stopped.iter().for_each(|scan| delete_all_but_notes(site, scan));
     }
 }
 
@@ -115,13 +125,17 @@ fn withdrawn_rows(kept: &KeptColumns, present: &[String], withdrawn: &[usize]) -
     rows.map(|(row, _)| row).collect()
 }
 
-fn stop(site: &GatewayState, scan: &ScanId, samples: Vec<usize>) {
-    let note = note_path(site, scan);
+fn write_note(columns: &Path, samples: Vec<usize>) {
+    let note = note_path(columns);
     if let Err(error) = durable::write(&note, &StopNote(samples).to_stored()) {
         tracing::warn!("cannot write {}: {error}", note.display());
     }
+}
+
+fn delete_all_but_notes(site: &GatewayState, scan: &ScanId) {
     tracing::info!(%scan, "deleting the scan's columns, because somebody has withdrawn");
     kept_columns::delete(site, |path| {
-        *path != note && kept_columns::scan_of(path).as_ref() == Some(scan)
+        !kept_columns::name(path).starts_with(NOTE_PREFIX)
+            && kept_columns::scan_of(path).as_ref() == Some(scan)
     });
 }

@@ -12,18 +12,59 @@ use std::sync::{Arc, Mutex, MutexGuard};
 pub struct MemoryBudget {
     limit_bytes: usize,
     used_bytes: Arc<AtomicUsize>,
+    /// The pool that the peer shares with others, if it has one.
+    pool: Option<Arc<MemoryPool>>,
+}
+
+/// Keeps any number of peers to about twice the limit of one.
+///
+/// Once they hold one and a half times that limit, each may keep only an equal share of another half. So no
+/// single peer can cut another off, and several can cut off only one that holds more than its share.
+#[derive(Default)]
+pub struct MemoryPool {
+    used_bytes: AtomicUsize,
+    peers: AtomicUsize,
+}
+
+impl MemoryPool {
+    /// Sets the number of peers that may use the pool.
+    pub fn set_peers(&self, count: usize) {
+        self.peers.store(count, Relaxed);
+    }
+
+    /// Counts `bytes`, and returns what is now left of one peer's `limit_bytes`.
+    fn take(&self, bytes: usize, limit_bytes: usize) -> usize {
+        match self.used_bytes.fetch_add(bytes, Relaxed) + bytes
+            > limit_bytes.saturating_add(limit_bytes / 2)
+        {
+            true => limit_bytes / 2 / self.peers.load(Relaxed).max(1),
+            false => limit_bytes,
+        }
+    }
 }
 
 impl MemoryBudget {
     /// Creates an unused budget of `limit_bytes`.
     pub fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, used_bytes: Arc::default() }
+        Self { limit_bytes, used_bytes: Arc::default(), pool: None }
+    }
+
+    /// Creates an unused budget of `limit_bytes`, which also counts against `pool`.
+    pub fn within(limit_bytes: usize, pool: &Arc<MemoryPool>) -> Self {
+        Self { pool: Some(pool.clone()), ..Self::new(limit_bytes) }
     }
 
     /// Counts `bytes` whether or not they fit, and returns the limit if it is now exceeded.
     fn take(&self, bytes: usize) -> Option<usize> {
         let used = self.used_bytes.fetch_add(bytes, Relaxed) + bytes;
-        (used > self.limit_bytes).then_some(self.limit_bytes)
+        let limit =
+            self.pool.as_ref().map_or(self.limit_bytes, |it| it.take(bytes, self.limit_bytes));
+        (used > limit).then_some(limit)
+    }
+
+    fn release(&self, bytes: usize) {
+        self.used_bytes.fetch_sub(bytes, Relaxed);
+        self.pool.as_ref().map(|pool| pool.used_bytes.fetch_sub(bytes, Relaxed));
     }
 }
 
@@ -82,6 +123,22 @@ impl Drop for Reservation {
     fn drop(&mut self) {
         let mut state = self.usage.state();
         state.bytes -= self.bytes;
-        state.budget.as_ref().map(|budget| budget.used_bytes.fetch_sub(self.bytes, Relaxed));
+        state.budget.as_ref().inspect(|budget| budget.release(self.bytes));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_pool_spares_a_peer_within_its_share() {
+        let pool = Arc::<MemoryPool>::default();
+        pool.set_peers(5);
+        let [a, b, c] = [(); 3].map(|()| MemoryBudget::within(100, &pool));
+        assert_eq!([a.take(100), b.take(50), c.take(10)], [None; 3]);
+        assert_eq!(b.take(1), Some(10));
+        b.release(51);
+        assert_eq!(c.take(40), None);
     }
 }

@@ -17,7 +17,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 pub(crate) use self::driver::BUFFER_BYTES;
 use crate::frame::{self, Frame, PREFIX_BYTES};
 use crate::{HEARTBEAT_INTERVAL, LinkError};
-pub use budget::{MemoryBudget, Reservation};
+pub use budget::{MemoryBudget, MemoryPool, Reservation};
 use queues::LinkQueues;
 
 /// A decoded message may take this much more memory than its link's frame limit.

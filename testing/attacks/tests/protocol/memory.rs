@@ -211,30 +211,41 @@ fn an_analyst_who_submits_without_end() {
     });
 }
 
-/// This is an open bug: see `journal/bugs/memory-beyond-one-peer.md`.
+/// Returns the peak memory while the peers with these `names` leave fifty large messages unfinished.
+fn peak_of_unfinished_messages(mut testbed: Testbed, names: &[String]) -> usize {
+    testbed.peer_memory_bytes = BUDGET_BYTES;
+    let attack = async {
+        let _coordinator = testbed.honest_coordinator();
+        let (mut streams, bytes) = (Vec::new(), vec![0; 2 * MIB]);
+        for name in names.iter().cycle().take(50) {
+            let (from, to) = (identity(name).public(), identity("coordinator").public());
+            let mut stream = testbed.network.connect_raw(from, to);
+            let _ = stream.write_u32_le(bytes.len() as u32 + 1).await;
+            let _ = stream.write_all(&bytes).await;
+            streams.push(stream);
+        }
+    };
+    allocation_counter::measure(|| crate::run(None, attack)).bytes_max as usize
+}
+
 #[test]
-#[should_panic(expected = "the members together took")]
 fn several_members_together_stay_near_the_limit() {
     let peak = |members: usize| {
         let names = Vec::from_iter((0..members).map(|number| format!("member{number}")));
         let mut testbed = Testbed::without_admission();
         let listed = names.iter().map(|name| Member::new(name, identity(name).public()));
         testbed.amend(|charter| charter.analysts.extend(listed));
-        testbed.peer_memory_bytes = BUDGET_BYTES;
-        let attack = async {
-            let _coordinator = testbed.honest_coordinator();
-            let (mut streams, bytes) = (Vec::new(), vec![0; 2 * MIB]);
-            for name in names.iter().cycle().take(50) {
-                let (from, to) = (identity(name).public(), identity("coordinator").public());
-                let mut stream = testbed.network.connect_raw(from, to);
-                let _ = stream.write_u32_le(bytes.len() as u32 + 1).await;
-                let _ = stream.write_all(&bytes).await;
-                streams.push(stream);
-            }
-        };
-        allocation_counter::measure(|| crate::run(None, attack)).bytes_max as usize
+        peak_of_unfinished_messages(testbed, &names)
     };
     let (one, ten) = (peak(1), peak(10));
     assert!(one < 3 * BUDGET_BYTES, "one member took {} MiB", one / MIB);
     assert!(ten < 3 * BUDGET_BYTES, "the members together took {} MiB", ten / MIB);
+}
+
+/// This is an open bug: see `journal/bugs/memory-beyond-one-peer.md`.
+#[test]
+#[should_panic(expected = "the sites together took")]
+fn several_sites_together_stay_near_the_limit() {
+    let peak = peak_of_unfinished_messages(Testbed::without_admission(), &SITES.map(String::from));
+    assert!(peak < 3 * BUDGET_BYTES, "the sites together took {} MiB", peak / MIB);
 }

@@ -49,7 +49,8 @@ struct SiteLiveness {
 struct Loss {
     cause: WaitCause,
     /// How long the site has been continuously ready since it was last away. A site that was lost
-    /// while it looked ready has none, since looking ready then proves nothing.
+    /// while it looked ready has none, since looking ready then proves nothing. One that declined is quick
+    /// to ask again, so its time runs from the scan's first advance without it.
     ready_for: Option<Duration>,
 }
 
@@ -85,6 +86,10 @@ impl FailureDetector {
             return;
         }
         let before = std::mem::replace(before, now);
+        let losses = self.sites.values_mut().filter_map(|site| site.loss.as_mut());
+        for loss in losses.filter(|loss| loss.cause.is_decline()) {
+            loss.ready_for.get_or_insert_default();
+        }
         for (name, site) in self.sites.iter_mut().filter(|(_, site)| site.loss.is_none()) {
             let is_ready = site.now.unready.is_none();
             // Other scans' rows show that the site works, but not that it accepts this scan.

@@ -382,3 +382,17 @@ fn the_longest_timeout_overflows_nothing() {
     let mut detector = FailureDetector::new(&Fixture::sites(), Duration::MAX, &[], 0);
     assert_eq!(detector.decline(&"a".into(), decline()), Some(MIN_REJOIN_DELAY));
 }
+
+#[test]
+fn a_site_that_was_lost_for_declining_is_asked_again_ever_more_rarely() {
+    let (mut fixture, a) = (Fixture::new(&[]), SiteName::from("a"));
+    while fixture.decline_a() {}
+    for delay in [5, 20, 80] {
+        fixture.advance(1, 0);
+        fixture.wait(delay - 1);
+        assert!(fixture.detector.is_lost(&a));
+        fixture.wait(1);
+        assert!(!fixture.detector.is_lost(&a));
+        assert!(!fixture.decline_a(), "it got a second timeout");
+    }
+}

@@ -54,7 +54,8 @@ fn pin_among(
     pin.copied().ok_or("the plan lacks this site's columns")
 }
 
-fn kept(site: &GatewayState, plan: &VerifiedPlan, pinned: Digest) -> Option<Columns> {
+/// Returns the columns that were kept under the digest `pinned`, if they are sound.
+pub(super) fn kept(site: &GatewayState, plan: &VerifiedPlan, pinned: Digest) -> Option<Columns> {
     let columns = kept_columns::load(site, plan.scan.digest, pinned);
     columns.filter(|columns| columns_digest(site, &plan.scan, columns) == pinned)
 }
@@ -69,7 +70,12 @@ async fn kept_or_read(
     if let Some(columns) = kept(site, plan, pinned) {
         return Ok(columns);
     }
-    withdrawn_scans::check(site, manifest, plan.scan.digest)?;
+    withdrawn_scans::check(
+        site,
+        manifest,
+        plan.scan.digest,
+        &plan.admitted.columns_at(&plan.sites, &site.name),
+    )?;
     let (mut data, admitted) = (SiteData::read(site, manifest.clone())?, &plan.admitted);
     data.fetch_genotypes(site, &admitted.recipe).await?;
     let index = plan.sites.index_of(&site.name).ok_or("the plan lacks this site")?;

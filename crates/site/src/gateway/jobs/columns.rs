@@ -42,20 +42,21 @@ impl SiteData {
     }
 
     /// Does the same, but takes the phenotypes that were kept when `scan` was first planned, if any.
-    /// It ends the scan if somebody whom that plan analyses has withdrawn since.
+    /// It ends the scan if somebody in its plans' `pinned` columns has withdrawn since.
     pub(super) fn read_for(
         site: &GatewayState,
         manifest: Arc<SiteManifest>,
         scan: &VerifiedScan,
+        pinned: &[Digest],
     ) -> Result<Self, DeclineReason> {
         let present = || Ok(site.inputs(&manifest)?.table);
         let table = kept_tables::load(site, scan.digest, present);
-        withdrawn_scans::check(site, &manifest, scan.digest)?;
+        withdrawn_scans::check(site, &manifest, scan.digest, pinned)?;
         let Some(table) = table? else {
             return Self::read(site, manifest);
         };
         let withdrawn = site.withdrawn(&manifest)?;
-        for columns in kept_columns::of_any_plan(site, scan.digest) {
+        for columns in pinned.iter().filter_map(|&it| kept_columns::load(site, scan.digest, it)) {
             site.check_consent(&manifest, &columns.analysed)?;
         }
         let table = table.for_people(&manifest.samples, &withdrawn.flags).into();

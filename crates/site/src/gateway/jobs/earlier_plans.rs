@@ -92,7 +92,9 @@ impl EarlierPlans {
     ) -> Result<(SiteData, Option<InputPin>), DeclineReason> {
         let is_rerun = self.0.iter().any(|(earlier, _)| sites.is_subset(earlier));
         if is_rerun {
-            let mut kept = SiteData::read_for(site, manifest.clone(), scan)?;
+            let pinned = self.0.iter().flat_map(|(sites, plan)| plan.columns_at(sites, &site.name));
+            let mut kept =
+                SiteData::read_for(site, manifest.clone(), scan, &Vec::from_iter(pinned))?;
             match self.check(site, scan, &mut kept, is_rerun).await {
                 Err(DeclineReason::UntilFixed(_)) => {}
                 pin => return Ok((kept, pin?)),

@@ -36,7 +36,7 @@ use std::sync::Arc;
 
 use cofit_core::SecureSum;
 use cofit_protocol::history::{Basis, HistoryTask};
-use cofit_protocol::site::{Job, Reply, SignedRecords, record_sender};
+use cofit_protocol::site::{Job, NOT_AS_FROZEN, Reply, SignedRecords, record_sender};
 use cofit_protocol::{JobRecord, MerklePath};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -173,11 +173,7 @@ async fn frozen_genotypes(
     let is_frozen = move |manifest: &SiteManifest| {
         pinned.is_some_and(|pinned| manifest.fingerprints(&identity).matches(&pinned))
     };
-    site.pool.frozen_manifest(is_frozen).await.ok_or_else(|| {
-        "its genotypes or its key are no longer those of the freeze; put them back or start a \
-         worker that has them, or if the change is meant, run `cofit freeze` and submit the scan again"
-            .into()
-    })
+    site.pool.frozen_manifest(is_frozen).await.ok_or_else(|| NOT_AS_FROZEN.into())
 }
 
 /// Returns every site's value, in site order, in one round. `T` must always serialise to the same length. A value

@@ -19,9 +19,9 @@ use super::{DeclineReason, GatewayState, VerifiedPlan, VerifiedScan};
 use super::{admitted_columns, first_choice, frozen_genotypes, gather};
 use crate::blocking::poll_with_permit;
 use crate::gateway::kept_columns;
-use crate::gateway::polygenic::{self, MIN_FREQUENCY, MIN_PEOPLE, source_variants};
+use crate::gateway::polygenic::{self, Checkpoint, MIN_FREQUENCY, MIN_PEOPLE, source_variants};
 
-/// The variants of a source scan that share their rounds.
+/// The variants of a source scan that share their rounds. An interrupted job repeats only its last such step.
 const VARIANTS_AT_ONCE: usize = 16 * BATCH_VARIANTS as usize;
 
 const NO_OFFSETS: &str = "the scan has no polygenic offsets: the genotypes predict the trait at fewer \
@@ -81,18 +81,33 @@ async fn add_offsets(
         )));
     }
 
-    let mut scores = Vec::new();
-    for variants in source_variants(scan).chunks(VARIANTS_AT_ONCE) {
+    let (variants, mut checkpoint) = (source_variants(scan), Checkpoint::open(site, &plan));
+    let steps = variants.chunks(VARIANTS_AT_ONCE);
+    let finished = checkpoint.steps_of_all(steps.len(), sum).await;
+    checkpoint.steps.truncate(finished);
+    for variants in steps.skip(finished) {
         let rows = BatchJob::unsigned_rows(site, &plan, variants, sum).await?;
-        scores.extend(rows.iter().map(|row| pooled_score(null, row)));
+        checkpoint.steps.push(rows.iter().map(|row| pooled_score(null, row)).collect());
+        checkpoint.save();
+        tracing::info!(scan = %scan.request.id(), "finished a step of its source scan");
     }
+    let scores = checkpoint.steps.concat();
     if scores.iter().all(Option::is_none) {
         let reason =
             "--polygenic needs common variants on the autosomes, and found none; leave it out";
         return Ok(Verdict::Failed(reason.into()));
     }
     let source = SourceScan::new(admitted.columns.clone(), scores.into_iter());
-    columns.offsets = polygenic::offsets(site, scan, &manifest, (null, &columns), &source).await;
+    if let Some(kept) = checkpoint.columns.and_then(|it| admitted_columns::kept(site, &plan, it)) {
+        columns = kept;
+    } else {
+        columns.offsets =
+            polygenic::offsets(site, scan, &manifest, (null, &columns), &source).await;
+    }
+    let digest = columns_digest(site, scan, &columns);
+    kept_columns::keep(site, scan.digest, digest, &columns, &manifest.samples)?;
+    checkpoint.columns = Some(digest);
+    checkpoint.save();
     let has_offsets = columns.offsets.values().flat_map(|it| &it.values).any(|&it| it != 0.0);
     if sum.sum_i64(vec![has_offsets.into()]).await[0] < min_sites {
         admitted.recipe.model.add_notices(vec![NO_OFFSETS.into()]);
@@ -105,8 +120,6 @@ async fn add_offsets(
         Err(error) if error.is_refusal() => return Ok(Verdict::Refused(error.to_string())),
         Err(error) => return Ok(Verdict::Failed(error.to_string())),
     };
-    let digest = columns_digest(site, scan, &columns);
-    kept_columns::keep(site, scan.digest, digest, &columns, &manifest.samples)?;
     admitted.columns = gather(digest, sum).await;
     admitted.details.0.source_scan = Some(source);
     Ok(Verdict::Admitted(Box::new(admitted)))

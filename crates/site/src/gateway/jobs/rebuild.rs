@@ -4,7 +4,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use cofit_core::SecureSum;
 use cofit_core::format::Stored;
-use cofit_disclosure::checks::{self, Rebuilt};
+use cofit_disclosure::checks::{self, History, Rebuilt};
 use cofit_protocol::history::{HistoryOutcome, RebuildReport, RebuildRequest, Recipe};
 use cofit_protocol::{Certified, Plan, ScanRequest, Signed};
 
@@ -47,7 +47,18 @@ pub(super) async fn run(
     // every site has read its files.
     super::registered::check_agreement(site, |_| !earlier.is_empty(), sum).await?;
 
-    let mut history = run.history(sum).await?;
+    let (mut history, has_pcs) =
+        run.history_and_vote(|it| newest_with_pcs(it).is_some(), sum).await?;
+    // The components can take hours to compute, so no site holds its history until all have theirs.
+    if has_pcs {
+        let recipe = newest_with_pcs(&history);
+        drop(history);
+        if let Some(recipe) = recipe {
+            data.fetch_genotypes(site, &recipe).await?;
+        }
+        sum.sum_i64(vec![0]).await;
+        history = run.history(sum).await?;
+    }
     let carried_over =
         carry_over::definitions(run, &mut data, &history, earlier, &request.body.without, sum)
             .await?;
@@ -83,4 +94,10 @@ pub(super) async fn run(
     }
     let absent = site.charter().site_set().difference(run.sites).cloned().collect();
     Ok((Some(record), HistoryOutcome::Rebuilt(RebuildReport { accepted, without_consent, absent })))
+}
+
+/// Returns the newest recipe that has the site's principal components.
+fn newest_with_pcs(history: &History) -> Option<Recipe> {
+    let recipes = history.recipes().filter_map(|bytes| Recipe::from_stored(bytes).ok());
+    recipes.filter(|recipe| recipe.model.analysis().options.site_pcs > 0).last()
 }

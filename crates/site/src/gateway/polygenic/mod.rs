@@ -16,6 +16,7 @@
 //!    (weight − 1)². A binary trait's offsets are divided by the site's mean weight, and all are
 //!    limited to 7.5 median deviations.
 
+mod checkpoint;
 mod conjugate_gradients;
 mod predictors;
 
@@ -31,6 +32,7 @@ use futures::future::{BoxFuture, FutureExt, Shared};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+pub(super) use self::checkpoint::Checkpoint;
 use self::predictors::Cohort;
 use super::GatewayState;
 use super::context_cache::VerifiedScan;

@@ -12,14 +12,14 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cofit_core::{Analysis, Covariate, Digest, durable, site_pc_name};
+use cofit_core::{Analysis, Covariate, Digest, site_pc_name};
 use cofit_transport::{AbortOnDrop, spawn};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::GatewayState;
 use super::decline::DeclineReason;
 use super::worker_pool::SiteManifest;
+use super::{GatewayState, cache_file};
 use crate::blocking::block_in_place_future;
 
 /// A site's components, the leading one first. A site with very few people or variants has fewer than
@@ -94,7 +94,7 @@ impl SitePcSource<'_> {
     pub(super) fn kept(self) -> Option<SitePcs> {
         let (cache, name) = (&self.site.site_pcs, self.name());
         let in_memory = cache.entries.lock().get(&name).map(|it| it.result.borrow().clone());
-        in_memory.unwrap_or_else(|| read(&cache.folder, &name))
+        in_memory.unwrap_or_else(|| cache_file::read(&cache.folder.join(name)).map(named))
     }
 
     fn name(self) -> String {
@@ -109,7 +109,7 @@ impl SitePcSource<'_> {
             let is_among = |sample| withdrawn.get(sample) != Some(&true);
             let people = (0..manifest.samples.len()).map(is_among).collect();
             let (pool, computing) = (site.pool.clone(), site.computing.clone());
-            let (folder, name) = (site.site_pcs.folder.clone(), name.clone());
+            let path = site.site_pcs.folder.join(name);
             let (manifest, (start, end)) = (manifest.clone(), analysis.options.autosomes);
             let (sender, result) = watch::channel(kept);
             let compute = async move {
@@ -118,7 +118,11 @@ impl SitePcSource<'_> {
                     let computation = computing.begin();
                     let all = decomposition::components(&pool, &manifest, people, start..end).await;
                     drop(computation);
-                    write(&folder, &name, &all);
+                    if let Err(error) = cache_file::write(&path, &all) {
+                        tracing::warn!(
+                            "cannot keep its principal components, so a restart loses them: {error}"
+                        );
+                    }
                     sender.send_replace(Some(named(all)));
                 }
             };
@@ -131,24 +135,4 @@ impl SitePcSource<'_> {
 fn named(components: Vec<Vec<f64>>) -> SitePcs {
     let named = |(values, index)| Covariate { name: site_pc_name(index), values };
     components.into_iter().zip(0..).map(named).collect()
-}
-
-fn write(folder: &Path, name: &str, components: &[Vec<f64>]) {
-    let mut bytes = postcard::to_stdvec(components).expect("our own types serialise");
-    bytes.extend(checksum(name, &bytes).0);
-    if let Err(error) = durable::write(&folder.join(name), &bytes) {
-        tracing::warn!("cannot keep its principal components, so a restart loses them: {error}");
-    }
-}
-
-fn read(folder: &Path, name: &str) -> Option<SitePcs> {
-    let bytes = fs::read(folder.join(name)).ok()?;
-    let (body, stated) = bytes.split_last_chunk()?;
-    (checksum(name, body).0 == *stated).then(|| postcard::from_bytes(body).ok().map(named))?
-}
-
-/// Ties stored components to their inputs, and to the protocol that defines them.
-fn checksum(name: &str, body: &[u8]) -> Digest {
-    let contents = (cofit_core::PROTOCOL_VERSION, name, Digest::of_bytes("cofit site PCs", body));
-    Digest::of("cofit stored site PCs", &contents)
 }

@@ -251,3 +251,14 @@ fn a_scan_for_which_a_gateway_has_little_room_ends_without_holding_up_another() 
     assert!(sites.ended.values().all(|(_, ending)| matches!(ending, Ending::Finished)));
     assert!(10 * sites.ended[&B].0 < sites.ended[&A].0);
 }
+
+/// This is an open bug: see `journal/hard-rows.md`.
+#[test]
+#[should_panic(expected = "sound variants were refused")]
+fn a_run_of_faulty_variants_leaves_the_sound_ones_among_them_their_rows() {
+    let fit = |(id, variant)| if id == A && variant != 500 { Err(failed_check()) } else { Ok(3) };
+    assert!(
+        Sites::new(1, fit).run().published.contains_key(&(A, 500)),
+        "sound variants were refused"
+    );
+}
