@@ -77,6 +77,9 @@ An analyst could grow the log without bound, by 16 MB with each part of a varian
 revocation that ends the flood. A veto by any full site would let one site stop all scans. So the coordinator refuses new lists, freezes, scans, resumes and priorities once most sites are
 full, which each site checks every ten seconds. A site with a smaller quota than most can still be taken past it.
 
+We also considered a reserve beyond the quota, after which a site would stop storing the log. Rows alone fill a quota in ordinary use, so sound sites would drop out one by one.
+Each new entry would have fewer copies, and once most had dropped out, no revocation or withdrawal could be published. This was ruled out on paper.
+
 ## What remains
 
 Nothing deletes a surplus copy, such as that of a keeper which returns after it was replaced, or a batch that was stored and

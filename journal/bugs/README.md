@@ -216,6 +216,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Approvals of the distance check that 0.2.0 recorded outlive their data](earlier-distance-approvals.md)
 - [A logistic scan that 0.2.0 planned went on from an unchecked null fit](earlier-logistic-plan-goes-on.md)
 - [A look-up that ran before an approved scan can be widened to the genome](earlier-look-up-widens.md)
+- [A scan waits for the erased values of somebody who has withdrawn](erased-withdrawal-stalls-scan.md)
 - [A scan went on with the wrong people after an upgrade](earlier-plan-keeps-wrong-people.md)
 - [An unfinished scan of the build 46b0dc8 goes on without the rule for offsets](earlier-plan-lacks-offset-rule.md)
 - [A reduced scan of an earlier build blames a site that edited nothing](earlier-reduced-scan-blames-site.md)
