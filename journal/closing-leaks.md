@@ -61,7 +61,7 @@ Both are described in [the review](review-of-signals.md#leaks). The figures are 
 
 - **Two conditioned rows whose variants differ in one person.** Of the variants, 38% differ from another in 1 to 19 of 6,000 people, and 17% of 30,000. Withholding the later of each pair would cost
   22% and 9% of the rows, and a withheld associated row ends a search. Three tested variants would still combine. A plain scan shows that person's trait in the same way.
-- **A stratum and everyone.** If two traits' people differ by 30 to 300, then 18% to 30% of variants have three to nine carriers among those. Asking for ten would stop the second trait's search at as many of their shared leads.
+- **A stratum and everyone.** If two traits' people differ by 30 to 300, then 18% to 30% of variants have three to nine carriers among those. Asking for ten would stop the second trait's search at as many of their shared leads. It [now does](bugs/conditioning-in-two-strata.md).
 
 ## Ordinary work on dosages
 

@@ -17,7 +17,7 @@ TSV, Parquet and GWAS-SSF exports with `INFO`, frequencies and tests together pa
 
 ## Leaks
 
-Each passes `standard`, and has a test in `tests/known_issues/test_optional_analyses.py`. The third has [since been fixed](weighing-differences.md).
+Each passed `standard`. [Overlapping strata are now held](bugs/options-in-overlapping-strata.md). The third has [since been fixed](weighing-differences.md).
 
 - **One woman's trait, to 0.001.** An X variant had 40% heterozygous females and one homozygous one. A recessive scan less an additive scan of males gave her value, though not her name.
   Chance cannot do this, as the rule wants 40 expected homozygotes. An artefact of calling can. A fix needs each person's sex in the store.

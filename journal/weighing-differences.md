@@ -26,8 +26,7 @@ Only the first was tried.
 
 ## What remains
 
-- Scans that differ a little at every site are not versions. The filter may also drop a case at each other site, or the trait may be transformed.
-  `a_difference_is_weighed_although_every_site_has_a_part_in_it` shows the former.
+- A transformed trait is no version of its original. Scans that differ a little at every site [now are](bugs/few-people-in-other-differences.md).
 - A scan that the distance check holds is not weighed until it is approved, so it can need a second approval.
-- By reading: values edited in place weigh nothing, nor does an earlier trait that a site's files no longer yield. Covariates, controls, and combinations of
+- By reading: covariates, controls, and combinations of
   three scans are not weighed.

@@ -8,6 +8,7 @@ They also list some that have no page.
 
 - [Some amendments of an old copy are not repeated](branch-changes-not-repeated.md)
 - [The carrier filter's total can show one site's number of carriers](carrier-total-shows-one-site.md)
+- [A Cox scan and a few logistic ones showed the case who is alone at risk](case-alone-at-risk.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [Some sets of people that have changed are not compared with all others](changed-sets-not-all-compared.md)
 - [A conditioned row can be nearly one site's own](conditioned-row-is-one-sites.md)
@@ -30,6 +31,7 @@ They also list some that have no page.
 - [A site on an old disk may not recover its charter](old-disk-cannot-connect.md)
 - [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)
 - [A scan can fail as "cannot be fitted accurately" if a site's only case has a code for missing values](only-case-has-a-code.md)
+- [Two strata could differ by one carrier among cases, or by one site's term of heterogeneity](options-in-overlapping-strata.md)
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
 - [Readers cannot follow some changes of the charter](readers-need-new-charter.md)
@@ -137,6 +139,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A command hung if its caller had locked the charter's folder](command-hangs-in-locked-folder.md)
 - [A common word for an unknown sex hid halved males](common-unknown-sex-hides-males.md)
 - [An X that is joined to imputed autosomes has its men halved](concat-halves-men.md)
+- [Conditioning in a stratum and in everyone showed three carriers' genotypes](conditioning-in-two-strata.md)
 - [`--condition` accepts a variant that one site dominates](conditioning-on-withheld-variant.md)
 - [One consent as root blocked every rebuild](consent-as-root-blocks-rebuilds.md)
 - [An approval of one variant released the whole genome](consent-covers-other-variants.md)
@@ -595,6 +598,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A credible set drops a variant that does not converge](set-drops-unconverged-variant.md)
 - [A site that had settled was said to keep reconnecting](settled-site-called-reconnecting.md)
 - [The check of sex goes by a column's name](sex-check-goes-by-name.md)
+- [Two site covariates could together mark one person](site-covariates-mark-one-person.md)
 - [The comparison of the sexes declined a sound X, and missed halved males](sexes-compared-wrongly.md)
 - [Halved males passed where the sexes were labelled `Man` and `Kvinna`](sexes-in-another-language.md)
 - [A code that several covariates share makes them count as collinear](shared-code-drops-covariates.md)

@@ -10,14 +10,16 @@ steps](../review-of-formulas-and-ranks.md#a-leak-through-ranks).
 
 **Cause.** The distance check of `standard` covers who is analysed, and no other column. It also misses a combination of
 several sets that has fractional coefficients, has a term with people outside the new scan's sites, or that no site can
-single out because it has fewer people than the history has sets. It skips a set whose bits a site has lost and whose
-files have changed since, until a rebuild.
+single out because it has fewer people than the history has sets.
 
-**Fix.** Only [for traits of equally many people that are equal at some site](../closing-leaks.md#versions-of-a-trait). Comparing the values of other columns is what `strict` does. Adjusting a rare trait for
-a covariate with a few missing values drops a few cases, so that holds [45% of ordinary scans at 30,000
-people](../disclosure.md#the-share-of-scans-held).
+**Fix.** Each new trait is compared with the stored values of every earlier one. Two are versions if a site finds over 90% of one's values in the other, zeros aside, or all but a few people the same.
+Their difference must then be of ten people, and pass the share check. That includes the cases whom a filter or a covariate leaves out, and [ranks on nearly equal covariates](../review-of-formulas-and-ranks.md#a-leak-through-ranks).
+A person counts only with a tenth of the site's largest difference, or with half of their own value. Somebody who is left out weighs the site's mean square, since the total of real squares could show their value.
+A repeat is exempt only on variants that were scanned before, so an approved look-up releases no others.
 
-**Cost.** None.
+Combinations of three traits, rescaled traits and covariates with different names remain open, as do the combinations of sets above.
 
-**Test.** `two_traits_may_not_differ_in_one_person_at_every_site` in `crates/disclosure/tests/checks/one_person.rs` is
-expected to fail.
+**Cost.** See [the measurements](../unknown-means-held.md).
+
+**Test.** `two_traits_may_not_differ_in_one_person_at_every_site`, `a_filter_does_not_leave_out_only_a_few_cases` and `a_difference_is_weighed_although_every_site_has_a_part_in_it` in `crates/disclosure`,
+and `test_ranks_on_nearly_equal_covariates_do_not_differ_in_a_few_people`.

@@ -8,8 +8,8 @@
 
 **Cause.** A site cannot count the people in whom an overwritten version differs, and counted ten.
 
-**Fix.** It counts one, if the same people are analysed there. The repeat is then held until a rebuild. Two traits are still versions only if they are equal at some site, so corrections at every site are not caught.
+**Fix.** At first such a site counted one, which missed corrections at every site. The new values are now [compared with the stored ones](few-people-in-other-differences.md), for covariates too. A repeat is held until a rebuild if under ten people differ.
 
-**Cost.** A large correction at three to nine sites also needs a rebuild.
+**Cost.** None beyond that rebuild.
 
-**Test.** `a_correction_at_each_of_three_sites_needs_a_rebuild` in `crates/disclosure`.
+**Test.** `a_correction_at_each_of_three_sites_needs_a_rebuild` and `corrections_at_every_site_need_a_rebuild_unless_they_are_of_ten_people` in `crates/disclosure`.

@@ -1,6 +1,6 @@
 # Two Cox scans whose times rank a few people differently show one person's genotypes
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the disclosure checks.
 
@@ -8,8 +8,8 @@
 
 **Cause.** From reading the code: the three are still at risk at some event, so both scans analyse the same people. The comparison of two scans holds a difference at one site, but passes one at three.
 
-**Fix.** None yet, and none was tried. The check could count the people who carry the difference of the martingale residuals.
+**Fix.** The martingale residuals are traits, and [the comparison of versions](few-people-in-other-differences.md) counts only the people who carry their difference. One person's time moves everybody's residual a little, which used to count as many people.
 
-**Cost.** None so far.
+**Cost.** None beyond that rule's.
 
-**Test.** `test_two_columns_of_times_do_not_show_one_persons_genotypes` is expected to fail.
+**Test.** `test_two_columns_of_times_do_not_show_one_persons_genotypes`.

@@ -99,6 +99,10 @@ def test_males_do_not_hide_a_few_homozygous_females(cluster):
 def test_two_scans_do_not_differ_by_one_sites_homozygotes(data, tmp_path, second):
     with Cluster(data, tmp_path / "state", {"min_group_size": 5}) as cluster:
         assert UNEVEN in published(cluster, "y --coding recessive")
+        held = cluster.submit("--site-intercepts", "--pheno", second, "--coding", "recessive")
+        assert "Leave out --coding" in cluster.outcome(held)["reason"]
+        cluster.approve(held)
+        cluster.wait(held)
         coded = published(cluster, f"{second} --coding recessive")
         assert COMMON in coded and UNEVEN in published(cluster, second) - coded
 
@@ -116,7 +120,8 @@ def test_frequencies_of_nearly_the_same_cases_are_held(cluster):
     """The filter drops 43 people, of whom three are cases."""
     words = ("--site-intercepts", "--pheno", "case")
     cluster.scan(*words, "--case-freq")
-    cluster.scan(*words, "--keep-if", "kept=1")
+    plain = cluster.outcome(cluster.submit(*words, "--keep-if", "kept=1"))
+    assert plain["state"] == "held" and "all but a few people" in plain["reason"], plain
     status = cluster.outcome(cluster.submit(*words, "--keep-if", "kept=1", "--case-freq"))
     assert status["state"] == "held" and "who is a case" in status["reason"], status
 

@@ -40,15 +40,15 @@ def state(cluster, variant, *words, trait="y"):
     return cluster.outcome(scan)["state"]
 
 
-@known_issue("no scan counts the carriers of a conditioning variant by whom two scans differ")
 def test_a_stratum_does_not_show_the_genotypes_of_three_other_carriers(start, tmp_path):
     study = Study(tmp_path, VARIANTS)
     study.table["sex"] = ROW % 2 + 1
     study.dosages[ONE] = 1.0 * ((ROW % 50 == 1) | (ROW % 600 == 0))
     study.table["y"] += study.dosages[ONE]
-    cluster, y = start(study.write(), STANDARD), study.table.y
-    women = products_with(cluster, ONE, y[1::2], "--stratum", "sex=2")
-    require_hidden(study, products_with(cluster, ONE, y) - women, ROW % 600 == 0)
+    cluster = start(study.write(), STANDARD)
+    assert state(cluster, ONE, "--stratum", "sex=2") == "complete"
+    assert state(cluster, ONE) == "held"
+    assert [state(cluster, OTHER, *who) for who in (["--stratum", "sex=2"], [])] == ["complete"] * 2
 
 
 @known_issue("tested variants are not compared with each other")

@@ -59,7 +59,6 @@ def test_times_by_which_a_logistic_scan_differs_in_few_people_are_held(start, st
     assert status["state"] == "held" and "cumulative hazard" in status["reason"], status
 
 
-@known_issue("`standard` compares a Cox scan with one other scan at a time")
 def test_three_scans_do_not_show_the_case_who_is_alone_at_risk(start, study):
     table = study.table
     table["early"] = table.index % 2

@@ -4,13 +4,12 @@ import numpy as np
 import pandas as pd
 from e2e.cluster import SMALL_GROUPS
 
-from .marker import known_issue, require
+from .marker import require
 from .study import Study, snps
 
 COX = ("--model", "cox", "--pheno", "chd", "--time")
 
 
-@known_issue("`standard` passes risk sets that differ in one person at each of three sites")
 def test_two_columns_of_times_do_not_show_one_persons_genotypes(start, tmp_path):
     study = Study(tmp_path, snps(200))
     table, moved = study.table, [1, 301, 601]

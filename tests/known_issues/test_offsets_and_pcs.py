@@ -41,7 +41,6 @@ def test_a_site_of_twins_does_not_supply_nearly_all_of_the_offsets(tmp_path):
     require(share < 0.9, f"its share is {share:.2f}")
 
 
-@known_issue("the outlier check takes each site covariate from a file alone")
 def test_two_site_covariates_together_do_not_mark_one_person(start, tmp_path):
     study = Study(tmp_path)
     study.table["first"], study.table["second"] = study.normal(), study.normal()

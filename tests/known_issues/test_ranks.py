@@ -3,7 +3,7 @@
 import numpy as np
 from e2e.cluster import SMALL_GROUPS
 
-from .marker import known_issue, require
+from .marker import require
 from .study import Study
 from .support import estimates
 from .test_disclosure import MODEL
@@ -15,7 +15,6 @@ def residual_ranks(people, exponent):
     return residuals.rank()
 
 
-@known_issue("differing people are counted only for traits that are equal at some site")
 def test_ranks_on_nearly_equal_covariates_do_not_differ_in_a_few_people(start, tmp_path):
     study = Study(tmp_path, sites=4, people=1000)
     study.table["born"] = 2010 - study.table.age

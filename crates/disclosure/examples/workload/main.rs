@@ -127,7 +127,10 @@ fn approve_all(network: &mut Network, held: Vec<HeldScan>) -> usize {
 fn check_name(cause: &Cause) -> &'static str {
     match cause {
         Cause::TooFewPeople => "size",
-        Cause::Pair { .. } | Cause::SiteSets { .. } | Cause::Consent { .. } => "pair",
+        Cause::Pair { .. }
+        | Cause::SiteSets { .. }
+        | Cause::RepeatedOption { .. }
+        | Cause::Consent { .. } => "pair",
         Cause::Share { .. } => "share",
         Cause::Distance { .. } => "distance",
         Cause::Outlier { .. } => "outlier",

@@ -21,9 +21,10 @@ use super::listed_pairs::list_pairs;
 use super::messages::{encode, gather_within};
 use super::outlier::find_outliers;
 use super::pair::{Comparer, Pairs};
+use super::repeated_options;
 use super::share::{Shares, find_exposures};
-use super::trait_versions;
 use super::verdict::{Cause, CheckResult, CheckVerdict, Hold};
+use super::versions;
 use crate::Consortium;
 
 /// About how much a [`ClosingStatement`] takes for each scan and for each new entry.
@@ -105,19 +106,24 @@ pub async fn admit(
     let outliers = find_outliers(&job, &pairs, columns, evaluator.values.as_ref(), sum).await;
     evidence.outliers = Some(&outliers);
     let (shares, unequal) = {
-        let (job, pairs, weighed) = (&job, &pairs, &columns_to_weigh(&job, evidence));
+        let (job, pairs, evaluator, weighed) =
+            (&job, &pairs, &evaluator, &columns_to_weigh(&job, evidence));
         side_by_side(
             sum,
             |mut sum| async move { find_exposures(job, pairs, weighed.clone(), &mut sum).await },
             |mut sum| async move {
-                trait_versions::isolating(job, pairs, weighed, source, &mut sum).await
+                versions::isolating(job, pairs, weighed, evaluator, &mut sum).await
             },
         )
         .await
     };
-    if !(unequal.few_sites.is_empty() && unequal.few_people.is_empty()) {
-        pairs.note_isolating(unequal.few_sites.iter().chain(&unequal.few_people).copied());
-        pairs.close_versions = unequal.few_people;
+    let weighed = columns_to_weigh(&job, evidence);
+    let mut options = repeated_options::isolating(&job, &pairs, &weighed, &evaluator, sum).await;
+    options.retain(|pair, _| !unequal.few_sites.contains(pair));
+    let isolating = unequal.few_sites.iter().chain(&unequal.few_people).chain(options.keys());
+    if isolating.clone().next().is_some() {
+        pairs.note_isolating(isolating.copied());
+        (pairs.close_versions, pairs.repeated_options) = (unequal.few_people, options);
         listed_pairs = list_pairs(&job, &pairs, &evaluator, sum).await;
     }
     let evidence = CheckTotals {

@@ -80,7 +80,9 @@ impl Cause {
             Self::TooFewPeople => {
                 vec![Finding { check: Check::Size, column: None, earlier: None, few_people: None }]
             }
-            Self::Pair { column, role, listed, .. } | Self::SiteSets { column, role, listed } => {
+            Self::Pair { column, role, listed, .. }
+            | Self::SiteSets { column, role, listed }
+            | Self::RepeatedOption { column, role, listed, .. } => {
                 // A pair to which only sites outside the job object is not among those listed.
                 [&[finding(Check::Pair, column, *role)], &listed[..]].concat()
             }

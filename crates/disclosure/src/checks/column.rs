@@ -1,13 +1,22 @@
 //! The columns that the checks examine, and the interface through which a site supplies them.
 
 use cofit_core::{
-    Analysis, Columns, Covariate, RiskSets, SiteCovariate, SiteSet, SiteValues, VariantIndex,
+    Analysis, Coding, Columns, Covariate, RiskSets, SiteCovariate, SiteSet, SiteValues,
+    VariantIndex,
 };
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 const WHO_IS_ANALYSED: &str = "who is analysed";
 const AMONG_MALES: &str = " among males";
+/// The end of the name of a Cox model's cumulative hazards.
+pub(crate) const HAZARD_SUFFIX: &str = " (cumulative hazard)";
+/// The most tied event times that count as few. A limit of 100 would hold nearly every scan on ages in
+/// whole years. See `journal/bugs/case-alone-at-risk.md`.
+const MAX_FEW_TIMES: usize = 20;
+/// The fewest people who may be at risk at one of so few times.
+const MIN_PEOPLE_AT_RISK: f64 = 5.0;
+const VARIANT_PREFIX: &str = "(variant ";
 
 /// What a column does in its scan, which decides how it is checked.
 #[derive(
@@ -52,6 +61,8 @@ pub struct Column {
     /// dosage. No value may depend on a pooled total, or a change at one site would seem to be a
     /// change at all of them.
     pub values: Vec<f64>,
+    /// Whether the column fails the outlier check for a reason that its values do not show.
+    pub marks_somebody: bool,
 }
 
 /// The public description of a [`Column`].
@@ -63,6 +74,11 @@ pub(crate) struct ColumnSpec {
 }
 
 impl Column {
+    /// Returns the name of the column of a conditioning variant. No other column can have it.
+    pub fn name_of_variant(variant: &str) -> String {
+        format!("{VARIANT_PREFIX}{variant})")
+    }
+
     pub(crate) fn spec(&self) -> ColumnSpec {
         ColumnSpec { name: self.name.clone(), role: self.role, registered: self.registered }
     }
@@ -71,7 +87,7 @@ impl Column {
 impl ColumnSpec {
     /// Returns whether this column says who is analysed in `other`, which is of the same scan.
     pub(crate) fn gives_people_of(&self, other: &Self) -> bool {
-        let suffix = if other.name.ends_with(AMONG_MALES) { AMONG_MALES } else { "" };
+        let suffix = if other.is_among_males() { AMONG_MALES } else { "" };
         match other.role {
             Role::Analysed => self == other,
             _ => {
@@ -79,6 +95,16 @@ impl ColumnSpec {
                     && self.name.strip_prefix(WHO_IS_ANALYSED) == Some(suffix)
             }
         }
+    }
+
+    /// Returns whether the column is the males' part of another.
+    pub(crate) fn is_among_males(&self) -> bool {
+        self.name.ends_with(AMONG_MALES)
+    }
+
+    /// Returns whether the column has the dosages of a conditioning variant.
+    pub(crate) fn is_variant(&self) -> bool {
+        self.name.starts_with(VARIANT_PREFIX)
     }
 
     /// Describes the built-in column that is one for every person.
@@ -127,6 +153,11 @@ pub trait ColumnSource: Sync {
         self.scan(recipe, left_out).unwrap_or_default()
     }
 
+    /// Returns the [`counting_options`] of a scan.
+    fn counting_options(&self, _recipe: &[u8]) -> Vec<&'static str> {
+        Vec::new()
+    }
+
     /// Returns who has calls on Y, if the job may need that. Either all sites return `None`, or none does.
     fn called_on_y(&self) -> Option<&CalledOnY> {
         None
@@ -138,6 +169,17 @@ pub trait ColumnSource: Sync {
     ///
     /// Returns a message for the analyst if the files do not yield the column.
     fn registered(&self, name: &str, role: Role) -> Result<Vec<f64>, String>;
+}
+
+/// Lists those options of an analysis that publish more than sums over all its people: the alleles of
+/// cases, the homozygotes, or a term for each site.
+pub fn counting_options(Analysis { options, .. }: &Analysis) -> Vec<&'static str> {
+    let all = [
+        ("--case-freq", options.case_frequencies),
+        ("--coding", options.coding != Coding::Additive),
+        ("--heterogeneity", options.heterogeneity),
+    ];
+    all.into_iter().filter(|it| it.1).map(|it| it.0).collect()
 }
 
 /// Lists the columns by which a scan's sums weight the genotypes.
@@ -154,7 +196,13 @@ pub fn checked_columns(
 ) -> Vec<Column> {
     let column = |name: String, role, values| {
         let is_covariate = !matches!(role, Role::Analysed | Role::Outcome);
-        Column { registered: is_covariate && is_registered(&name), name, role, values }
+        Column {
+            registered: is_covariate && is_registered(&name),
+            name,
+            role,
+            values,
+            marks_somebody: false,
+        }
     };
     let analysed = columns.analysed.iter().map(|&is| f64::from(is)).collect();
     let by_status = analysis.options.case_frequencies.then(|| {
@@ -167,11 +215,13 @@ pub fn checked_columns(
     let of_times = RiskSets::of(&columns).map(|sets| {
         let hazards = sets.cumulative_hazards(&columns.analysed);
         let residuals = columns.outcome.iter().zip(&hazards).map(|(event, sum)| event - sum);
-        [("martingale residual", residuals.collect()), ("cumulative hazard", hazards)].map(
-            |(name, values)| {
-                column(format!("{} ({name})", analysis.phenotype), Role::Outcome, values)
-            },
-        )
+        let of_trait = |suffix, values| {
+            column(format!("{}{suffix}", analysis.phenotype), Role::Outcome, values)
+        };
+        [
+            of_trait(" (martingale residual)", residuals.collect()),
+            Column { marks_somebody: isolates_risk_set(&sets), ..of_trait(HAZARD_SUFFIX, hazards) },
+        ]
     });
     let mut all = vec![
         column(WHO_IS_ANALYSED.into(), Role::Analysed, analysed),
@@ -206,4 +256,11 @@ pub fn checked_columns(
     }
     all.extend(by_status.into_iter().flatten());
     all
+}
+
+/// Returns whether a few logistic scans, one for each of the other risk sets, could leave a tiny one.
+fn isolates_risk_set(sets: &RiskSets) -> bool {
+    let (times, at_risk) = (sets.events.len(), sets.sums_at_risk(sets.spans.iter().map(|_| 1.0)));
+    let are_tied = sets.events.iter().sum::<f64>() >= 2.0 * times as f64;
+    times <= MAX_FEW_TIMES && are_tied && at_risk.iter().any(|&people| people < MIN_PEOPLE_AT_RISK)
 }

@@ -113,6 +113,25 @@ fn keeps_overlap(job: &CheckJob, column: usize, Consent { approved, other }: Con
     earlier.id == own.scan.id || other.and_then(|it| it.extent).is_some_and(has_overlap)
 }
 
+/// Returns the entries that a column repeats in the same role, on no further variants. An entry without an
+/// extent has all variants, unless it was approved for some.
+pub(crate) fn repeated_entries(
+    job: &CheckJob,
+    pairs: &Pairs,
+    column: usize,
+) -> impl Iterator<Item = Target> {
+    pairs.notable_targets(column).filter(move |&target| {
+        let Target::Entry(index) = target else { return false };
+        let known = &job.view.entries[index];
+        let has_all = known.extent.is_none() && known.variants.is_none();
+        known.entry.spec.role == job.columns[column].spec.role
+            && pairs.pair(column, target).differs == 0
+            && (has_all
+                || job.is_within(column, known.extent)
+                || covers_variants(job, column, index))
+    })
+}
+
 /// Returns whether a column was first admitted by an approval, and no approval of it has all the variants
 /// that its scan now tests.
 pub(crate) fn exceeds_approval(job: &CheckJob, pairs: &Pairs, column: usize) -> bool {

@@ -158,7 +158,12 @@ impl Decider<'_> {
         let (name, role) = spec(column);
         let is_close_version = pairs.close_versions.contains(&(column, target));
         if !pairs.pair(column, target).is_near() && !is_close_version {
-            return Err(Cause::SiteSets { column: name, role, listed });
+            return Err(match pairs.repeated_options.get(&(column, target)) {
+                Some(&option) => {
+                    Cause::RepeatedOption { column: name, role, option: option.into(), listed }
+                }
+                None => Cause::SiteSets { column: name, role, listed },
+            });
         }
         // A column that nearly every site lacks fails against many others, but zero explains it best.
         let zero = pairs.pair(column, Target::Zero);

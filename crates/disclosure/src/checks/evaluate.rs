@@ -29,8 +29,8 @@ pub(crate) struct Summary {
     pub(crate) spread: Spread,
     /// Whether the digested values differ among the people who have one.
     pub(crate) varies: bool,
-    /// Whether the column is a site PC that singles somebody out, together with those before it.
-    pub(crate) has_high_leverage: bool,
+    /// Whether the column singles somebody out by a tiny risk set, or together with other site covariates.
+    pub(crate) marks_somebody: bool,
 }
 
 /// One scan's columns, as this site sees them.
@@ -267,7 +267,7 @@ impl<'a> Evaluator<'a> {
         };
         let columns = self.source.scan(&scan.recipe, self.source.withdrawn())?;
         let used = self.digester.digests(&columns);
-        let (mut summaries, marking) = (Vec::new(), leverage::marking_components(&columns));
+        let (mut summaries, marking) = (Vec::new(), leverage::marking_columns(&columns));
         for (index, (column, analysed)) in columns.iter().zip(analysed_of(&columns)).enumerate() {
             let Column { role, values, .. } = column;
             let mut summary = if column.registered {
@@ -281,7 +281,7 @@ impl<'a> Evaluator<'a> {
             };
             summary.spread = Spread::of(*role, values, analysed);
             summary.varies |= summary.spread.min < summary.spread.max;
-            summary.has_high_leverage = marking.contains(&index);
+            summary.marks_somebody = column.marks_somebody || marking.contains(&index);
             summaries.push((column.spec(), summary));
         }
         Ok((self.digester.fingerprint(&scan.id, &used), summaries))
@@ -313,6 +313,16 @@ impl<'a> Evaluator<'a> {
         let Spread { min, max, .. } = Spread::of(role, &values, &present);
         let digests = Digests { used, baseline: used };
         Summary { digests, scale, varies: min < max, ..Summary::default() }
+    }
+
+    /// Returns whether each person has withdrawn.
+    pub(crate) fn withdrawn(&self) -> &[bool] {
+        self.source.withdrawn()
+    }
+
+    /// Returns the [`counting_options`](super::counting_options) of a recipe.
+    pub(crate) fn counting_options(&self, recipe: &[u8]) -> Vec<&'static str> {
+        self.source.counting_options(recipe)
     }
 
     /// Returns who has calls on Y, if the job needs that.

@@ -274,6 +274,24 @@ impl<'a> CheckJob<'a> {
             .is_some_and(|(it, all)| all.includes(&it.submission.variants))
     }
 
+    /// Returns the description of `target`, unless it is the column of zeros.
+    pub(crate) fn spec_of(&self, target: Target) -> Option<&ColumnSpec> {
+        match target {
+            Target::Zero => None,
+            Target::Entry(index) => Some(&self.view.entries[index].entry.spec),
+            Target::Column(index) => Some(&self.columns[index].spec),
+        }
+    }
+
+    /// Returns the scan to which `target` belongs, if it belongs to one.
+    pub(crate) fn definition_in(&self, target: Target) -> Option<&ScanDefinition> {
+        match target {
+            Target::Zero => None,
+            Target::Entry(index) => self.view.entries[index].scan(),
+            Target::Column(index) => self.scan_of(index).map(|scan| &scan.submission.scan),
+        }
+    }
+
     /// Returns the digest under which this site stores the values of `target`, unless it has given them up.
     pub(crate) fn stored_digest(&self, target: Target) -> Option<ColumnDigest> {
         match target {

@@ -1,8 +1,8 @@
-//! The part of the outlier check that takes a site's own principal components together.
+//! The part of the outlier check that takes a scan's numeric site covariates together.
 //!
-//! Scans with different numbers of components differ by a sum over a combination of those. The largest
+//! Scans with different ones among them differ by a sum over a combination of those. The largest
 //! share that a person has of any combination's variance is their leverage: their entry on the diagonal
-//! of the hat matrix. Twins and duplicates have one genome, so they count together.
+//! of the hat matrix. Twins and duplicates have one genome, so in a site's own components they count together.
 
 use cofit_core::gram_schmidt::{dot, orthogonal_part};
 use cofit_core::{MAX_SITE_PCS, site_pc_name};
@@ -17,12 +17,17 @@ const ALLOWED_MEAN_SHARES: f64 = 2.5;
 /// their leverage. It leaves room for errors of genotyping.
 const MAX_DISTANCE_OF_TWINS: f64 = 0.01;
 
-/// Returns the places of those site PCs among a scan's `columns` that, together with the ones before
+/// Returns the places of those site covariates among a scan's `columns` that, together with the ones before
 /// them, give somebody too much leverage.
-pub(crate) fn marking_components(columns: &[Column]) -> Vec<usize> {
-    let place_of =
-        |name| columns.iter().position(|it| it.role == Role::SiteCovariate && it.name == name);
-    let mut places = Vec::from_iter((0..MAX_SITE_PCS).map(site_pc_name).map_while(place_of));
+pub(crate) fn marking_columns(columns: &[Column]) -> Vec<usize> {
+    let of_everyone = (1..columns.len()).take_while(|&at| columns[at].role != Role::Analysed);
+    let all = Vec::from_iter(of_everyone.filter(|&at| columns[at].role == Role::SiteCovariate));
+    let place_of = |name| all.iter().copied().find(|&at| columns[at].name == name);
+    let components = (0..MAX_SITE_PCS).map(site_pc_name).map_while(place_of).collect();
+    [marking(columns, components, true), marking(columns, all, false)].concat()
+}
+
+fn marking(columns: &[Column], mut places: Vec<usize>, shows_twins: bool) -> Vec<usize> {
     if places.is_empty() {
         return places;
     }
@@ -39,7 +44,9 @@ pub(crate) fn marking_components(columns: &[Column]) -> Vec<usize> {
             basis.push(part);
             is_exceeded |= leverages.iter().enumerate().any(|(person, &leverage)| {
                 leverage > limit
-                    || 2.0 * leverage > limit && has_twin(person, &leverages, &basis[1..])
+                    || shows_twins
+                        && 2.0 * leverage > limit
+                        && has_twin(person, &leverages, &basis[1..])
             });
             limit += step;
         }

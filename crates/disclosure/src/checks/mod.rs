@@ -23,16 +23,19 @@ mod messages;
 mod outlier;
 mod pair;
 mod rebuild;
+mod repeated_options;
 mod screen;
 mod share;
 mod site_sets;
 mod tested_variants;
-mod trait_versions;
 mod verdict;
+mod versions;
 
 pub use admit::{Admissions, admit};
 pub use approval::{ApprovedHold, Check, Finding};
-pub use column::{CalledOnY, Column, ColumnSource, Role, ScanDefinition, checked_columns};
+pub use column::{
+    CalledOnY, Column, ColumnSource, Role, ScanDefinition, checked_columns, counting_options,
+};
 pub use evaluate::MAX_SCANS_AT_ONCE;
 pub use freeze::{FreezeVerdict, GenotypeDigests, accept_freeze};
 pub use history::{History, HistoryError, HistoryRecord, agree, fingerprint};

@@ -4,7 +4,7 @@
 //! means of two held scans that differ by one person would give that person's value. Each site
 //! therefore rounds its moments before they are pooled.
 //!
-//! A site's own principal components are also tested together, by their [leverage](super::leverage).
+//! A scan's numeric site covariates are also tested together, by their [leverage](super::leverage).
 
 use std::collections::BTreeMap;
 
@@ -159,6 +159,7 @@ pub(crate) async fn find_outliers(
     let moments: BTreeMap<usize, &[f64; 4]> =
         pooled.into_iter().zip(moments.as_chunks().0).collect();
     let has_outlier = |&column: &usize| match moments.get(&column) {
+        _ if job.columns[column].summary.marks_somebody => true,
         Some(&&[people, total, squares, within]) => {
             let mean = total / people;
             let variance = squares / people - mean * mean;
@@ -173,9 +174,8 @@ pub(crate) async fn find_outliers(
                     && !values.is_some_and(are_approved)
         }
         None => {
-            job.columns[column].summary.has_high_leverage
-                || job.columns[column].spec.role.is_local()
-                    && spread(column).has_local_outlier(job.is_strict())
+            job.columns[column].spec.role.is_local()
+                && spread(column).has_local_outlier(job.is_strict())
         }
     };
     let candidates = columns.iter().flat_map(|&column| {

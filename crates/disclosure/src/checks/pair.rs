@@ -12,7 +12,7 @@
 //! pair fail, and a lost consent never makes one pass.
 //!
 //! [`site_sets`] adds the rule for scans on different sites, [`empty_groups`] that for a group in which
-//! a scan analyses nobody, [`trait_versions`] that for sites of unequal weight, and
+//! a scan analyses nobody, [`super::versions`] that for nearly equal values, and
 //! [`super::differences`] that for each variant.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,7 +29,6 @@ use super::job::{CheckJob, NewColumn, Target};
 use super::screen::likeness;
 use super::share::dominates_its_group;
 use super::site_sets::{self, SiteSets, sites_among};
-use super::trait_versions;
 use crate::counts::{Counts, count_sites};
 use crate::{Consortium, MIN_SITES};
 
@@ -37,7 +36,6 @@ use crate::{Consortium, MIN_SITES};
 pub(crate) struct Pairs {
     totals: Counts,
     /// Where each column's totals start. Its own [`ColumnTotals`] come first, and then its pairs.
-    /// The totals of [`trait_versions::candidates`] follow the last column's.
     starts: Vec<usize>,
     groups: usize,
     site_count: usize,
@@ -59,10 +57,10 @@ pub(crate) struct Pairs {
     excuses_former_sites: Vec<bool>,
     /// For each column, the latest entry that has its definition.
     same_definition: Vec<Option<usize>>,
-    /// The pairs of traits that are [versions of one](trait_versions).
-    pub(crate) versions: Vec<(usize, Target)>,
-    /// Those of them that differ in too few people.
+    /// The pairs of [versions](super::versions) that differ in too few people.
     pub(crate) close_versions: BTreeSet<(usize, Target)>,
+    /// The pairs of versions that [repeat an option](super::repeated_options), with its name.
+    pub(crate) repeated_options: BTreeMap<(usize, Target), &'static str>,
     pub(crate) site_sets: SiteSets,
     pub(crate) changes: Changes,
 }
@@ -209,8 +207,6 @@ impl Pairs {
             }
             starts.push(starts[index] + 2 + 3 * groups.len() + 3 * (1 + similar_count + index));
         }
-        let traits = trait_versions::candidates(job);
-        traits.iter().for_each(|&(_, is_version)| mine.push(is_version.into()));
         let has_all_sites = !job.consortium.is_reduced();
         let outside_of =
             |known: &Known| outside_totals(known, &outside[&known.record], has_all_sites);
@@ -251,8 +247,8 @@ impl Pairs {
             has_all_sites,
             excuses_former_sites: vec![false; job.columns.len()],
             same_definition,
-            versions: Vec::new(),
             close_versions: BTreeSet::new(),
+            repeated_options: BTreeMap::new(),
             site_sets: SiteSets::default(),
         };
         pairs.notable = pairs.not_plainly_different(job);
@@ -271,8 +267,6 @@ impl Pairs {
         }
         let mut site_sets = site_sets::compare(job, &pairs, sum).await;
         site_sets.isolating.extend(empty_groups::isolating(job, &pairs, sum).await);
-        let traits = traits.into_iter().zip(pairs.starts[job.columns.len()]..);
-        pairs.versions = traits.filter(|it| pairs.totals.get(it.1) > 0).map(|it| it.0.0).collect();
         pairs.note_isolating(site_sets.isolating.iter().copied());
         Self { site_sets, ..pairs }
     }
@@ -293,8 +287,7 @@ impl Pairs {
             return (0..job.columns.len()).map(|it| job.similar_targets(it).collect()).collect();
         }
         let mut targets = vec![Vec::new(); job.columns.len()];
-        let end = self.starts[job.columns.len()];
-        for index in self.totals.unusual(self.site_count).take_while(|&index| index < end) {
+        for index in self.totals.unusual(self.site_count) {
             let column = self.starts.partition_point(|&start| start <= index) - 1;
             let field = index.checked_sub(self.starts[column] + 2 + 3 * self.groups);
             targets[column].extend(field.map(|field| match field / 3 {

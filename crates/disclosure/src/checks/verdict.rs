@@ -8,7 +8,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use super::approval::{Check, Finding};
-use super::column::Role;
+use super::column::{HAZARD_SUFFIX, Role};
 use crate::{MIN_SITES, VariantEligibility};
 
 /// Each site's keyed digest of a scan's columns, which ties a verdict to the data that it judged.
@@ -137,6 +137,17 @@ pub enum Cause {
         column: String,
         /// The column's role.
         role: Role,
+        /// The pairs that an approval would cover.
+        listed: Vec<Finding>,
+    },
+    /// A trait has been scanned in partly the same people, with an option that publishes small counts.
+    RepeatedOption {
+        /// The column's name.
+        column: String,
+        /// The column's role.
+        role: Role,
+        /// The option, as the command line has it.
+        option: String,
         /// The pairs that an approval would cover.
         listed: Vec<Finding>,
     },
@@ -277,7 +288,7 @@ impl fmt::Display for Hold {
                     ),
                     Earlier::Version { scan, column } => write!(
                         f,
-                        "is the same as in scan {scan} ({column}) for all but a few people"
+                        "is the same as in scan {scan} ({column}) for all but a few people, as far as the sites can tell"
                     ),
                     Earlier::SameScan(other) => {
                         write!(f, "is the same as this scan's {other} at nearly every site")
@@ -304,10 +315,19 @@ impl fmt::Display for Hold {
             }
             Cause::SiteSets { column, role, listed } => write!(
                 f,
-                "{}{} has been scanned on other sets of sites{}, and subtracting the scans could \
+                "{}{} has been scanned on other sets of sites or people{}, and subtracting the scans could \
                  expose one or two sites, which supply nearly all of the difference or \
                  have changed groups. Use the same --sites and filters as before, or {APPROVE}, and \
                  the sites that differ must then consent",
+                Check::Pair.heading(),
+                describe(column, *role),
+                describe_pairs(listed),
+            ),
+            Cause::RepeatedOption { column, role, option, listed } => write!(
+                f,
+                "{}{} has been scanned with {option} in partly the same people{}, so the results \
+                 could expose a few carriers or one site. Leave out {option}, or {APPROVE}, and the \
+                 sites that differ must then consent",
                 Check::Pair.heading(),
                 describe(column, *role),
                 describe_pairs(listed),
@@ -384,6 +404,9 @@ impl fmt::Display for Hold {
                     Vec::from_iter(columns.iter().map(fault)).join(" and "),
                     if columns.iter().all(|(_, role)| *role == Role::SiteCategorical) {
                         "Ask the sites to merge levels of under five people"
+                    } else if columns.iter().all(|(column, _)| column.contains(HAZARD_SUFFIX)) {
+                        "This happens if only a few people are at risk at some event. Ask the sites \
+                         for finer times, or to end the follow-up earlier"
                     } else if columns.iter().all(is_site_pc) {
                         "Such a component marks a duplicate, or a person of unusual ancestry. Give \
                          --site-pcs a smaller number"

@@ -322,3 +322,19 @@ fn a_correction_at_each_of_three_sites_needs_a_rebuild() {
     network.rebuild(&[]);
     assert_eq!(network.check(&Model::of("y")), "admitted");
 }
+
+#[test]
+fn corrections_at_every_site_need_a_rebuild_unless_they_are_of_ten_people() {
+    for (name, people) in [("y", 1), ("y", 2), ("smoker", 1), ("sex", 1), ("smoker", 2)] {
+        let (mut network, model) = (six_sites(Standard), Model::of("y").and("smoker").and("sex"));
+        network.add("smoker", |r, _, _| r.chance(0.2).into());
+        assert_eq!(network.check(&model), "admitted");
+        (0..6 * people).for_each(|at| network.flip(at % 6, name, at));
+        assert_eq!(
+            network.check(&model).starts_with(&format!("pair {name}: Version")),
+            people == 1
+        );
+        network.rebuild(&[]);
+        assert_eq!(network.check(&model), "admitted");
+    }
+}

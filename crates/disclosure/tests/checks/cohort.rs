@@ -101,7 +101,13 @@ impl Files {
             let values = self.column(name)?.into_owned();
             analysed.iter_mut().zip(&values).for_each(|(is, value)| *is &= !value.is_nan());
             let registered = role != Role::Outcome && self.registered.contains(name);
-            columns.push(Column { name: name.clone(), role, registered, values });
+            columns.push(Column {
+                name: name.clone(),
+                role,
+                registered,
+                values,
+                marks_somebody: false,
+            });
         }
         if let Some((name, range)) = &model.filter {
             analysed
@@ -129,6 +135,7 @@ impl Files {
                 role: Role::Analysed,
                 registered: false,
                 values,
+                marks_somebody: false,
             },
         );
         Ok(columns)

@@ -114,3 +114,17 @@ fn a_consent_to_one_sites_difference_does_not_cover_a_few_people_at_three() {
     assert_eq!(network.check_all(&models), ["admitted"; 2]);
     assert_eq!(network.approve(&Model::of("q")), "distance who is analysed");
 }
+
+#[test]
+fn an_approved_look_up_of_a_near_copy_does_not_release_other_variants() {
+    let mut network = near_traits(0);
+    (0..6).for_each(|site| network.column(site, "q")[0] += 1.0);
+    assert_eq!(network.check(&Model::of("p")), "admitted");
+    let mut one = network.submission(&Model::of("q"));
+    one.variants = TestedVariants::new(Digest::default(), [3]);
+    let one = approved(&one, &decide(&mut network, &one));
+    assert_eq!(summary(&decide(&mut network, &one).verdict), "admitted");
+    assert_eq!(network.check(&Model::of("p")), "admitted");
+    assert_eq!(network.approve(&Model::of("q")), "admitted");
+    assert_eq!(network.check(&Model::of("q")), "admitted");
+}

@@ -50,6 +50,7 @@ fn summary(verdict: &CheckVerdict) -> String {
         }
         Cause::Pair { column, earlier, .. } => format!("pair {column}: {earlier:?}"),
         Cause::SiteSets { column, .. } => format!("site sets {column}"),
+        Cause::RepeatedOption { column, option, .. } => format!("{option} {column}"),
         Cause::Share { columns } => {
             let names =
                 Vec::from_iter(columns.iter().map(|(name, _, how)| format!("{name}: {how:?}")));

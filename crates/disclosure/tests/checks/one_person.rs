@@ -217,9 +217,7 @@ fn two_versions_in_one_job_are_compared_too() {
     assert!(verdicts[0] == "admitted" && verdicts[1].starts_with("pair corrected"), "{verdicts:?}");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the two traits differ in six people")]
 fn two_traits_may_not_differ_in_one_person_at_every_site() {
     let mut network = six_sites(Standard);
     let corrected = scan_and_correct(&mut network, [1; 6]);

@@ -262,16 +262,14 @@ fn a_filter_that_keeps_some_people_of_those_sites_is_weighed_too() {
 
 #[test]
 fn shared_differences_and_a_stratum_of_a_rare_trait_are_not_held() {
-    for cases in [[200, 30, 30], [2, 2, 2], [1, 1, 5]] {
+    for cases in [[200, 30, 30], [4, 3, 3], [1, 2, 7]] {
         let (mut network, models) = with_and_without(Standard, cases);
         assert_eq!(models.map(|model| network.check(&model)), ["admitted"; 2]);
         assert_eq!(network.check(&Model::of("y").of_sex(0)), "admitted");
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the two scans differ by nearly one site")]
 fn a_difference_is_weighed_although_every_site_has_a_part_in_it() {
     let (mut network, [all, _]) = with_and_without(Standard, [500, 2, 2]);
     network.add("kept", |_, site, person| f64::from(site < 5 && person > 0));
@@ -338,4 +336,15 @@ fn a_dominated_group_is_noticed_without_a_repeat_of_the_earlier_scan() {
     network.rebuild(&[]);
     let verdict = network.check_on("abcdef", &Model::of("ldl"));
     assert_ne!(verdict, "admitted", "the two scans differ by nearly one site");
+}
+
+#[test]
+fn a_filter_does_not_leave_out_only_a_few_cases() {
+    let (mut network, [all, most]) = with_and_without(Standard, [2, 2, 2]);
+    network.add("kept", |_, _, person| f64::from(person > 0 && person < 1900));
+    assert_eq!(network.check(&all), "admitted");
+    for model in [most, all.keep("kept", 1.0..2.0)] {
+        assert!(network.check(&model).starts_with("pair y: Version"));
+        assert_eq!(network.approve(&model), "admitted");
+    }
 }

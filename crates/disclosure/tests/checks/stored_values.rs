@@ -89,3 +89,20 @@ fn a_rebuild_keeps_a_column_that_the_files_now_give_for_nobody() {
     assert!(network.rebuild(&[]).accepted.is_empty());
     assert!(reason_for_men(&mut network).contains("differs in too few"));
 }
+
+#[test]
+fn a_lost_trait_holds_its_versions_until_a_rebuild() {
+    for losing in [1, 6] {
+        let mut network = six_sites(Standard);
+        network.add("z", |r, _, _| r.normal());
+        assert_eq!(network.check(&Model::of("y")), "admitted");
+        (0..6).for_each(|site| network.flip(site, "y", 0));
+        for site in &network.sites[..losing] {
+            std::fs::remove_dir_all(site.directory.join("values")).unwrap();
+        }
+        assert!(network.check(&Model::of("y")).starts_with("pair y: Version"));
+        assert_eq!(network.check(&Model::of("z")) == "admitted", losing == 1);
+        network.rebuild(&[]);
+        assert_eq!(network.check_all(&["y", "z"].map(Model::of)), ["admitted"; 2]);
+    }
+}

@@ -49,11 +49,7 @@ const WEIGHT_STEP_PEOPLE: f64 = 100.0;
 /// people do not extend to what a rebuild has made of it. The standard policy has tested no trait or
 /// covariate, so none of those vouches for a set of people that it equals.
 pub(crate) fn must_retest(job: &CheckJob, pairs: &Pairs, column: usize, target: Target) -> bool {
-    let spec = match target {
-        Target::Zero => return false,
-        Target::Entry(index) => &job.view.entries[index].entry.spec,
-        Target::Column(index) => &job.columns[index].spec,
-    };
+    let Some(spec) = job.spec_of(target) else { return false };
     if !job.is_strict() && spec.role != Role::Analysed {
         return true;
     }

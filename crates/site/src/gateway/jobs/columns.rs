@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use cofit_core::format::Stored;
 use cofit_core::{Analysis, Columns, Covariate, Digest, Expression, NamedVariant, VariantIndex};
-use cofit_disclosure::checks::{CalledOnY, Column, ColumnSource, Role, checked_columns};
+use cofit_disclosure::checks::{
+    CalledOnY, Column, ColumnSource, Role, checked_columns, counting_options,
+};
 use cofit_phenotypes::columns_with_site_pcs;
 use cofit_protocol::history::Recipe;
 use cofit_protocol::{OnSiteLoss, SeparatedFit};
@@ -220,7 +222,7 @@ impl SiteData {
         )?;
         // The analyst chooses a variant's name, so it must not pass for a registered covariate's.
         for variant in &mut columns.covariates[first..] {
-            variant.name = format!("(variant {})", variant.name);
+            variant.name = Column::name_of_variant(&variant.name);
         }
         let is_registered = |column: &str| {
             let level_of = column.split_once('=').map(|(name, _)| name);
@@ -261,6 +263,10 @@ impl ColumnSource for SiteData {
             self.to_checked(&analysis, self.columns_without(&recipe, left_out).ok()?).ok()
         };
         self.scan(stored, left_out).ok().or_else(without_variants).unwrap_or_default()
+    }
+
+    fn counting_options(&self, recipe: &[u8]) -> Vec<&'static str> {
+        Recipe::from_stored(recipe).map_or(Vec::new(), |it| counting_options(it.model.analysis()))
     }
 
     fn called_on_y(&self) -> Option<&CalledOnY> {

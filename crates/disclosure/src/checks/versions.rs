@@ -1,0 +1,210 @@
+//! The part of the pair check that examines the difference of two versions of a column.
+//!
+//! Two traits are *versions* of one if some site finds them [alike](are_alike). Most people then cancel
+//! when the scans are subtracted. So the others must be at least [`MIN_DIFFERING_PEOPLE`], and must pass
+//! the [share check](super::share) among themselves.
+//!
+//! The first of those rules also applies to a covariate that has been edited, and to the carriers of a
+//! variant on which scans of different people condition.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cofit_core::SecureSum;
+use rayon::prelude::*;
+
+use super::column::Role;
+use super::column_difference::{are_alike, differing_people};
+use super::coverage::repeated_entries;
+use super::digest::ColumnDigest;
+use super::distance::MIN_DIFFERING_PEOPLE;
+use super::evaluate::Evaluator;
+use super::history::Vector;
+use super::job::{CheckJob, Target};
+use super::pair::{Comparer, Pairs};
+use super::share::are_dominated;
+use crate::MIN_SITES;
+use crate::counts::count_sites;
+
+type Pair = (usize, Target);
+
+/// The pairs of a column and a version of it that pass only by consent.
+#[derive(Default)]
+pub(crate) struct IsolatingVersions {
+    /// Those whose difference is nearly one or two sites' own.
+    pub(crate) few_sites: Vec<Pair>,
+    /// Those that differ in too few people, for all that the sites can tell.
+    pub(crate) few_people: BTreeSet<Pair>,
+}
+
+/// What one site finds when it compares two columns.
+#[derive(Clone, Copy, PartialEq)]
+enum Likeness {
+    Unrelated,
+    Alike,
+    /// The values of the earlier column are lost.
+    Unknown,
+}
+
+/// Tests the sorted `columns` against their versions. It takes one round, and up to four more if there are any.
+pub(crate) async fn isolating(
+    job: &CheckJob<'_>,
+    pairs: &Pairs,
+    columns: &[usize],
+    evaluator: &Evaluator<'_>,
+    sum: &mut impl SecureSum,
+) -> IsolatingVersions {
+    let all = columns.iter().flat_map(|&at| job.targets(at).map(move |target| (at, target)));
+    let candidates = Vec::from_iter(all.filter(|&pair| is_candidate(job, pairs, pair)));
+    let is_repeat = |&column: &usize| repeated_entries(job, pairs, column).next().is_some();
+    let repeats = columns.iter().copied().filter(is_repeat).collect();
+    let versions = find(job, candidates, &repeats, evaluator, sum).await;
+    let mut found = IsolatingVersions::default();
+    if versions.is_empty() {
+        return found;
+    }
+    let measured = versions.par_iter().map(|it| measure(job, evaluator, it.pair));
+    let (people, weights): (Vec<i64>, Vec<f64>) = measured.unzip();
+    let (mut weighed, mut mine) = (Vec::new(), Vec::new());
+    for ((version, people), weight) in versions.iter().zip(sum.sum_i64(people).await).zip(weights) {
+        let is_few = (1..MIN_DIFFERING_PEOPLE as i64).contains(&people);
+        if is_few || version.is_evident && version.is_lost {
+            found.few_people.insert(version.pair);
+        } else if version.is_evident && job.columns[version.pair.0].spec.role == Role::Outcome {
+            weighed.push(version.pair);
+            mine.push(weight);
+        }
+    }
+    if !weighed.is_empty() {
+        let dominated = weighed.into_iter().zip(are_dominated(&mine, sum).await);
+        found.few_sites = dominated.filter(|it| it.1).map(|it| it.0).collect();
+    }
+    found
+}
+
+/// A pair of columns that may be versions of one.
+pub(crate) struct Version {
+    pub(crate) pair: Pair,
+    /// Whether some site finds them alike.
+    is_evident: bool,
+    /// Whether some site has lost the earlier one.
+    is_lost: bool,
+}
+
+/// Returns those of the `candidates` that may be versions. It takes up to two rounds.
+///
+/// A column shows nothing new, and has no versions, if some site has it among its `repeats`.
+pub(crate) async fn find(
+    job: &CheckJob<'_>,
+    mut candidates: Vec<Pair>,
+    repeats: &BTreeSet<usize>,
+    evaluator: &Evaluator<'_>,
+    sum: &mut impl SecureSum,
+) -> Vec<Version> {
+    // In this order, each earlier column is read once.
+    candidates.sort_by_key(|&(column, target)| (target, column));
+    let new = Vec::from_iter(candidates.iter().copied().filter(|it| !repeats.contains(&it.0)));
+    let found = new.iter().copied().zip(compare(job, evaluator, &new));
+    let found = BTreeMap::from_iter(found.filter(|it| it.1 != Likeness::Unrelated));
+
+    // The first round has a flag for each column, so that the second needs few for pairs.
+    let columns = BTreeSet::from_iter(candidates.iter().map(|pair| pair.0));
+    let targets = BTreeSet::from_iter(candidates.iter().map(|pair| pair.1));
+    let notable = BTreeSet::from_iter(found.keys().map(|pair| pair.1));
+    let flags = columns.iter().map(|column| repeats.contains(column));
+    let flags = flags.chain(targets.iter().map(|target| notable.contains(target)));
+    let mut totals = count_sites(flags.collect(), sum).await.into_iter();
+    let columns = BTreeSet::from_iter(columns.into_iter().filter(|_| totals.next() == Some(0)));
+    let targets = BTreeSet::from_iter(targets.into_iter().filter(|_| totals.next() > Some(0)));
+    candidates.retain(|(column, target)| columns.contains(column) && targets.contains(target));
+
+    let flags = |pair| [Likeness::Alike, Likeness::Unknown].map(|it| found.get(pair) == Some(&it));
+    let totals = count_sites(candidates.iter().flat_map(flags).collect(), sum).await;
+    let all = candidates.into_iter().zip(totals.chunks(2));
+    let all = all.map(|(pair, it)| Version { pair, is_evident: it[0] > 0, is_lost: it[1] > 0 });
+    all.filter(|it| it.is_evident || it.is_lost).collect()
+}
+
+/// Returns whether the rules for versions apply to a pair, if it is one.
+fn is_candidate(job: &CheckJob, pairs: &Pairs, (column, target): Pair) -> bool {
+    let (own, Some(other)) = (&job.columns[column].spec, job.spec_of(target)) else { return false };
+    let has_same_people = || {
+        let ours = job.people_of(column);
+        let is_same =
+            |theirs| theirs < Target::Column(ours) && pairs.pair(ours, theirs).differs == 0;
+        job.people_in(target).is_some_and(is_same)
+    };
+    let is_comparable = match own.role {
+        Role::Analysed => false,
+        Role::Outcome => other.role == Role::Outcome,
+        _ => own == other && (own.registered || own.is_variant() || has_same_people()),
+    };
+    // Sites outside the job cannot be asked. They are whole groups, which have their own rule.
+    is_comparable
+        && pairs.pair(column, target).counts >= MIN_SITES
+        && pairs.counting_outside_job(target) < MIN_SITES
+}
+
+/// Compares the `pairs`, which are sorted by their targets.
+fn compare(job: &CheckJob, evaluator: &Evaluator, pairs: &[Pair]) -> Vec<Likeness> {
+    let by_target = Vec::from_iter(pairs.chunk_by(|a, b| a.1 == b.1));
+    evaluator.restore(by_target.iter().filter_map(|pairs| match pairs[0].1 {
+        Target::Entry(index) => Some(&job.view.entries[index]),
+        _ => None,
+    }));
+    let prepare = |at| (at, (Comparer::new(job, at), values(job, evaluator, Target::Column(at))));
+    let columns = BTreeSet::from_iter(pairs.iter().map(|pair| pair.0));
+    let columns = BTreeMap::from_iter(columns.into_iter().map(prepare));
+    let compare_all = |pairs: &[Pair]| {
+        let theirs = values(job, evaluator, pairs[0].1);
+        let likeness = |&(column, target): &Pair| {
+            let (comparer, own) = &columns[&column];
+            let is_alike = match own.as_ref().zip(theirs.as_ref()) {
+                _ if !comparer.compare(target)[1] => {
+                    job.columns[column].summary.digests.used != ColumnDigest::ZERO
+                }
+                Some((own, theirs)) => are_alike(own, theirs, evaluator.withdrawn().len()),
+                None if job.stored_digest(target).is_some() => return Likeness::Unknown,
+                None => false,
+            };
+            if is_alike { Likeness::Alike } else { Likeness::Unrelated }
+        };
+        Vec::from_iter(pairs.iter().map(likeness))
+    };
+    by_target.into_par_iter().flat_map_iter(compare_all).collect()
+}
+
+/// Returns the stored values of a column. Those of a conditioning variant are whole numbers of this
+/// site's minor allele, since neither the other allele nor the noise of imputation hides a carrier.
+fn values(job: &CheckJob, evaluator: &Evaluator, target: Target) -> Option<Vector> {
+    let digest = job.stored_digest(target)?;
+    if !job.spec_of(target)?.is_variant() {
+        return evaluator.values.as_ref()?.read(digest).ok();
+    }
+    let dosages = evaluator.stored(digest)?;
+    let analysed = evaluator.stored(job.stored_digest(job.people_in(target)?)?)?;
+    let is_major = dosages.iter().sum::<f64>() > analysed.iter().sum();
+    let minor = |(x, is): (f64, f64)| if is_major { 2.0 * is - x } else { x }.round();
+    Some(Vector::Reals(dosages.into_iter().zip(analysed).map(minor).collect()))
+}
+
+/// Returns in how many of this site's people a pair differs, up to the number that is enough, and the
+/// sum of squares of their differences. Pending withdrawals hide nothing, and a lost column counts as one.
+fn measure(job: &CheckJob, evaluator: &Evaluator, (column, target): Pair) -> (i64, f64) {
+    if !Comparer::new(job, column).compare(target)[1] {
+        return (0, 0.0);
+    }
+    let withdrawn = evaluator.withdrawn();
+    let read = |target| Some(values(job, evaluator, target)?.to_vec(withdrawn.len()));
+    let Some((own, other)) = read(Target::Column(column)).zip(read(target)) else {
+        return (1, 0.0);
+    };
+    // Somebody whom one version leaves out weighs what is expected, so that no total shows their value.
+    let nonzero = || own.iter().chain(&other).filter(|&&x| x != 0.0);
+    let expected = nonzero().map(|x| x * x).sum::<f64>() / nonzero().count() as f64;
+    let square = |at: usize| match own[at] == 0.0 || other[at] == 0.0 {
+        true => expected,
+        false => (own[at] - other[at]).powi(2),
+    };
+    let people = Vec::from_iter(differing_people(&own, &other).filter(|&at| !withdrawn[at]));
+    (people.len().min(MIN_DIFFERING_PEOPLE) as i64, people.into_iter().map(square).sum())
+}

@@ -1,0 +1,15 @@
+# A Cox scan and a few logistic ones showed the case who is alone at risk
+
+**Status.** Open.
+
+**Found by.** [A review of Cox regression](../review-of-cox.md#leaks).
+
+**How it showed.** With a time of three values, two logistic scans gave the first two risk sets' scores. The rest of the Cox score gave 59 of one case's 60 genotypes.
+
+**Cause.** `standard` compares no combinations of traits.
+
+**Fix.** The outlier check holds a scan if a site has at most 20 event times, with two events each on average, and under five people at risk at one. With more times the attack needs as many scans, and remains open.
+
+**Cost.** We simulated 100 traits with events in a tenth of the people at 14 sites. On ages in whole years, a limit of 100 times held 97 at 30,000 people and 100 at 620,000. The limit of 20 held 2 and none. On up to 15 years of follow-up, neither held any.
+
+**Test.** `test_three_scans_do_not_show_the_case_who_is_alone_at_risk`.

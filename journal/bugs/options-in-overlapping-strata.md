@@ -1,0 +1,17 @@
+# Two strata could differ by one carrier among cases, or by one site's term of heterogeneity
+
+**Status.** Open.
+
+**Found by.** [A review of the optional analyses](../review-of-optional-analyses.md#leaks).
+
+**How it showed.** `--case-freq` in everyone and in women showed that one of 15 male cases was a carrier. Two scans' `HET_Q` differed by one site's term.
+
+**Cause.** Each scan withholds its own small counts, but nobody counts within the difference of two.
+
+**Fix.** `--case-freq`, `--coding` or `--heterogeneity` is held if it has run on [a version](few-people-in-other-differences.md) of the trait. Men and women both pass, and everyone and women do not. Scans that differ by whole privacy groups have their own rule.
+
+Homozygotes can still be subtracted across unrelated traits.
+
+**Cost.** A second model of a trait with one of these options needs an approval and the sites' consent, unless it has the same people. It runs at once without the option.
+
+**Test.** `test_an_option_runs_in_men_and_in_women_and_is_then_held_in_everyone`. It replaces the two tests that computed the leaks, since their second scans no longer run.
