@@ -7,11 +7,11 @@ from e2e.cluster import SMALL_GROUPS, Cluster
 from known_issues.study import Study, snps, write_records
 
 
-def with_men(folder):
-    """Every other person is a man. The list ends with variants that women have too."""
-    study = Study(folder, snps(6) + snps(6, "Y", 5_000_000) + snps(6, "MT", 1000), people=600)
-    male = study.table.index % 2 == 0
-    for name, lacking in (("nearly_all", [0]), ("most", range(0, 3000, 4))):
+def with_men(folder, is_male=lambda row: row % 2 == 0, sites=5):
+    """The list ends with variants that women have too."""
+    study = Study(folder, snps(6) + snps(6, "Y", 5_000_000) + snps(9, "MT", 1000), sites, 600)
+    male = is_male(study.table.index)
+    for name, lacking in dict(nearly_all=[0], most=range(0, 3000, 4), not_a=range(600)).items():
         study.table[name] = np.where(male, study.normal(), np.nan)
         study.table.loc[lacking, name] = np.nan
     study.table["of_women"] = np.where(male | (study.table.index % 3 == 0), np.nan, study.normal())
@@ -44,3 +44,11 @@ def test_a_trait_that_one_man_lacks_is_held_only_for_its_rows_on_y(policy, tmp_p
         cluster.wait(held)
         cluster.scan("--pheno", "nearly_all")
         cluster.scan("--pheno", "y")
+
+
+@pytest.mark.parametrize("is_male", [lambda row: row < 2400, lambda row: row % 12 < 11])
+def test_y_is_found_in_cohorts_of_one_sex_or_of_mostly_men(is_male, tmp_path):
+    with Cluster(with_men(tmp_path, is_male, sites=7), tmp_path / "state", SMALL_GROUPS) as cluster:
+        for trait in ("nearly_all", "not_a"):
+            status = cluster.outcome(cluster.submit("--pheno", trait))
+            assert status["state"] == "held" and "chromosome Y" in status["reason"], status

@@ -104,12 +104,7 @@ fn keeps_overlap(job: &CheckJob, column: usize, Consent { approved, other }: Con
         return true;
     };
     let (own, approved) = (own.submission, job.view.entries[approved].variants);
-    let has_overlap = |extent: &Extent| {
-        extent.includes(&own.variants)
-            || approved.is_some_and(|it| {
-                extent.includes(it) || extent.includes(&own.variants.shared_with(it))
-            })
-    };
+    let has_overlap = |extent: &Extent| extent.includes_overlap(&own.variants, approved);
     earlier.id == own.scan.id || other.and_then(|it| it.extent).is_some_and(has_overlap)
 }
 

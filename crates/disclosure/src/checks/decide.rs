@@ -190,16 +190,20 @@ impl Decider<'_> {
             Some(lost) => Err(NoVoters::TooClose(Closeness::Unknown(self.job.earlier(scan, lost)))),
             None => Err(NoVoters::TooClose(closeness)),
         };
-        let on_y = |voters| match distances.on_y.get(&column) {
-            Some(result) if self.votes_in(result).is_none() => fail(result, Closeness::NearOnY),
-            _ => Ok(Some(voters)),
+        let confirm = |voters| {
+            let further =
+                [(&distances.widened, Closeness::Near), (&distances.on_y, Closeness::NearOnY)];
+            let mut results =
+                further.into_iter().filter_map(|(all, how)| Some((all.get(&column)?, how)));
+            let failed = results.find(|(result, _)| self.votes_in(result).is_none());
+            failed.map_or(Ok(Some(voters)), |(result, closeness)| fail(result, closeness))
         };
         let must_retest =
             |target| distance::must_retest(self.job, self.evidence.pairs, column, target);
         let trusted = self.repeats(column).filter(|&target| !must_retest(target));
         let inherited = trusted.filter_map(|target| self.voters_of(target));
         if let Some(voters) = inherited.min_by_key(|voters| voters.0.len()) {
-            return on_y(voters.clone());
+            return confirm(voters.clone());
         }
         // A column has no result only if its scan failed the pair check before another was held.
         let result = distances.of(column).ok_or(NoVoters::Undecided)?;
@@ -211,8 +215,8 @@ impl Decider<'_> {
                 && own.any(|(c, target)| self.evidence.pairs.pair(c, target).is_near())
         };
         match self.votes_in(result) {
-            Some(voters) => on_y(voters),
-            None if has_consent() => on_y(Voters::default()),
+            Some(voters) => confirm(voters),
+            None if has_consent() => confirm(Voters::default()),
             None => fail(result, Closeness::Near),
         }
     }

@@ -124,6 +124,17 @@ impl Extent {
         self.longest.includes(variants) || self.digest == variants.extent().digest
     }
 
+    /// Returns whether it is known to have tested all that `one` scan shares with the `other`, whose
+    /// variants may be unknown.
+    pub(crate) fn includes_overlap(
+        &self,
+        one: &TestedVariants,
+        other: Option<&TestedVariants>,
+    ) -> bool {
+        self.includes(one)
+            || other.is_some_and(|it| self.includes(it) || self.includes(&one.shared_with(it)))
+    }
+
     /// Returns whether the scan tested a variant from `start` on, if it had the list of `variants`.
     pub(crate) fn reaches(&self, start: VariantIndex, variants: &TestedVariants) -> Option<bool> {
         (self.longest.list == variants.list).then_some(self.end > start)

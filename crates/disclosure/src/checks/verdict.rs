@@ -369,7 +369,8 @@ impl fmt::Display for Hold {
             }
             Cause::Distance { column, role, others, closeness: Closeness::NearOnY } => write!(
                 f,
-                "{}{} differs in only a few men from nobody, everyone or earlier scans, so the rows on \
+                "{}{} differs from everyone or from earlier scans in only a few men, or in those of one \
+                 or two sites, so the rows on \
                  chromosome Y could expose them. Limit the scan to the autosomes and X with --region, or {APPROVE}",
                 Check::Distance.heading(),
                 describe_all(column, *role, others),

@@ -128,3 +128,19 @@ fn an_approved_look_up_of_a_near_copy_does_not_release_other_variants() {
     assert_eq!(network.approve(&Model::of("q")), "admitted");
     assert_eq!(network.check(&Model::of("q")), "admitted");
 }
+
+#[test]
+fn an_earlier_look_up_may_not_grow_once_a_set_close_to_it_is_approved() {
+    let mut network = near_traits(0);
+    network.add(
+        "z",
+        |r, site, at| if at >= 700 || site < 3 && at == 0 { f64::NAN } else { r.normal() },
+    );
+    let mut one = network.submission(&Model::of("p"));
+    one.variants = TestedVariants::new(Digest::default(), [3]);
+    assert_eq!(summary(&decide(&mut network, &one).verdict), "admitted");
+    assert_eq!(network.approve(&Model::of("z")), "admitted");
+    assert_eq!(summary(&decide(&mut network, &one).verdict), "admitted");
+    assert_eq!(network.approve(&Model::of("p")), "admitted");
+    assert_eq!(network.check_all(&["p", "z"].map(Model::of)), ["admitted"; 2]);
+}

@@ -12,6 +12,7 @@ mod ballot;
 mod factor;
 mod people;
 mod span;
+mod widened;
 mod y_chromosome;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -110,6 +111,8 @@ pub(crate) struct Distances {
     indices: BTreeMap<usize, usize>,
     /// The results among the people who have calls on Y, for the columns that need one.
     pub(crate) on_y: BTreeMap<usize, Distance>,
+    /// The results of the repeats that have [further variants](widened).
+    pub(crate) widened: BTreeMap<usize, Distance>,
 }
 
 /// The result of the distance check for one column.
@@ -145,10 +148,11 @@ impl Distances {
             Some(y) => y_chromosome::sum(job, pairs, &sets, y, evaluator, values, sum).await?,
             None => BTreeMap::new(),
         };
+        let widened = widened::sum(job, pairs, &sets, evaluator, values, sum).await?;
         if !job.is_strict() {
             let results =
                 people::sum(job, pairs, Comparison::new(&sets, &tested), evaluator, values, sum);
-            return Ok(Self { results: results.await?, indices, on_y });
+            return Ok(Self { results: results.await?, indices, on_y, widened });
         }
         let mut results = Self::vote(job, pairs, &columns, &tested, evaluator, values, sum).await?;
         let is_changed = |&column: &usize| {
@@ -166,7 +170,7 @@ impl Distances {
                 results[indices[&column]] = counted;
             }
         }
-        Ok(Self { results, indices, on_y })
+        Ok(Self { results, indices, on_y, widened })
     }
 
     /// Has the sites vote on the `tested` ones of these `columns`, in at most four rounds.

@@ -350,13 +350,15 @@ impl<'a> Sets<'a> {
         let is_consented = self
             .earlier(column)
             .any(|t| self.job.is_admitted(t) && self.pairs.pair(column, t).is_near());
+        // The pair check has counted the sites at which single sets differ, but only among everyone.
+        let fewest_terms = if self.span.among.is_some() { 1 } else { 2 };
         for &(ref terms, [people, sites]) in &candidates {
             // The further sets then isolate those few people themselves, and may never have been
             // scanned as they are now. So they do not show that the column reveals nothing new.
             let rests_on_change = close.iter().any(|(part, _)| self.adds_changed_sets(terms, part));
             let terms: Vec<Target> = terms.iter().map(|&(term, _)| term).collect();
             let isolates_sites = sites < MIN_SITES && self.is_on_one_site_set(column, &terms);
-            if people < MIN_DIFFERING_PEOPLE || terms.len() > 1 && isolates_sites {
+            if people < MIN_DIFFERING_PEOPLE || terms.len() >= fewest_terms && isolates_sites {
                 is_far &= people == 0 && is_consented;
                 may_pass_alone &= !terms.iter().all(|&t| self.job.is_admitted(t));
                 let may_combine = |&term: &Target| self.pairs.changes.may_combine(self.job, term);

@@ -49,7 +49,7 @@ pub(crate) struct Span {
     pub(super) factor: Arc<Factor>,
     /// The history's columns that are missing, since neither the disk nor the site's files give them.
     pub(super) lost: BTreeSet<ColumnDigest>,
-    among: Among,
+    pub(super) among: Among,
 }
 
 impl Span {

@@ -1,7 +1,8 @@
 //! Finds the people who have calls on chromosome Y.
 //!
 //! A store has no sexes, and a gateway knows only that Y comes after X, before the mitochondrial genome.
-//! So the sites read some of those variants, and take for Y the ones at which many people have no call.
+//! So the first variants after X show who the men are. Later ones count too, since not every site has the
+//! first, unless they are called in nearly all of some site's other people.
 
 use cofit_core::SecureSum;
 use cofit_disclosure::checks::CalledOnY;
@@ -10,9 +11,11 @@ use super::site_job::read_dosages;
 use super::{DeclineReason, GatewayState, VerifiedScan};
 use crate::gateway::worker_pool::SiteManifest;
 
-/// The most variants that are read.
-const MAX_SAMPLED_VARIANTS: usize = 64;
-/// A variant is taken to be on Y if some site has calls of it, but for no more than this share of its people.
+/// How many of the first variants after X are read.
+const FIRST_VARIANTS: usize = 5;
+/// The most evenly spaced variants that are read after those.
+const MAX_LATER_VARIANTS: usize = 59;
+/// A variant is not on Y if over this share of the people who lack the first ones have a call of it.
 const MAX_CALL_RATE: f64 = 0.9;
 
 /// Returns who has calls on Y, in one round. It returns `None` at every site if none of the `scans` can
@@ -38,21 +41,26 @@ pub(super) async fn called_on_y(
     };
     let census = &scan.freeze.record.eligibility;
     let beyond = (start(scan)..manifest.variants).filter(|&variant| census.carried_widely(variant));
-    let step = beyond.clone().count().div_ceil(MAX_SAMPLED_VARIANTS).max(1);
+    let later = beyond.clone().skip(FIRST_VARIANTS);
+    let step = later.clone().count().div_ceil(MAX_LATER_VARIANTS).max(1);
     let mut variants = Vec::new();
-    for variant in beyond.step_by(step) {
+    for variant in beyond.take(FIRST_VARIANTS).chain(later.step_by(step)) {
         let dosages = read_dosages(site, manifest, variant).await?;
         variants.push(Vec::from_iter(dosages.iter().map(|dosage| !dosage.is_nan())));
     }
     if variants.is_empty() {
         return Ok(None);
     }
-    let is_partly_called = |called: &Vec<bool>| {
-        let count = called.iter().filter(|&&is| is).count();
-        i64::from(count > 0 && count as f64 <= MAX_CALL_RATE * called.len() as f64)
+    let men = mostly_called(&variants[..variants.len().min(FIRST_VARIANTS)]);
+    let is_called_in_others = |called: &Vec<bool>| {
+        let others = || called.iter().zip(&men).filter(|it| !it.1);
+        i64::from(
+            others().filter(|it| *it.0).count() as f64 > MAX_CALL_RATE * others().count() as f64,
+        )
     };
-    let votes = sum.sum_i64(variants.iter().map(is_partly_called).collect()).await;
-    let on_y = Vec::from_iter(variants.into_iter().zip(votes).filter(|it| it.1 > 0).map(|it| it.0));
+    let votes = sum.sum_i64(variants.iter().map(is_called_in_others).collect()).await;
+    let on_y =
+        Vec::from_iter(variants.into_iter().zip(votes).filter(|it| it.1 == 0).map(|it| it.0));
     Ok((!on_y.is_empty()).then(|| CalledOnY { start: start(scan), people: mostly_called(&on_y) }))
 }
 
