@@ -715,6 +715,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A consortium whose members had changed under 0.1.0 could not scan after the upgrade](upgrade-after-members-changed.md)
 - [The upgrade confirms flipped A/T SNPs, and declines sound stores](upgrade-assumes-forward-strand.md)
 - [A scan that was approved just before an upgrade loses the notice of its approval](upgrade-loses-approval-notice.md)
+- [After an upgrade and a rebuild, a repeat gave one person's genotypes](upgrade-moves-one-person.md)
 - [A charter of 0.1.0 with two sites did not load](upgrade-of-two-sites.md)
 - [Consents that 0.2.0 had used stayed valid after the upgrade](used-consent-outlives-upgrade.md)
 - [A VCF that is cut between records is imported](vcf-cut-between-records.md)

@@ -47,8 +47,8 @@ def add_columns(site, table):
     table["uneven"] = (random.random(people) < (0.3 if site == "site02" else 0.1)).astype(int)
     table["even"] = np.arange(people) % 5 // 4
     table["lacked"] = np.nan if site == "site02" else table["even"]
-    table["few"] = np.where(np.arange(people) < 5, "yes", "no")
-    table["mostly_male"] = np.where(np.arange(people) < 4, "F", "M")
+    table["few"] = np.where(np.arange(people) < 10, "yes", "no")
+    table["mostly_male"] = np.where(np.isin(np.arange(people), range(1, 10)), "F", "M")
     return table
 
 
@@ -213,7 +213,7 @@ def test_each_option_is_put_to_admission(guarded, plain_rows):
     ]:
         status, state = ending(guarded, model), "refused" if model.condition else "held"
         assert (status["state"], status["published"]) == (state, 0), (model, status)
-    # Only the strict policy holds a set of people that omits 25 at several sites.
+    # Only the strict policy holds a set of people that omits 50, with ten cases, at several sites.
     omits_few = Model("even", stratum="few=no")
     for model in [Model("even", males="sex=1"), Model("disease", offsets="step1"), omits_few]:
         assert ending(guarded, model)["state"] == "complete"

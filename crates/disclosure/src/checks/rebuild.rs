@@ -67,7 +67,8 @@ pub async fn rebuild(
     evaluator.values.as_ref().map(Values::check_writes).transpose()?;
     let changed =
         entries.iter().zip(recomputed.iter().zip(&edits)).filter(|&(known, (&digest, &edit))| {
-            known.current != digest || known.is_emptied != (edit == Edit::Emptied)
+            known.current != digest
+                || (known.last_edit == Some(Edit::Emptied)) != (edit == Edit::Emptied)
         });
     let changed_here: BTreeSet<String> =
         changed.map(|(known, _)| known.entry.spec.name.clone()).collect();
@@ -93,6 +94,7 @@ pub async fn rebuild(
         Event::Rebuild { request, accepted, without_consent, carried_over: postponed.is_empty() };
     let mut body = Body::new(consortium, history.next_number(), event);
     let mut part = enter_scans(consortium, &evaluator, &present, &mut body, sum).await?;
+    part.has_reread_sets = consent || !has_changed;
     if consent {
         part.stays_approved = stays_approved;
         part.edits = edits;

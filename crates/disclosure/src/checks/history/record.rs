@@ -127,6 +127,8 @@ pub(crate) struct PrivatePart {
     pub(crate) extents: Vec<Extent>,
     /// For each digest of `recomputed` in turn, how its column was edited. Releases up to 0.3.0 wrote none.
     pub(crate) edits: Vec<Edit>,
+    /// Whether this is a rebuild since release 0.3.0, after which the site had no change left to accept.
+    pub(crate) has_reread_sets: bool,
 }
 
 /// How a column has changed between two rebuilds, apart from withdrawals.
@@ -140,6 +142,9 @@ pub(crate) enum Edit {
     /// The files now give it for nobody, as when a column has been renamed. The digest is that of its
     /// earlier values, and a column of zeros counts as the same too.
     Emptied,
+    /// An earlier release recorded this set of people, and this one finds a few others in the files. The
+    /// cause may be the upgrade rather than an edit, so the set keeps its people from now on.
+    Pinned,
 }
 
 impl Stored for HistoryRecord {
@@ -252,6 +257,7 @@ mod tests {
             stays_approved: vec![true; if full { 200 * 200 } else { 0 }],
             variants: [(0, TestedVariants::new(Digest::default(), (0..9000).step_by(2)))].into(),
             extents: vec![TestedVariants::new(Digest::default(), 0..9000).extent(); 300],
+            has_reread_sets: full,
             edits: vec![Edit::Any; if full { 200 * 200 } else { 0 }],
         };
         let [empty, full] = [false, true].map(|full| part(full).seal(&[1; 32], me, &body(1), 200));

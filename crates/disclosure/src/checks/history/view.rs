@@ -24,6 +24,8 @@ pub(crate) struct View<'a> {
     pub(crate) withdrawals_in_ledger: bool,
     /// Whether the site cannot decrypt a part, and has accepted no rebuild since.
     pub(crate) needs_rebuild: bool,
+    /// Whether a rebuild has settled which sets of earlier releases are [pinned](Edit::Pinned).
+    pub(crate) has_reread_sets: bool,
 }
 
 /// A site's consent to the difference between two columns. It names entries rather than digests, so it
@@ -59,8 +61,8 @@ pub(crate) struct Known<'a> {
     pub(crate) extent: Option<&'a Extent>,
     /// Whether the current values may differ from those that were scanned by more than withdrawals.
     pub(crate) is_edited: bool,
-    /// Whether the last rebuild found the column [emptied](Edit::Emptied).
-    pub(crate) is_emptied: bool,
+    /// What the last rebuild found, unless none since release 0.3.0 has examined the column.
+    pub(crate) last_edit: Option<Edit>,
     /// Whether this site knows that the entry's record is in the ledger.
     pub(crate) is_in_ledger: bool,
     /// Whether another record has the same number, so that neither was checked against the other.
@@ -70,7 +72,7 @@ pub(crate) struct Known<'a> {
 impl<'a> Known<'a> {
     /// Returns the digests under which a column counts as the same as this one.
     pub(crate) fn versions(&self) -> impl Iterator<Item = ColumnDigest> {
-        let zero = self.is_emptied.then_some(ColumnDigest::ZERO);
+        let zero = (self.last_edit == Some(Edit::Emptied)).then_some(ColumnDigest::ZERO);
         self.original.map(|digests| digests.used).into_iter().chain(self.rebuilt).chain(zero)
     }
 
@@ -115,6 +117,7 @@ impl<'a> View<'a> {
             withdrawals: None,
             withdrawals_in_ledger: false,
             needs_rebuild: false,
+            has_reread_sets: false,
         };
         let mut ranges = BTreeMap::new();
         for same_number in records.chunk_by(|a, b| a.1.body.number == b.1.body.number) {
@@ -144,7 +147,7 @@ impl<'a> View<'a> {
                         extent: (opened.part.as_ref())
                             .and_then(|part| part.extents.get(entry.scan?)),
                         is_edited: false,
-                        is_emptied: false,
+                        last_edit: None,
                         is_in_ledger,
                         is_forked,
                     });
@@ -166,6 +169,7 @@ impl<'a> View<'a> {
                 view.needs_rebuild = true;
                 continue;
             };
+            view.has_reread_sets |= part.has_reread_sets;
             if let Some(withdrawals) = &part.withdrawals {
                 (view.withdrawals, view.needs_rebuild) = (Some(&withdrawals[..]), false);
                 view.withdrawals_in_ledger = history.is_in_ledger(id);
@@ -175,15 +179,15 @@ impl<'a> View<'a> {
                 let mut entries = ranges.get(record).cloned().unwrap_or_default();
                 for &digest in digests {
                     let stays = stays_approved.next() == Some(&true);
-                    let edit = edits.next().copied().unwrap_or(Edit::Any);
+                    let edit = edits.next().copied();
                     let Some(at) = entries.next() else { continue };
-                    if edit == Edit::VoidsConsents {
+                    if edit == Some(Edit::VoidsConsents) {
                         view.consents.retain(|it| it.approved != at && it.other != Some(at));
                     }
                     let known = &mut view.entries[at];
-                    known.is_emptied = edit == Edit::Emptied;
-                    known.is_edited |=
-                        matches!(edit, Edit::Any | Edit::VoidsConsents) && digest != known.current;
+                    known.last_edit = edit;
+                    known.is_edited |= matches!(edit, None | Some(Edit::Any | Edit::VoidsConsents))
+                        && digest != known.current;
                     (known.rebuilt, known.current) = (digest.or(known.rebuilt), digest);
                     known.approved = if stays { digest } else { known.approved };
                 }

@@ -1,0 +1,27 @@
+"""The first rebuild after an upgrade does not let a repeat differ from its scan in a few people."""
+
+import pytest
+from disclosure.cohort import edit
+
+from .consortia import stored_consortium
+from .fixture import BUILDS
+
+
+@pytest.mark.parametrize("is_first, state", [(True, "held"), (False, "complete")])
+def test_only_a_later_rebuild_takes_one_person_fewer_for_an_edit(is_first, state, tmp_path):
+    """No site can tell this edit from a filter that the new release reads differently."""
+
+    def drop_one_woman(table):
+        table.loc[table.sex.idxmax(), "sex"] = 1
+
+    with stored_consortium(BUILDS / "0.3.0/standard.tar.xz", tmp_path) as cluster, cluster:
+        if not is_first:
+            cluster.rebuild()
+        edit(cluster, "b", drop_one_woman)
+        for _ in range(2):
+            cluster.rebuild()
+        repeat = cluster.submit("--pheno", "rint(weight)", "--stratum", "sex=2")
+        assert cluster.outcome(repeat)["state"] == state
+        if is_first:
+            cluster.approve(repeat)
+            cluster.wait(repeat)
