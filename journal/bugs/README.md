@@ -28,6 +28,7 @@ They also list some that have no page.
 - [`local up` cannot remove a site once another has deleted its imported files](local-removal-needs-all-files.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
 - [Analysts do not follow the only coordinator to a new address](moved-coordinator-strands-analysts.md)
+- [A copied file blocks freezes at a site whose earlier store lacks another](new-date-blocks-freezes.md)
 - [A site on an old disk may not recover its charter](old-disk-cannot-connect.md)
 - [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)
 - [A scan can fail as "cannot be fitted accurately" if a site's only case has a code for missing values](only-case-has-a-code.md)
@@ -291,6 +292,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [After a site leaves, a repeated scan gives its own sums](former-site-exposed.md)
 - [After a site leaves, scans of its group are held for good](former-site-holds-group.md)
 - [The replicated ledger is never founded if the founder's disk is lost before the first copy](founders-disk-lost.md)
+- [A freeze misses the new files of a stopped worker](freeze-misses-stopped-worker.md)
 - [A freeze can be published without one of its documents](freeze-outlives-its-document.md)
 - [A freeze pins old or mixed genotypes after a site's files change](freeze-pins-old-or-mixed-genotypes.md)
 - [A freeze compares no strands if no node names the list](freeze-skips-strands.md)

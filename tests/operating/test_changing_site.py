@@ -71,6 +71,16 @@ def test_a_stand_in_does_not_hide_a_worker_with_corrected_ids(start):
     assert "workers hold different versions" in str(site.freeze())
 
 
+def test_a_stand_in_does_not_hide_the_new_files_of_a_stopped_worker(start):
+    site = start("both")
+    site.correct_ids()
+    site.cluster.kill(WORKERS[1])
+    site.deliver(WORKERS[1])
+    until(lambda: "others read them from" in site.cluster.log(GATEWAY), "a stand-in")
+    until(lambda: "not ready" not in str(site.freeze()), "the site to be ready")
+    assert "shards is stopped" in str(site.freeze())
+
+
 def test_new_settings_need_a_restart(start):
     site = start("shared")
     site.exclude_another()

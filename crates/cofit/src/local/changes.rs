@@ -160,7 +160,7 @@ impl LocalCluster {
             ensure!(found.is_some() || array.is_none(), switched("genotypes", "only an array"));
             let Some(files) = found else {
                 let before = genotypes.clone();
-                genotypes.exclude = followed(&genotypes.exclude);
+                genotypes.exclude = followed(&genotypes.exclude).or(before.exclude.clone());
                 find_declarations(&folder)?.into_iter().for_each(|found| genotypes.declare(found));
                 let is_new = *genotypes != before;
                 config.store_importer()?.as_deref().map(needs_import).transpose()?;

@@ -262,3 +262,23 @@ fn the_forward_strand_is_implied_only_for_a_store_without_a_source() {
     site.remove("store/imported-from");
     assert_eq!(site.importer().differing_chromosomes().unwrap().0, ["2"]);
 }
+
+#[test]
+fn a_dropped_exclusion_is_noticed_beside_a_removed_file() {
+    let site = Site::imported();
+    site.write("exclude", "w\n");
+    site.importer().excluding(Some(site.at("exclude")), false).import_if_stale().unwrap();
+    site.remove("chr1.bed");
+    assert_irreplaceable(&site.importer(), "`exclude`");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "only a date has changed")]
+fn an_earlier_store_that_lacks_a_file_is_current_after_another_was_copied() {
+    let site = Site::imported();
+    site.remove("store/imported-from");
+    site.remove("chr1.bed");
+    fs::File::open(site.at("chr2.bed")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    assert_eq!(kept_state(&site.importer()), StoreState::Current, "only a date has changed");
+}

@@ -143,10 +143,10 @@ impl StoreInputs<'_> {
         if let Some(list) = list {
             if list.annotated_digest() != earlier.list {
                 return named(variant_list);
-            } else if let Some(file) = exclude.as_ref().filter(|file| !is_gone(file))
+            } else if exclude.as_ref().is_none_or(|file| !is_gone(file))
                 && self.settings.excluded(&list)? != earlier.excluded
             {
-                return named(file);
+                return exclude.as_ref().map_or(Ok(Some("`exclude`".into())), named);
             }
         }
         // Only a file that the import read can have been removed since. Another is a new setting.

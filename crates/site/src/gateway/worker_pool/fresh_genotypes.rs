@@ -21,6 +21,10 @@ const GATEWAY_DISAGREES: &str = "the site's gateway and its workers hold differe
     its genotypes; give every machine the same files, list, declarations and exclusions, and restart \
     the nodes that had others";
 
+/// What a site says while others read a shard from their own files, which may be older than its worker's.
+const SHARD_IS_ABSENT: &str = "the worker of one of its shards is stopped or hung, so its files cannot \
+    be compared; start it, or that shard on another machine";
+
 /// A worker that was turned away counts as stopped after this time. It tries again every second, and
 /// the margin is a choice.
 const MAX_REJOIN_PAUSE: Duration = Duration::from_secs(10);
@@ -77,13 +81,16 @@ impl WorkerPool {
         }
         let (before, (reply, answers)) = (self.known_manifest(), oneshot::channel());
         drop(self.events.send(PoolEvent::CheckStores(reply)));
-        for answer in or_pending(answers.await.ok()).await {
+        let (answers, has_stand_ins) = or_pending(answers.await.ok()).await;
+        for answer in answers {
             let Ok(answer) = answer.await else { return Ok(None) };
             answer
                 .map_err(|problem| format!("a worker, which its gateway's log names, {problem}"))?;
         }
         if *self.has_disagreement.borrow() || self.joining.turned_away.any() {
             return Err(WORKERS_DISAGREE.into());
+        } else if has_stand_ins {
+            return Err(SHARD_IS_ABSENT.into());
         }
         Ok(self.known_manifest().filter(|now| before.is_some_and(|before| before == *now)))
     }

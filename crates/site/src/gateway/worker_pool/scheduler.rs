@@ -62,7 +62,8 @@ pub(super) enum PoolEvent {
     /// A job wants the genotypes that pass this test, if the workers can read all of them.
     Prefer(ManifestTest, oneshot::Sender<Option<Arc<SiteManifest>>>),
     /// A freeze wants every worker to compare its store with its inputs, and gets a receiver of each answer.
-    CheckStores(oneshot::Sender<Vec<oneshot::Receiver<Result<(), String>>>>),
+    /// It also learns whether any worker stands in for an absent one.
+    CheckStores(oneshot::Sender<(Vec<oneshot::Receiver<Result<(), String>>>, bool)>),
 }
 
 /// Owns the task queue and the state of every connected worker.
@@ -224,11 +225,9 @@ impl Scheduler {
             PoolEvent::CheckStores(reply) => {
                 self.last_id += 1;
                 let request = RequestId(self.last_id);
-                drop(
-                    reply.send(
-                        self.workers.values_mut().map(|it| it.check_store(request)).collect(),
-                    ),
-                );
+                let answers = self.workers.values_mut().map(|it| it.check_store(request)).collect();
+                let has_stand_ins = self.workers.values().any(|it| !it.stands_in_for.is_empty());
+                drop(reply.send((answers, has_stand_ins)));
             }
         }
     }
