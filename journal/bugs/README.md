@@ -378,6 +378,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Three kinds of variant list were misread after the fix for quotes](lists-of-names-misread.md)
 - [A copy of a local cluster writes to the original](local-copy-writes-original.md)
 - [A local site that returns or is renamed forgets its withdrawals](local-site-forgets-withdrawals.md)
+- [`local up` hangs after the folder of a refused site is removed](local-up-hangs-after-removal.md)
 - [`local up` goes on with old sample ids if another input is absent](local-up-ignores-corrected-ids.md)
 - [`local up --ledger URL` is ignored for an existing cluster](local-up-ignores-ledger.md)
 - [`cofit local up` kept a freeze that had not compared the strands](local-up-keeps-unchecked-freeze.md)

@@ -1,6 +1,6 @@
 # `local up` cannot remove a site once another has deleted its imported files
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** Not recorded.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `change_sites` looks for the input files of every remaining site, although their stores would do.
 
-**Fix.** None yet. It could look only at the sites that join.
+**Fix.** It looks for files only if a site joins.
 
-**Test.** `test_a_site_can_be_removed_after_another_has_deleted_its_imported_files` is expected to fail.
+**Test.** `tests/operating/test_local_removals.py`.

@@ -29,17 +29,3 @@ def test_a_renamed_site_with_one_sample_fewer_keeps_its_withdrawals(start, tmp_p
         assert "name its folder a again" in refusal.stderr
     else:
         require(people() != 1199, "two people who have withdrawn are analysed")
-
-
-@known_issue("a removal needs the files of every remaining site")
-def test_a_site_can_be_removed_after_another_has_deleted_its_imported_files(start, tmp_path):
-    study = Study(tmp_path, sites=4)
-    cluster = start(study.write())
-    cluster.down()
-    study.file("genotypes.vcf.gz").unlink()
-    (study.data / "sites/d").rename(tmp_path / "away")
-    try:
-        cluster.up()
-    except Failed as refusal:
-        require("has no genotypes" not in refusal.stderr, refusal.stderr)
-        raise

@@ -1,6 +1,7 @@
 //! Lets sites join and leave a local cluster, as their folders appear in and vanish from its data.
 
-use std::path::Path;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use cofit_core::SiteSet;
@@ -36,7 +37,8 @@ impl LocalCluster {
 
     fn change_sites(&mut self, present: &SiteSet, known: &SiteSet, args: &UpArgs) -> Result<()> {
         let data = self.node_list.data.clone();
-        let sites = find_sites(&data)?;
+        // A removal needs no genotype files, which the other sites may have deleted.
+        let sites = if present.is_subset(known) { Vec::new() } else { find_sites(&data)? };
         let model = self.panel_model()?;
         let leaving: SiteSet = known.difference(present).cloned().collect();
         let new: Vec<_> =
@@ -82,6 +84,9 @@ impl LocalCluster {
             eprintln!("the charter now has the sites {}", amended.site_set());
             Ok(amended)
         })?;
+        let earlier = self.leaving_gateways().into_iter().map(|it| format!("{}\n", it.name));
+        let names = leaving.iter().map(|site| format!("{site}-gateway\n")).chain(earlier);
+        cofit_core::durable::write(&self.leaving_path(), String::from_iter(names).as_bytes())?;
         self.retain_sites(present)?;
         config::write(&self.directory.join("nodes.toml"), &self.node_list)
     }
@@ -111,10 +116,17 @@ impl LocalCluster {
     /// their copies until it has published their removal, for which the next freeze waits.
     pub(super) fn leaving_gateways(&self) -> Vec<LocalNode> {
         let frozen = self.last_freeze().into_iter().flat_map(|last| last.stores.into_keys());
-        frozen
+        let noted = std::fs::read_to_string(self.leaving_path()).unwrap_or_default();
+        BTreeSet::from_iter(frozen.chain(noted.lines().map(String::from)))
+            .into_iter()
             .filter(|name| self.node_list.nodes.iter().all(|node| node.name != *name))
             .map(|name| LocalNode { name, role: NodeRole::Gateway, site: None })
             .collect()
+    }
+
+    /// Returns the file that names those gateways, since a site can join and leave between freezes.
+    pub(super) fn leaving_path(&self) -> PathBuf {
+        self.directory.join("leaving")
     }
 
     /// Stops and forgets the nodes of all other sites.

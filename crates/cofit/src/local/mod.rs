@@ -304,6 +304,7 @@ impl LocalCluster {
                 overview.sites.len()
             );
         }
+        std::fs::remove_file(self.leaving_path()).ok();
         self.stop_nodes(&leaving)
     }
 
