@@ -47,6 +47,9 @@ const DESIGN_PAUSE: Duration = Duration::from_millis(50);
 /// that need it are declined.
 const MAX_CHUNK_FAILURES: u32 = 4;
 
+/// Receives what one worker finds wrong with its store, if anything.
+type StoreVerdict = oneshot::Receiver<Result<(), String>>;
+
 /// An input to the scheduler.
 pub(super) enum PoolEvent {
     /// A job has submitted tasks.
@@ -63,7 +66,7 @@ pub(super) enum PoolEvent {
     Prefer(ManifestTest, oneshot::Sender<Option<Arc<SiteManifest>>>),
     /// A freeze wants every worker to compare its store with its inputs, and gets a receiver of each answer.
     /// It also learns whether any worker stands in for an absent one.
-    CheckStores(oneshot::Sender<(Vec<oneshot::Receiver<Result<(), String>>>, bool)>),
+    CheckStores(oneshot::Sender<(Vec<StoreVerdict>, bool)>),
 }
 
 /// Owns the task queue and the state of every connected worker.
