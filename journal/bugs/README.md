@@ -25,7 +25,6 @@ They also list some that have no page.
 - [Scans with a site that left under 0.1.0 do not export at first](former-sites-scans-need-old-charter.md)
 - [A frozen coordinator blocks the others of an embedded ledger](frozen-coordinator-blocks-others.md)
 - [A key that is installed while its node is stopped is used at once](key-installed-while-stopped.md)
-- [`local up` cannot remove a site once another has deleted its imported files](local-removal-needs-all-files.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
 - [Analysts do not follow the only coordinator to a new address](moved-coordinator-strands-analysts.md)
 - [A copied file blocks freezes at a site whose earlier store lacks another](new-date-blocks-freezes.md)
@@ -45,12 +44,10 @@ They also list some that have no page.
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
 - [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
-- [A scan that is planned without a withdrawn person fails for that person](stale-stop-note.md)
 - [A study's dry run admits rows that are then held](study-dry-run-misses-holds.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
-- [Two Cox scans whose times rank a few people differently show one person's genotypes](two-cox-times-show-one-person.md)
 - [A variant's carrying sites are not counted for combinations of columns, or for offsets](variant-counts-miss-combinations.md)
 - [A scan in which 0.2.0 published a variant twice does not export](variant-published-twice-earlier.md)
 
@@ -80,8 +77,8 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Two scans can differ by the one absent site that has a variant](absent-sites-hold-variant.md)
 - [Accepting a loss made a damaged hash permanent](accepted-loss-seals-damage.md)
 - [One submission can fill every gateway](admission-fills-gateway.md)
-- [Admissions waited for the PCs of a rebuild or of a study's dry run](admissions-wait-for-site-pcs.md)
 - [A site that recomputes its sets of people loses those of conditional scans](admission-forgets-conditional-scans.md)
+- [Admissions waited for the PCs of a rebuild or of a study's dry run](admissions-wait-for-site-pcs.md)
 - [Analysts did not keep later editions of the charter](analysts-forget-later-editions.md)
 - [An analyst's position has no effect once its signer's key is revoked](analysts-position-of-revoked-key.md)
 - [A list made without `--ref` can have every deletion as an insertion](anchor-keeps-reversed-deletions.md)
@@ -220,7 +217,6 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Approvals of the distance check that 0.2.0 recorded outlive their data](earlier-distance-approvals.md)
 - [A logistic scan that 0.2.0 planned went on from an unchecked null fit](earlier-logistic-plan-goes-on.md)
 - [A look-up that ran before an approved scan can be widened to the genome](earlier-look-up-widens.md)
-- [A scan waits for the erased values of somebody who has withdrawn](erased-withdrawal-stalls-scan.md)
 - [A scan went on with the wrong people after an upgrade](earlier-plan-keeps-wrong-people.md)
 - [An unfinished scan of the build 46b0dc8 goes on without the rule for offsets](earlier-plan-lacks-offset-rule.md)
 - [A reduced scan of an earlier build blames a site that edited nothing](earlier-reduced-scan-blames-site.md)
@@ -238,6 +234,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A file without rows verified, and the web server sent such files](empty-file-verifies.md)
 - [Copying `ledger.sqlite` back could delete its log](empty-ledger-file-deletes-log.md)
 - [A proxy or an etcd variable in the shell kept a member of the ledger from returning](environment-stops-member.md)
+- [A scan waits for the erased values of somebody who has withdrawn](erased-withdrawal-stalls-scan.md)
 - [Terminal escapes in a model rewrote the approver's listing](escapes-rewrite-listing.md)
 - [Every plan of a scan of X waited for the site's workers](every-plan-needs-workers.md)
 - [`exclude.txt` is ignored at a site that imputes](exclude-ignored-when-imputing.md)
@@ -377,6 +374,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [`--traits` and `--extract` failed on a pipe](lists-from-a-pipe.md)
 - [Three kinds of variant list were misread after the fix for quotes](lists-of-names-misread.md)
 - [A copy of a local cluster writes to the original](local-copy-writes-original.md)
+- [`local up` cannot remove a site once another has deleted its imported files](local-removal-needs-all-files.md)
 - [A local site that returns or is renamed forgets its withdrawals](local-site-forgets-withdrawals.md)
 - [`local up` hangs after the folder of a refused site is removed](local-up-hangs-after-removal.md)
 - [`local up` goes on with old sample ids if another input is absent](local-up-ignores-corrected-ids.md)
@@ -395,6 +393,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Under `standard`, a lost set of people counts as far from every other](lost-set-counts-as-far.md)
 - [A file or panel with the major allele first loses some sound indels](major-first-loses-indels.md)
 - [A site loses a sound SNP whose third allele is the major one](major-third-allele-costs-snp.md)
+- [`--males sex=1` takes a site's men for women if it writes `M` and `F`](males-under-another-label.md)
 - [A keeper counts for batches that it lacks, if its mark is beyond the ledger's head](mark-beyond-head.md)
 - [After a flipped bit in its write-ahead log, a keeper can claim batches that it lacks](mark-outlasts-bodies.md)
 - [A site that was lost for declining never rejoined](mended-site-never-rejoins.md)
@@ -601,7 +600,6 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A credible set drops a variant that does not converge](set-drops-unconverged-variant.md)
 - [A site that had settled was said to keep reconnecting](settled-site-called-reconnecting.md)
 - [The check of sex goes by a column's name](sex-check-goes-by-name.md)
-- [Two site covariates could together mark one person](site-covariates-mark-one-person.md)
 - [The comparison of the sexes declined a sound X, and missed halved males](sexes-compared-wrongly.md)
 - [Halved males passed where the sexes were labelled `Man` and `Kvinna`](sexes-in-another-language.md)
 - [A code that several covariates share makes them count as collinear](shared-code-drops-covariates.md)
@@ -615,6 +613,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [One of two simultaneous amendments was lost](simultaneous-amendments-lost.md)
 - [A site's wrong clock ends every new scan within seconds](site-clock-ends-scans.md)
 - [A site with a coded covariate recomputed a separation for the wrong people](site-code-wrong-people.md)
+- [Two site covariates could together mark one person](site-covariates-mark-one-person.md)
 - [A site of five people failed a logistic scan with `--site-pcs`](site-pc-taken-for-vast.md)
 - [The site timeout never fired, or fired for a sound site](site-timeout-counts-other-work.md)
 - [Three sites that leave are not counted at each variant](sites-that-leave-together.md)
@@ -641,6 +640,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A coordinator that runs no scan goes on reporting a past fault of the ledger](stale-ledger-error.md)
 - [A stale .pvar is preferred to the .pvar.zst beside it](stale-pvar-preferred.md)
 - [A spare shard with old genotypes was frozen in](stale-shard-frozen.md)
+- [A scan that is planned without a withdrawn person fails for that person](stale-stop-note.md)
 - [A worker with older files makes the gateway delete a running scan's columns](stale-worker-deletes-columns.md)
 - [A worker with older files keeps a site if it lacks somebody who has withdrawn](stale-worker-doubts-withdrawal.md)
 - [A worker with older files takes a site over in the middle of a scan](stale-worker-takes-over-mid-scan.md)
@@ -663,6 +663,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A stratum that equals an earlier covariate skips the distance check](stratum-equals-covariate.md)
 - [Other samples' HDS in a BCF from plink2 halves males](stray-hds-in-plink2-bcf.md)
 - [Participants' values stay in `history_dir` after `strict` is amended to `none`](strict-values-outlive-policy.md)
+- [A study's cells slip into an empty last column](study-cells-slip.md)
 - [An analyst remembers no position for a printed id](submit-keeps-no-position.md)
 - [A submission of several traits stopped halfway and named no scan](submit-stops-halfway.md)
 - [`synth --store` replaces a real store](synth-replaces-store.md)
@@ -689,6 +690,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [`cofit traits` hangs on one site's hung file system](traits-hangs.md)
 - [`cofit traits` always fails for a site with a wide phenotype file](traits-of-wide-file.md)
 - [A true label that both files have is dropped as a code](true-label-dropped-as-code.md)
+- [Two Cox scans whose times rank a few people differently show one person's genotypes](two-cox-times-show-one-person.md)
 - [Two tests of input files checked too little](two-input-tests-too-weak.md)
 - [A scan of two sites was lost once a third had joined under 0.1.0](two-site-scan-dropped-after-join.md)
 - [A charter of two sites lost its disclosure checks unasked](two-sites-lose-checks-unasked.md)

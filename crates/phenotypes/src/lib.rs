@@ -60,4 +60,5 @@ pub use model::{
 };
 pub use resolve::{resolve_model, resolve_model_again, resolve_model_counting_sites};
 pub use table::{PhenotypeTable, TableCopy, TableError, ValueProblem};
+pub use text::decode as decode_text;
 pub use traits::{OwnTraits, TraitKind, TraitSummary, list_traits};

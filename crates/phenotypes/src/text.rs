@@ -32,9 +32,12 @@ pub(crate) fn is_gzipped(bytes: &[u8]) -> bool {
 
 /// Returns the text in `bytes`, with line feeds for line ends and without byte-order marks.
 ///
-/// The bytes may be compressed with gzip, and in UTF-8, UTF-16 or Windows-1252. It is an error if they
-/// are cut short in a way that shows, or are not text.
-pub(crate) fn decode(bytes: Vec<u8>) -> io::Result<String> {
+/// The bytes may be compressed with gzip, and in UTF-8, UTF-16 or Windows-1252.
+///
+/// # Errors
+///
+/// Fails if they are cut short in a way that shows, or are not text.
+pub fn decode(bytes: Vec<u8>) -> io::Result<String> {
     decode_noting_unicode(bytes).map(|(text, _)| text)
 }
 

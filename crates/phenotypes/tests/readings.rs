@@ -198,3 +198,14 @@ fn a_list_of_answers_casts_no_doubt_on_another_column() {
     let table = read("IID\tx\tz\n0\t2.150\t1,2\n1\t3.000\t1,2,3\n", &[]).unwrap();
     assert_eq!(problem(&table), "", "a list is no number");
 }
+
+#[test]
+fn males_under_another_label_do_not_count_as_female() {
+    let males = Some(cofit_core::ColumnValue { column: "x".into(), label: "1".into() });
+    let analysis = Analysis { phenotype: "y".into(), males, ..Analysis::default() };
+    let has_problem = |cells: [&str; 2]| {
+        let table = column(&cells.repeat(100), &[]);
+        table.value_problem(&samples(&table), &analysis).is_some()
+    };
+    assert!(has_problem(["M", "F"]) && !has_problem(["1", "F"]) && !has_problem(["F", "F"]));
+}

@@ -17,7 +17,7 @@ if TYPE_CHECKING:
 Names = str | Sequence[str]
 Option = Names | bool | float | StrPath | None
 # The options for which an empty string is an error, instead of an empty list.
-_TEXTS = ("pheno", "name", "request_key")
+_TEXTS = ("pheno", "name", "request_key", "extract")
 
 
 class Consortium:

@@ -1,14 +1,12 @@
 //! A file of names that an option gives.
 
 use std::convert::Infallible;
-use std::fs::File;
-use std::io::Read;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::OnceLock;
 
 use anyhow::{Context, Result};
-use encoding_rs_io::DecodeReaderBytes;
+use cofit_phenotypes::decode_text;
 
 /// A file that is read only once, since it may be a pipe.
 #[derive(Clone)]
@@ -30,10 +28,9 @@ impl ListFile {
         if let Some(text) = self.text.get() {
             return Ok(text);
         }
-        let mut text = String::new();
-        File::open(&self.path)
-            .and_then(|file| DecodeReaderBytes::new(file).read_to_string(&mut text))
+        let text = std::fs::read(&self.path)
+            .and_then(decode_text)
             .with_context(|| format!("cannot read {}", self.path.display()))?;
-        Ok(self.text.get_or_init(|| text.trim_start_matches('\u{feff}').into()))
+        Ok(self.text.get_or_init(|| text))
     }
 }

@@ -86,9 +86,12 @@ fn row(line: usize, text: &str, separator: char, columns: &[Column]) -> Result<R
     let cells = cells(text, separator)?;
     // Editors drop the tabs at the end of a line. With another separator, cells may have slipped.
     let is_short = cells.len() < columns.len() && separator != '\t';
+    // A surplus cell may be an empty last one, pushed on by a row's number or an unquoted list.
+    let may_have_slipped =
+        cells.len() > columns.len() && (separator != '\t' || cells[0].parse::<u32>().is_ok());
     ensure!(
-        !is_short && cells.iter().skip(columns.len()).all(String::is_empty),
-        "it has {} cells, and the header has {}; part the cells with tabs",
+        !is_short && !may_have_slipped && cells.iter().skip(columns.len()).all(String::is_empty),
+        "it has {} cells, and the header has {}; part the cells with tabs, and write no row numbers",
         cells.len(),
         columns.len()
     );
@@ -105,4 +108,16 @@ fn row(line: usize, text: &str, separator: char, columns: &[Column]) -> Result<R
     }
     StudyRow::check_name(&row.name).map_err(anyhow::Error::msg)?;
     Ok(row)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cells_do_not_slip_into_an_empty_last_column() {
+        assert!(parse("name\tpheno\tcovar\n1\tldl\tldl_adj\t\n").is_err());
+        assert!(parse("name,pheno,covar,cat-covar\nfirst,ldl,old,age,\n").is_err());
+        assert!(parse("name\tpheno\nfirst\tldl\t\n").is_ok());
+    }
 }

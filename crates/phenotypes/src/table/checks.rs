@@ -175,7 +175,9 @@ impl PhenotypeTable {
         let has_males = labels.iter().filter(|&label| *label == male).count() >= MIN_SAMPLES;
         let is_plink_coded = male.as_deref() == Some("1") && others.iter().copied().eq(["0", "2"]);
         let people = |wanted| labels.iter().filter(move |it| it.as_ref() == Some(wanted)).count();
-        let is_doubtful = (2..=MAX_LEVELS).contains(&others.len()) && (has_males || is_plink_coded);
+        let has_both_sexes = others.iter().filter(|&&it| people(it) >= MIN_SAMPLES).count() > 1;
+        let is_doubtful = (2..=MAX_LEVELS).contains(&others.len())
+            && (has_males || has_both_sexes || is_plink_coded);
         let rarest =
             others.into_iter().filter(|_| is_doubtful).min_by_key(|&label| people(label))?;
         labels.iter().position(|label| label.as_ref() == Some(rarest))

@@ -137,7 +137,8 @@ impl std::fmt::Display for ValueProblem {
                 f,
                 "column {name} has several labels besides that of the males, and all would count as \
                  female. The site declares the one for an unknown sex with a line like `{name} 0=NA` \
-                 in recode.txt, or with `{name} 0=0` if those people are not male"
+                 in recode.txt, or with `{name} 0=0` if those people are not male. If it spells \
+                 the males' label otherwise, it recodes that"
             ),
         }
     }
