@@ -298,6 +298,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A site's full disk is named for only a few seconds](full-disk-called-unreachable.md)
 - [A scan was refused for a full disk, but was recorded and ran](full-disk-refuses-recorded-scan.md)
 - [A coordinator on a full disk could show the sites a commit that was not durable](full-ledger-read-unsynchronised.md)
+- [A standby with a full disk took the lead and kept it](full-standby-keeps-lead.md)
 - [A merge or an array hides a lost stretch](gap-hidden-by-merge-or-array.md)
 - [Garbage in the log's first sector loses every commit in the log](garbage-in-first-sector-of-log.md)
 - [All sites less two groups can be one site](groups-leave-one-site.md)
@@ -622,6 +623,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [`skip_witnesses` gives rows up with no record](skipped-witness-hides-rollback.md)
 - [Two slow admissions abort each other](slow-admissions-abort.md)
 - [A slow expected failure becomes a skip](slow-expected-failures-are-skipped.md)
+- [With two coordinators, neither started on a ledger that was slow to read](slow-ledger-never-starts.md)
 - [One small site makes a bound on age in days fail](small-site-refuses-bound.md)
 - [Sound dosages are left out as stale](sound-dosages-taken-for-stale.md)
 - [A sound file with haploid GP from plink2 is refused](sound-haploid-gp-refused.md)

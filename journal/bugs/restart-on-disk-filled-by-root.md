@@ -1,6 +1,6 @@
 # A coordinator cannot restart if root has filled the ledger's disk
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of faults and upkeep.
 
@@ -10,9 +10,9 @@ nothing after a restart, until there was room. Nothing was lost.
 **Cause.** The first process to open the embedded ledger empties the index of SQLite's log, and writes it again. On such
 a disk the freed blocks go to root's reserve.
 
-**Fix.** None yet. [A backup](backup-on-disk-filled-by-root.md) now keeps the index in memory, but such a connection
-cannot write. A coordinator would have to start with one, and change to an ordinary one once there is room.
+**Fix.** A read that finds no room for the index opens the database as [a backup](backup-on-disk-filled-by-root.md) does, with the index in memory. That connection
+serves one request, so the next one tries an ordinary connection again.
 
-**Cost.** None so far.
+**Cost.** On such a disk, every read first goes through the write-ahead log.
 
-**Test.** `tests/known_issues/test_serving.py::test_a_coordinator_serves_results_after_root_has_filled_its_disk`.
+**Test.** `tests/faults/test_reserved_blocks.py::test_a_coordinator_restarts_and_serves_results_and_writes_once_there_is_room`.

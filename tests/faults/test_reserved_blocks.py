@@ -43,3 +43,19 @@ def test_a_ledger_is_checked_and_backed_up(tmp_path):
         copied = without_reserve("ledger", "backup", tmp_path / "second", *ledger)
         without_reserve("ledger", "check", *ledger)
     assert copied.stdout.split(" holds ")[1] == expected.stdout.split(" holds ")[1]
+
+
+def test_a_coordinator_restarts_and_serves_results_and_writes_once_there_is_room(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=1500, variants=200)
+    with (
+        disk_with_reserve(tmp_path) as disk,
+        Cluster(data, tmp_path / "state", NO_ADMISSION, ledger=disk / "ledger") as cluster,
+    ):
+        cluster.wait(scan := cluster.submit("--pheno", "height"))
+        rows = cluster.results(scan).read_bytes()
+        cluster.kill("coordinator-1")
+        fill_with_reserve(disk)
+        without_reserve("local", "start", "--state", cluster.state, "coordinator-1")
+        assert cluster.results(scan).read_bytes() == rows
+        (disk / "filler").unlink()
+        cluster.scan("--pheno", "disease")

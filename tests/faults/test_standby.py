@@ -2,14 +2,16 @@
 
 import shutil
 import signal
+import sqlite3
 import subprocess
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 
 import pytest
 from e2e.cluster import COFIT, NO_ADMISSION, pause, paused, synth, until
-from e2e.settings import settings_of
+from e2e.settings import amend, settings_of
 
 from .network import Network
+from .test_export_files import mounted
 from .test_rollbacks import DISEASE, HEIGHT, HUB, Consortium
 
 STANDBY = "coordinator-2"
@@ -38,6 +40,51 @@ def test_it_finishes_the_scans_of_a_destroyed_leader_and_serves_the_same_rows(cl
     shutil.rmtree(cluster.state / "ledger")
     cluster.start(HUB)
     assert cluster.results(unfinished).read_bytes() == later
+
+
+def has_entries_of(cluster, name, scan):
+    """Whether a coordinator's database lists the scan's batches, with or without their rows."""
+    file = (
+        cluster.config(name).parent / settings_of(cluster.config(name))["ledger"] / "ledger.sqlite"
+    )
+    with suppress(sqlite3.Error), closing(sqlite3.connect(f"file:{file}?mode=ro", uri=True)) as db:
+        return db.execute("SELECT 1 FROM entries WHERE name = ?", [scan]).fetchone()
+
+
+def test_it_follows_the_published_log_before_it_takes_over(cluster):
+    for model in (HEIGHT, DISEASE):
+        scan = cluster.finish(*model)
+        until(lambda scan=scan: has_entries_of(cluster, STANDBY, scan), "the standby to follow")
+    rows = cluster.unseen_rows(scan)
+    cluster.kill(HUB)
+    assert cluster.results(scan).read_bytes() == rows
+
+
+@pytest.mark.parametrize("is_behind", [True, False], ids=["behind", "up to date"])
+def test_with_a_full_disk_it_leaves_the_lead_to_the_other(cluster, tmp_path, is_behind):
+    with mounted(tmp_path / "disk", "-t", "tmpfs", "-o", "size=16m", "tmpfs") as disk:
+        try:
+            cluster.kill(STANDBY)
+            scan = cluster.finish(*HEIGHT)
+            amend(cluster.config(STANDBY), ledger=disk / "ledger")
+            cluster.start(STANDBY)
+            until(lambda: has_entries_of(cluster, STANDBY, scan), "the standby to follow")
+            with closing(sqlite3.connect(disk / "ledger/ledger.sqlite", timeout=60)) as db:
+                db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+            with suppress(OSError):
+                (disk / "filler").write_bytes(bytes(16 << 20))
+            if is_behind:
+                scan = cluster.finish(*DISEASE)
+            rows, before = cluster.results(scan).read_bytes(), len(cluster.log(STANDBY))
+            cluster.kill(HUB)
+            sign = "disk is full" if is_behind else "leads the ledger"
+            until(lambda: sign in cluster.log(STANDBY)[before:], "the standby to be elected")
+            cluster.start(HUB)
+            assert cluster.results(scan).read_bytes() == rows
+            submit = lambda: cluster.run("scan", "submit", *DISEASE, check=False).stdout.strip()
+            cluster.wait(until(submit, "a coordinator with room"))
+        finally:
+            cluster.kill(STANDBY)
 
 
 def test_a_backup_of_a_former_leader_fails_until_it_leads_again(cluster, tmp_path):

@@ -181,7 +181,7 @@ pub(crate) struct LedgerView {
     /// Held while reading new events, so that each is applied once.
     reading: tokio::sync::Mutex<()>,
     /// Why the last write failed, and when. Analysts see it in the status of a scan that makes no progress.
-    write_error: Mutex<Option<(String, Instant)>>,
+    write_error: Mutex<Option<(LedgerError, Instant)>>,
     /// The progress of complete scans, which never changes, by the number of resets when it was read.
     final_progress: Mutex<BTreeMap<(u64, ScanId), PublishedCount>>,
 }
@@ -255,7 +255,12 @@ impl LedgerView {
     }
 
     pub(crate) fn write_error(&self) -> Option<String> {
-        lock(&self.write_error).as_ref().map(|(error, _)| error.clone())
+        lock(&self.write_error).as_ref().map(|(error, _)| error.to_string())
+    }
+
+    /// Returns whether a write has just failed for lack of room.
+    pub(crate) fn is_full(&self) -> bool {
+        matches!(&*lock(&self.write_error), Some((LedgerError::DiskFull(_), at)) if at.elapsed() < WRITE_ERROR_MEMORY)
     }
 
     /// Forgets the last error after a small write has succeeded, unless larger ones still fail.
@@ -293,7 +298,7 @@ impl LedgerView {
     ) -> Result<T, LedgerError> {
         *lock(&self.write_error) = match &written {
             Ok(_) | Err(LedgerError::Fenced | LedgerError::AlreadyPublished) => None,
-            Err(error) => Some((error.to_string(), Instant::now())),
+            Err(error) => Some((error.clone(), Instant::now())),
         };
         written.map_err(|error| self.invalidate_if_corrupt(error))
     }

@@ -62,6 +62,18 @@ impl Relays {
         lock(&self.0).values().filter_map(Weak::upgrade).collect()
     }
 
+    /// Returns the names of the coordinators that have been heard from lately.
+    pub(crate) fn connected(&self) -> Vec<String> {
+        let is_heard = |link: &Weak<RelayLink>| {
+            link.upgrade().is_some_and(|link| link.sender.silent_for() < MAX_SILENCE)
+        };
+        lock(&self.0)
+            .iter()
+            .filter(|(_, link)| is_heard(link))
+            .map(|(name, _)| name.clone())
+            .collect()
+    }
+
     /// Returns how many relays would take a job on `sites`.
     pub(crate) fn count(&self, sites: &SiteSet) -> usize {
         self.links().iter().filter(|link| link.load(sites).is_some()).count()

@@ -8,16 +8,16 @@ use std::time::Duration;
 
 use cofit_core::{LedgerPosition, SiteSet};
 use cofit_ledger::LedgerError;
-use cofit_ledger::maintenance::unfinished_replacement;
+use cofit_ledger::maintenance::{mark_as_current, unfinished_replacement};
 use cofit_protocol::log::MAX_PIECE_BYTES;
 use cofit_protocol::{LedgerGeneration, WitnessedPosition};
 use cofit_replication::Status;
+use futures::TryFutureExt;
 use tokio::time::{Instant, sleep};
 
 use super::decision::Fork;
 use super::evidence::Publication;
 use super::refilling::Refill;
-use super::roles::YIELD_TIME;
 use super::sharing::Sharers;
 use super::{POLL_INTERVAL, Replicator};
 use crate::ledger_view::LedgerStatus;
@@ -81,16 +81,17 @@ impl Replicator<'_> {
             (Status::Adopt { head, .. } | Status::Standby { best: Some(head), .. }, _)
                 if self.damage.is_found() =>
             {
-                self.heal(head).await?
+                self.heal(head).await
             }
             (Status::Adopt { head, holders }, _) => {
-                self.adopt_log(self.links.in_newest_generation(head), &holders).await?
+                self.adopt_log(self.links.in_newest_generation(head), &holders).await
             }
-            (Status::Leading | Status::Behind { .. }, Some(lost)) => self.rescue(lost).await?,
-            _ => return Ok(()),
+            (Status::Leading | Status::Behind { .. }, Some(lost)) => self.rescue(lost).await,
+            (Status::Standby { best: Some(_), published }, None) => {
+                self.follow_log(published).await
+            }
+            _ => Ok(()),
         }
-        self.last_poll = Instant::now();
-        Ok(())
     }
 
     /// Sets a damaged database aside, unless it is the only copy of some published entries.
@@ -134,11 +135,6 @@ impl Replicator<'_> {
         Ok(())
     }
 
-    pub(super) fn yield_lead(&mut self) {
-        self.resign();
-        self.restart_at = Some(Instant::now() + YIELD_TIME);
-    }
-
     /// Looks for a lost position at the sites that have come since the election.
     async fn rescue(&mut self, lost: WitnessedPosition) -> Result<(), LedgerError> {
         let (has_news, sites) = (std::mem::take(&mut self.links.has_news), self.links.alive());
@@ -177,9 +173,10 @@ impl Replicator<'_> {
         let charter = self.coordinator.charter();
         let is_first =
             charter.coordinators.first().is_some_and(|it| it.name == self.coordinator.name);
+        let last_led = self.links.states().map(|state| state.accepted).max().unwrap_or_default();
         if (is_behind || (!is_first && view.head.borrow().sequence == 0))
             && self.has_rivals()
-            && !std::mem::replace(&mut self.has_yielded, true)
+            && self.yielded_after.replace(last_led) != Some(last_led)
         {
             self.yield_lead();
             return Ok(());
@@ -211,7 +208,7 @@ impl Replicator<'_> {
         self.record_term(term.number).await?;
         let own = *view.head.borrow();
         if own.sequence >= head.sequence && view.has_position(head).await? {
-            (self.adopted, self.has_yielded) = (head.sequence, false);
+            self.adopted = head.sequence;
             self.links.failed_refills.clear();
             self.finish_decision();
             self.leader.lead(own, self.wanted_voters());
@@ -239,7 +236,10 @@ impl Replicator<'_> {
             None => self.refill(elected, holders, published.position.sequence).await,
         };
         replication.evidence.add(own, "this coordinator".into());
-        if let Err(full @ LedgerError::DiskFull(_)) = &refilled {
+        // A client that hears of an invalid ledger tries no other coordinator.
+        if let Err(full @ LedgerError::DiskFull(_)) = &refilled
+            && !self.has_rivals()
+        {
             view.invalidate(format!("the ledger must be refilled from the sites, but {full}"));
         }
         match refilled? {
@@ -259,8 +259,8 @@ impl Replicator<'_> {
         // The database's term is the higher one if every site has lost its disk.
         let term = ledger.term().await?.max(number);
         self.coordinator.replication.term.store(term, SeqCst);
-        match ledger.begin_term(term).await {
-            Ok(_) | Err(LedgerError::DiskFull(_)) => Ok(()),
+        match ledger.begin_term(term).and_then(|_| mark_as_current(&**ledger)).await {
+            Ok(()) | Err(LedgerError::DiskFull(_)) => Ok(()),
             Err(error) => Err(error),
         }
     }

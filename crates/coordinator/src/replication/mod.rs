@@ -9,6 +9,8 @@
 //! - `reading` asks the sites before each answer whether another coordinator has published more;
 //! - `adoption` takes up the elected log, and sets aside a database that is forked or damaged;
 //! - `refilling` fetches the entries that the database lacks, from the `sources` that have them;
+//! - `following` does so all the time for a standby;
+//! - `yielding` gives up the lead while the database hangs or is full;
 //! - `decision` carries out an approver's decision to give up published entries;
 //! - `sharing` finds the coordinators that use the same database;
 //! - `evidence` keeps the published positions that the database must have.
@@ -16,12 +18,14 @@
 mod adoption;
 mod decision;
 mod evidence;
+mod following;
 mod links;
 mod reading;
 mod refilling;
 mod roles;
 mod sharing;
 mod sources;
+mod yielding;
 
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
@@ -30,7 +34,7 @@ use std::time::Duration;
 use cofit_core::{Digest, SiteSet};
 use cofit_ledger::LedgerError;
 use cofit_protocol::WitnessedPosition;
-use cofit_replication::{Leader, ReadRound};
+use cofit_replication::{Leader, ReadRound, Status, Term};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -42,6 +46,7 @@ pub(crate) use self::links::LogLink;
 use self::links::{Inbox, Links};
 use self::reading::{PendingRead, Reader};
 use self::sharing::Sharers;
+use self::yielding::Patience;
 use crate::ledger_view::ScanRegistry;
 use crate::{Coordinator, lock};
 
@@ -53,9 +58,6 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The shortest time between two rounds of batches, unless a task is waiting for one. Each round
 /// costs every site two synchronous writes.
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(250);
-/// How long one of several coordinators may go without reading the ledger, before it leaves the lead
-/// to another and asks the sites again.
-const MAX_POLL_GAP: Duration = Duration::from_secs(10);
 
 /// The state that the rest of the coordinator shares with the replication task, [`run`].
 #[derive(Default)]
@@ -144,14 +146,16 @@ struct Replicator<'a> {
     reads: Vec<PendingRead>,
     /// A published position that the database lacks, and the round that shows whether the sites do too.
     doubt: Option<(WitnessedPosition, ReadRound)>,
-    /// Whether this coordinator has let the others go first, because its database is behind.
-    has_yielded: bool,
-    /// The view's number of resets and its watermark when the database was last marked as behind.
+    /// The last term that led before this coordinator let the others go first, because it was behind.
+    yielded_after: Option<Term>,
+    /// The view's number of resets and the database's term when that was last marked as behind.
     marked_at: Option<(u64, u64)>,
     sharers: Sharers,
     next_round: Instant,
     next_recheck: Instant,
-    last_poll: Instant,
+    next_follow: Instant,
+    next_offer: Instant,
+    patience: Patience,
 }
 
 /// Leads or follows, and keeps the ledger's status and watermark up to date. It never returns.
@@ -172,12 +176,14 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
         elections: 0,
         reads: Vec::new(),
         doubt: None,
-        has_yielded: false,
+        yielded_after: None,
         marked_at: None,
         sharers: Sharers::new(&coordinator),
         next_round: now,
         next_recheck: now,
-        last_poll: now,
+        next_follow: now,
+        next_offer: now,
+        patience: Patience::default(),
     };
     let mut last_error = None;
     loop {
@@ -188,11 +194,15 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
             }
             coordinator.replication.set_obstacle(format!("cannot start serving: {error}"));
             // Another coordinator may reach the database, or add entries that a failover then loses.
-            if matches!(error, LedgerError::Unavailable(_)) && replicator.has_rivals() {
-                replicator.stand_down();
+            match (error, replicator.leader.status()) {
+                _ if !replicator.has_rivals() => {}
+                (LedgerError::Unavailable(_), _) => replicator.stand_down(),
+                (_, Status::Adopt { .. }) => replicator.yield_lead(),
+                _ => {}
             }
         }
         last_error = error;
+        let idle_since = Instant::now();
         sleep(MIN_POLL_INTERVAL).await;
         tokio::select! {
             biased;
@@ -200,29 +210,32 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
             _ = head.changed() => {}
             () = sleep(POLL_INTERVAL) => {}
         }
+        // A process that was paused has probably been replaced, and should drive no more scans.
+        if replicator.has_rivals() && idle_since.elapsed() > replicator.patience.limit() {
+            replicator.stand_down();
+        }
     }
 }
 
 impl Replicator<'_> {
     async fn step(&mut self) -> Result<(), LedgerError> {
-        if self.has_rivals() && self.last_poll.elapsed() > MAX_POLL_GAP {
-            self.stand_down();
-        }
-        self.last_poll = Instant::now();
         self.hear_sites();
         self.start_reads();
         self.watch_decision();
         self.reread_after_fault().await;
-        let limit = if self.has_rivals() { MAX_POLL_GAP } else { Duration::MAX };
+        let limit = if self.has_rivals() { self.patience.limit() } else { Duration::MAX };
         let routine = async {
             self.follow_database().await?;
             self.send_requests().await?;
             self.act_on_status().await?;
             self.finish_reads().await
         };
-        let hung = |_| LedgerError::Unavailable("the database does not answer".into());
-        timeout(limit, routine).await.map_err(hung)??;
+        match timeout(limit, routine).await {
+            Ok(outcome) => outcome?,
+            Err(_) => return self.wait_for_database().await,
+        }
         self.summarise();
+        self.yield_if_full();
         self.coordinator.completions.announce(self.coordinator);
         // This precedes giving up the lead, so the sites tell the next leader before they report.
         self.share_loss();

@@ -19,7 +19,7 @@ use crate::ledger_view::LedgerStatus;
 
 /// How long a site may take over one piece: first briefly, and then for long enough to send the
 /// largest entry at 1 Mbit/s.
-const FETCH_LIMITS: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(300)];
+pub(super) const FETCH_LIMITS: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(300)];
 /// The most bytes of fetched entries that wait in memory until the whole log has been checked. The
 /// rest is fetched again afterwards.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
@@ -81,7 +81,8 @@ impl Replicator<'_> {
         Ok(Refill::Failed)
     }
 
-    async fn refill_from(
+    /// Makes one attempt at what [`Self::refill`] does.
+    pub(super) async fn refill_from(
         &mut self,
         sources: &Sources,
         target: LedgerPosition,
@@ -102,6 +103,10 @@ impl Replicator<'_> {
             return Ok(Refill::Forked);
         }
         if base != own {
+            // A coordinator that shares the database may have refilled it meanwhile.
+            if ledger.head().await? != own {
+                return Ok(Refill::Failed);
+            }
             self.set_aside("the ledger has entries that the sites' log does not have").await?;
         }
         let pieces = pieces.into_iter().map(|piece| self.with_entries(sources, piece));

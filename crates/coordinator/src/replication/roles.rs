@@ -19,8 +19,6 @@ use crate::lock;
 const SKIPPED_SITES_GRACE: Duration = Duration::from_secs(30);
 /// The longest pause between two elections. It varies, so that two rivals do not keep colliding.
 const MAX_ELECTION_PAUSE: Duration = Duration::from_secs(1);
-/// How long a coordinator whose database lacks entries leaves the lead to the others.
-pub(super) const YIELD_TIME: Duration = Duration::from_secs(5);
 /// How often a ledger that cannot be served is opened again, in case it has been restored.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -46,7 +44,10 @@ impl Replicator<'_> {
             Status::Leading | Status::Behind { .. } => self.act_as_leader().await,
             Status::Standby { best, published } => {
                 self.act_as_standby(best).await?;
-                self.mark_if_behind(published).await
+                if !self.coordinator.view.has_position(published).await? {
+                    self.mark_as_behind().await?;
+                }
+                Ok(())
             }
             Status::Adopt { .. } => Ok(()),
             Status::Electing { .. } | Status::Resigned => {
@@ -85,9 +86,7 @@ impl Replicator<'_> {
     /// published, if enough sites have reported to know one.
     async fn act_as_standby(&mut self, best: Option<LedgerPosition>) -> Result<(), LedgerError> {
         let view = &self.coordinator.view;
-        self.has_yielded = false;
-        let accepted = self.links.states().map(|state| state.accepted).max().unwrap_or_default();
-        if self.sharers.include_another() && view.ledger.term().await? < accepted.number {
+        if self.sharers.include_another() && !self.has_leaders_term().await? {
             // The leader may have moved to another database.
             self.sharers = Sharers::new(self.coordinator);
         }
@@ -104,11 +103,12 @@ impl Replicator<'_> {
         Ok(())
     }
 
-    /// Marks a database that lacks a `published` entry, so that a backup of it fails.
-    async fn mark_if_behind(&mut self, published: LedgerPosition) -> Result<(), LedgerError> {
+    /// Marks a database that lacks a published entry, so that a backup of it fails until somebody leads
+    /// with it.
+    pub(super) async fn mark_as_behind(&mut self) -> Result<(), LedgerError> {
         let view = &self.coordinator.view;
-        let state = Some((view.resets(), *view.witnessed.borrow()));
-        if self.marked_at != state && !view.has_position(published).await? {
+        let state = Some((view.resets(), view.ledger.term().await?));
+        if self.marked_at != state {
             match mark_as_behind(&*view.ledger).await {
                 Ok(()) => self.marked_at = state,
                 Err(LedgerError::DiskFull(_)) => {}

@@ -26,6 +26,10 @@ impl Sharers {
         Self { challenge, names: [coordinator.name.clone()].into(), next_poll: Instant::now() }
     }
 
+    pub(super) fn include(&self, name: &str) -> bool {
+        self.names.contains(name)
+    }
+
     pub(super) fn include_another(&self) -> bool {
         self.names.len() > 1
     }
@@ -54,7 +58,10 @@ impl Sharers {
         }
         for name in wanted.iter().filter(|&name| leases.iter().all(|(held, _)| held != name)) {
             match ledger.lease(name, me, LEASE_DURATION).await {
-                Ok(_) | Err(LedgerError::DiskFull(_)) => {}
+                Ok(_) => coordinator.view.forget_old_write_error(),
+                full @ Err(LedgerError::DiskFull(_)) => {
+                    drop(coordinator.view.record_write_error(full))
+                }
                 Err(error) => return Err(error),
             }
         }

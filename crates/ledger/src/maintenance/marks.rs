@@ -1,7 +1,7 @@
 //! Marks a database that lacks its end, so that nobody takes it for the whole ledger.
 //!
-//! A mark is the name of a lease, and so is not copied with the entries. A standby's names the watermark,
-//! and lapses when that rises. A restore's names the backup's length, and lapses when that is reached.
+//! A mark is the name of a lease, and so is not copied with the entries. A standby's stays until it
+//! leads. A restore's names the backup's length, and lapses when that is reached.
 
 use std::time::Duration;
 
@@ -10,10 +10,7 @@ use crate::error::unless_damaged;
 use crate::{Ledger, LedgerError, Result};
 
 const RESTORE_PREFIX: &str = "restore/";
-
-fn mark(witnessed: u64) -> String {
-    format!("behind/{witnessed}")
-}
+const STANDBY_MARK: &str = "behind";
 
 /// Notes in a database that the sites have published entries which it lacks.
 ///
@@ -21,7 +18,19 @@ fn mark(witnessed: u64) -> String {
 ///
 /// Fails if the database cannot be written.
 pub async fn mark_as_behind(ledger: &dyn Ledger) -> Result<()> {
-    ledger.lease(&mark(ledger.witnessed().await?), "standby", Duration::ZERO).await.map(drop)
+    ledger.lease(STANDBY_MARK, "standby", Duration::ZERO).await.map(drop)
+}
+
+/// Undoes [`mark_as_behind`].
+///
+/// # Errors
+///
+/// Fails if the database cannot be written.
+pub async fn mark_as_current(ledger: &dyn Ledger) -> Result<()> {
+    match ledger.lease(STANDBY_MARK, "standby", Duration::ZERO).await? {
+        Some(mark) => ledger.release(&mark).await,
+        None => Ok(()),
+    }
 }
 
 /// Requires that no coordinator has found `copy` to be behind the sites.
@@ -30,12 +39,10 @@ pub async fn mark_as_behind(ledger: &dyn Ledger) -> Result<()> {
 ///
 /// Returns [`LedgerError::Unsuitable`] if one has.
 pub async fn require_current(copy: &LedgerCopy) -> Result<()> {
-    let witnessed = copy.0.witnessed().await?;
-    if copy.0.lease_names().await?.contains(&mark(witnessed)) {
-        return Err(LedgerError::Unsuitable(format!(
-            "this is a standby's database, which lacks what was published after entry {witnessed}; \
-             use the database of the coordinator that leads"
-        )));
+    if copy.0.lease_names().await?.iter().any(|name| name == STANDBY_MARK) {
+        let reason = "this is a standby's database, which lacks published rows; use the database of \
+                      the coordinator that leads";
+        return Err(LedgerError::Unsuitable(reason.into()));
     }
     Ok(())
 }

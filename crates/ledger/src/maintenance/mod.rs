@@ -16,7 +16,7 @@ use cofit_core::{LedgerPosition, LogEntry};
 
 pub use check::{CheckReport, check, check_complete, scrub};
 pub use copy::{backup, repair, replay, restore};
-pub use marks::{mark_as_behind, require_current};
+pub use marks::{mark_as_behind, mark_as_current, require_current};
 pub use set_aside::{Coverage, SetAside, salvage, set_aside_databases, unfinished_replacement};
 
 use crate::claims::StoredClaims;
@@ -156,7 +156,7 @@ pub(crate) trait CopyReader: Send + Sync {
         Ok(LedgerPosition::default())
     }
 
-    /// Returns the name of every lease that was ever taken.
+    /// Returns the name of every lease that has not been released, even if it has expired.
     async fn lease_names(&self) -> Result<Vec<String>>;
 
     async fn set_aside_names(&self) -> Result<Vec<String>>;

@@ -101,7 +101,7 @@ impl CopyReader for PostgresCopy {
     }
 
     async fn lease_names(&self) -> Result<Vec<String>> {
-        let sql = format!("SELECT name FROM {}.leases", self.schema);
+        let sql = format!("SELECT name FROM {}.leases WHERE holder IS NOT NULL", self.schema);
         self.connection.rows(&sql, &[], 0).await?.iter().map(|row| column(row, 0)).collect()
     }
 

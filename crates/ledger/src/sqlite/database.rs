@@ -53,6 +53,8 @@ impl SqliteDatabase {
             SqliteRequest::Checkpoint => self.checkpoint().map(encode_ok),
             request => self.transact(acknowledged, request),
         };
+        // The next request may find room for an ordinary connection.
+        self.open.take_if(|(connection, _)| connection.is_readonly(MAIN_DB) == Ok(true));
         result.unwrap_or_else(|mut error| {
             use LedgerError::*;
             if let DiskFull(reason) | Unavailable(reason) | Corrupt(reason) = &mut error {
@@ -74,7 +76,8 @@ impl SqliteDatabase {
         Ok([identity(DATABASE_FILE)?, identity(LOG_FILE)?, identity(LOG_INDEX_FILE)?])
     }
 
-    fn connection(&mut self) -> Result<&mut Connection> {
+    /// Returns a connection. Unless the caller `writes`, a full disk may make it a read-only one.
+    fn connection(&mut self, writes: bool) -> Result<&mut Connection> {
         let files = self.files()?;
         if files[0].is_none() {
             return Err(LedgerError::Corrupt(format!("{DATABASE_FILE} has vanished")));
@@ -84,7 +87,13 @@ impl SqliteDatabase {
             Some(open) => open,
             None => {
                 let _lock = files::lock_shared(&self.directory)?;
-                let connection = connect(&self.directory.join(DATABASE_FILE))?;
+                let path = self.directory.join(DATABASE_FILE);
+                let connection = match connect(&path) {
+                    Err(full @ LedgerError::DiskFull(_)) if !writes => {
+                        connect_without_room(&path).ok_or(full)
+                    }
+                    connection => connection,
+                }?;
                 let [_, log, index] = self.files()?;
                 (connection, [files[0], log, index])
             }
@@ -99,7 +108,7 @@ impl SqliteDatabase {
     ) -> Result<Vec<u8>> {
         let (writes, is_milestone) = (request.writes(), request.is_milestone());
         let confirms_by_reading = matches!(request, SqliteRequest::ConfirmByReading);
-        let connection = self.connection()?;
+        let connection = self.connection(writes)?;
         // Cached pages would hide a file that was overwritten in place.
         connection.execute_batch("PRAGMA shrink_memory")?;
         let transaction = connection.transaction_with_behavior(match writes {
@@ -136,7 +145,7 @@ impl SqliteDatabase {
 
     fn checkpoint(&mut self) -> Result<()> {
         let sql = "PRAGMA wal_checkpoint(TRUNCATE)";
-        let is_blocked: bool = self.connection()?.query_row(sql, [], |row| row.get(0))?;
+        let is_blocked: bool = self.connection(true)?.query_row(sql, [], |row| row.get(0))?;
         if is_blocked {
             let reason = "another process keeps its write-ahead log in use; run the command again";
             return Err(LedgerError::Unavailable(reason.into()));
@@ -146,7 +155,7 @@ impl SqliteDatabase {
 
     fn create(&mut self) -> Result<()> {
         files::create(&self.directory)?;
-        self.connection().map(|_| ())
+        self.connection(false).map(|_| ())
     }
 }
 
@@ -188,6 +197,21 @@ pub(super) fn connect(path: &Path) -> Result<Connection> {
     // A full disk must not stop reads. Look-ups are then slower until the next connection.
     super::variant_index::create(&connection).ok();
     Ok(connection)
+}
+
+/// Opens the database for reading, with the index of its log in memory. The first ordinary connection
+/// makes that index anew, and may not get back the room that it frees.
+fn connect_without_room(path: &Path) -> Option<Connection> {
+    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
+    let connection = Connection::open_with_flags(uri_of(path) + "?readonly_shm=1", flags).ok()?;
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).ok()?;
+    connection.execute_batch("PRAGMA cell_size_check = ON; PRAGMA temp_store = MEMORY").ok()?;
+    (check_version(&connection) == Ok(SCHEMA_VERSION)).then_some(connection)
+}
+
+pub(super) fn uri_of(path: &Path) -> String {
+    let escaped = path.to_string_lossy().replace('%', "%25");
+    format!("file:{}", escaped.replace('?', "%3f").replace('#', "%23"))
 }
 
 fn wait_for_locks(connection: &mut Connection) -> Result<()> {
@@ -326,7 +350,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let mut database = SqliteDatabase::new(folder.path().into());
         database.create().unwrap();
-        let connection = database.connection().unwrap();
+        let connection = database.connection(true).unwrap();
         let level = connection.pragma_query_value(None, "synchronous", |row| row.get::<_, i64>(0));
         assert_eq!(level.unwrap(), FULL);
     }

@@ -10,7 +10,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags};
 use tokio::sync::oneshot;
 
-use super::database::{check_version, require_contents};
+use super::database::{check_version, require_contents, uri_of};
 use super::files::{self, DATABASE_FILE, LOG_FILE, LOG_INDEX_FILE};
 use super::{log, queries, reads};
 use crate::claims::StoredClaims;
@@ -79,8 +79,7 @@ fn connect(directory: &Path, index_access: &str) -> Result<Connection> {
     let path = directory.join(DATABASE_FILE);
     require_contents(&path)?;
     let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
-    let escaped = path.to_string_lossy().replace('%', "%25");
-    let uri = format!("file:{}", escaped.replace('?', "%3f").replace('#', "%23"));
+    let uri = uri_of(&path);
     // SQLite would create the log and its index if they were missing. No process has the ledger
     // open then, so it is read without them, and without locks.
     let exists = |file| directory.join(file).try_exists();
@@ -158,7 +157,7 @@ impl CopyReader for SqliteCopy {
 
     async fn lease_names(&self) -> Result<Vec<String>> {
         self.read(|db| {
-            let mut query = db.prepare("SELECT name FROM leases")?;
+            let mut query = db.prepare("SELECT name FROM leases WHERE holder IS NOT NULL")?;
             Ok(query.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?)
         })
         .await

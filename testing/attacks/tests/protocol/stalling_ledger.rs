@@ -13,12 +13,25 @@ use cofit_ledger::{
 type Result<T> = std::result::Result<T, LedgerError>;
 
 pub(crate) const STALL: Duration = Duration::from_secs(5);
+/// Longer than one of several coordinators usually waits for its database.
+pub(crate) const SLOW_READ: Duration = Duration::from_secs(25);
 
 #[derive(Default)]
 pub(crate) struct StallingLedger {
     pub inner: MemoryLedger,
     /// Whether the next check stalls. That check clears it.
     pub stalls: AtomicBool,
+    /// Whether every page of entries takes [`SLOW_READ`].
+    pub is_slow: AtomicBool,
+}
+
+impl StallingLedger {
+    async fn deliver<T>(&self, page: Vec<T>) -> Result<Vec<T>> {
+        if !page.is_empty() && self.is_slow.load(Relaxed) {
+            tokio::time::sleep(SLOW_READ).await;
+        }
+        Ok(page)
+    }
 }
 
 #[async_trait]
@@ -54,7 +67,7 @@ impl Ledger for StallingLedger {
         upto: u64,
         max_bytes: usize,
     ) -> Result<Vec<LedgerRecord>> {
-        self.inner.records(selection, after, upto, max_bytes).await
+        self.deliver(self.inner.records(selection, after, upto, max_bytes).await?).await
     }
 
     async fn log(
@@ -63,7 +76,7 @@ impl Ledger for StallingLedger {
         upto: u64,
         max_bytes: usize,
     ) -> Result<Vec<(LedgerPosition, LogEntry)>> {
-        self.inner.log(after, upto, max_bytes).await
+        self.deliver(self.inner.log(after, upto, max_bytes).await?).await
     }
 
     async fn position_at(&self, sequence: u64) -> Result<Option<LedgerPosition>> {

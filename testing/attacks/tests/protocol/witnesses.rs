@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use crate::memory::dial;
 use crate::run;
 use crate::scripted_follower::{self, Disk, ScriptedFollower, caught_up, restarted};
-use crate::stalling_ledger::{STALL, StallingLedger};
+use crate::stalling_ledger::{SLOW_READ, STALL, StallingLedger};
 use crate::testbed::{SITES, Testbed, identity, site_set};
 
 /// Time enough for the coordinator to act on every report.
@@ -421,6 +421,24 @@ fn a_coordinator_that_was_paused_serves_nothing_until_it_has_asked_the_sites_aga
             assert_eq!(witnessing.reports_a_rollback().await, are_sites_reachable);
         });
     }
+}
+
+#[test]
+fn two_coordinators_start_however_slowly_their_database_reads() {
+    run(None, async {
+        let mut earlier = Witnessing::start(with_another_coordinator(), &[]);
+        earlier.connect(&SITES, caught_up(), Disk::Saves).await;
+        assert!(earlier.is_witnessed().await);
+
+        let mut witnessing = Witnessing::start(with_another_coordinator(), &[]);
+        witnessing.ledger.restore(earlier.ledger.snapshot());
+        witnessing.stalling.is_slow.store(true, Relaxed);
+        let site = witnessing.connect(&SITES, caught_up(), Disk::Saves).await;
+        sleep(10 * SLOW_READ).await;
+        assert!(witnessing.serves().await.is_ok());
+        let head = witnessing.ledger.head().await.unwrap();
+        assert_eq!(site.lock().unwrap().state().head, head);
+    });
 }
 
 #[test]

@@ -1,0 +1,18 @@
+# A standby with a full disk took the lead and kept it
+
+**Status.** Fixed.
+
+**Found by.** An outside test of the ledger.
+
+**How it showed.** The leader was down for twelve seconds, and came back with its whole database. Nothing was served until the standby was killed.
+
+**Cause.** The standby won the election, could not store the log, and tried again for ever in the same term.
+
+**Fix.** Any failure to adopt the log ends the term, and leaves the others five seconds. A coordinator that is behind lets the others go first only once for each
+leader, or the two could defer to each other for ever. One that leads with a full disk offers the lead once a minute, if another with its own database is connected.
+
+A standby now also imports the published log as it grows, without rows. It gives up no published entry, and its database stays marked, so that a backup of it fails.
+
+**Cost.** A standby needs room for the log. If all coordinators' disks are full, reads pause for an election about once a minute.
+
+**Test.** `test_with_a_full_disk_it_leaves_the_lead_to_the_other` and `test_it_follows_the_published_log_before_it_takes_over` in `tests/faults/test_standby.py`.
