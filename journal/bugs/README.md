@@ -509,6 +509,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A registered site covariate can give one site's own scan of it](registered-site-covariate-shows-site.md)
 - [Three remedies for genotype files did not work](remedies-for-x-did-not-work.md)
 - [The remedy for the withdrawal `0 IID` did not work](remedy-for-family-zero-undone.md)
+- [A removal that waited for rows blocked every freeze and amendment](removal-blocks-freeze.md)
 - [Keepers that stay away while they are removed are locked out with the only copies](removal-locks-out-last-keepers.md)
 - [The mark of a removal gave sound ledgers a loss, or stopped them](removal-mark-false-loss.md)
 - [Replacing a coordinator hides a rollback](removed-coordinator-hides-rollback.md)

@@ -283,9 +283,9 @@ def hold_up_a_removal(cluster, scan):
     cluster.as_approver("charter", "remove", cluster.state / "charter.toml", "--site", "site04")
 
 
-def is_removal_recorded(cluster):
+def is_site_released(cluster):
     with closing(sqlite3.connect(cluster.state / "ledger/ledger.sqlite", timeout=60)) as ledger:
-        return ledger.execute("SELECT 1 FROM entries WHERE name = 'charter/1'").fetchall()
+        return ledger.execute("SELECT 1 FROM entries WHERE name = 'hand-over/1/true'").fetchall()
 
 
 def test_a_scan_can_be_cancelled_while_a_removal_waits(tmp_path):
@@ -295,7 +295,24 @@ def test_a_scan_can_be_cancelled_while_a_removal_waits(tmp_path):
             scan = cluster.submit("--pheno", "disease")
             hold_up_a_removal(cluster, earlier)
             cluster.run("scan", "cancel", scan)
-        assert not is_removal_recorded(cluster)
+        assert not is_site_released(cluster)
+
+
+def test_the_remaining_sites_go_on_while_an_absent_one_has_yet_to_hand_over(tmp_path):
+    with consortium(tmp_path, 4) as cluster:
+        export = cluster.results(scan := finished_scan(cluster)).read_bytes()
+        hold_up_a_removal(cluster, scan)
+        cluster.run("freeze", "--variants", cluster.state / "variants.tsv")
+        cluster.scan("--pheno", "disease")
+        assert "not complete: site04" in doctor(cluster.profile)["keepers"]
+        assert not is_site_released(cluster)
+
+        cluster.start("site04-gateway")
+        wait_for_upload(cluster)
+        assert is_site_released(cluster)
+        cluster.kill("site04-gateway")
+        lose_coordinators_disk(cluster)
+        assert cluster.results(scan).read_bytes() == export
 
 
 def test_a_site_hands_back_the_last_copy_even_after_its_removal_is_published(tmp_path):

@@ -8,7 +8,6 @@ from e2e.settings import amend
 from faults.test_keepers import (
     copy_of,
     fill,
-    hold_up_a_removal,
     keepers,
     wait_for_upload,
 )
@@ -54,13 +53,6 @@ def test_one_damaged_entry_of_an_earlier_ledger_costs_no_earlier_scan(undo, tmp_
     for node in cluster.nodes():
         cluster.start(node["name"])
     require_served(cluster, cluster.scans["linear"]["id"])
-
-
-@known_issue("a freeze follows its edition in the ledger, and that waits for the rows")
-def test_the_remaining_sites_can_freeze_while_a_removal_waits(start):
-    cluster = start(sites=4)
-    hold_up_a_removal(cluster, finish(cluster, *HEIGHT))
-    require(freezes_soon(cluster), "the freeze, and so every new scan, waits")
 
 
 @known_issue("requests are refused only once most sites are full")

@@ -308,6 +308,7 @@ impl RequestHandler<'_> {
                 format!("a freeze needs every site with its workers; not ready: {not_ready}");
             return Err(RequestError::Unavailable(reason));
         }
+        self.coordinator.wait_for_leaving_sites().await.map_err(request_error)?;
         // Until the list's parts are published, they would go with a database that is set aside.
         self.coordinator.confirm_job().await?;
         self.coordinator.excerpts.check_list(self.coordinator, &request.body).await?;

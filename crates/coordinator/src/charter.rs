@@ -4,7 +4,7 @@
 //! or from the sites, once half of them have endorsed it. The last is how a restored ledger gets its revocations back. If
 //! one of these is on another branch than the ledger, its revocations are made again on the ledger's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -30,6 +30,8 @@ pub(crate) struct RecordedCharter {
     endorsements: BTreeMap<(u32, PublicKey), Endorsement>,
     /// The sequence number of the entry of each of `editions`.
     sequences: Vec<u64>,
+    /// The editions whose [hand-over](crate::hand_over) is not finished.
+    pub hand_overs: BTreeSet<u32>,
 }
 
 impl RecordedCharter {
@@ -53,6 +55,12 @@ impl RecordedCharter {
                 {
                     self.sequences.push(*sequence);
                     self.editions.push(text.clone())
+                }
+                LedgerEvent::HandOver { edition, is_done: false } => {
+                    self.hand_overs.insert(*edition);
+                }
+                LedgerEvent::HandOver { edition, is_done: true } => {
+                    self.hand_overs.remove(edition);
                 }
                 LedgerEvent::CharterEndorsed(signed) => {
                     self.endorsements.insert((signed.edition, signed.key), signed.clone());
@@ -102,6 +110,9 @@ impl RecordedCharter {
                 .entry(Some(format!("charter/{index}")))
         });
         let mut entries: Vec<_> = editions.take(1).collect();
+        if self.is_removal_next(charter) {
+            entries.insert(0, crate::hand_over::entry(self.editions.len() as u32, false));
+        }
         // Endorsements wait for their editions, since another coordinator may record different ones.
         if entries.is_empty() {
             let is_new = |e: &Endorsement| !self.endorsements.contains_key(&(e.edition, e.key));
@@ -141,7 +152,8 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
             coordinator.charter.update(|own| own.with_endorsements_of(&charter));
         }
         if *coordinator.view.status.borrow() == LedgerStatus::Verified
-            && let Err(error) = coordinator.record_charter().await
+            && let Err(error) =
+                coordinator.record_charter().await.and(coordinator.release_sites().await)
         {
             tracing::debug!("cannot record the charter: {error}");
         }
@@ -168,9 +180,6 @@ impl Coordinator {
     pub(crate) async fn record_charter(&self) -> Result<(), LedgerError> {
         for _ in 0..=self.charter().editions().len() {
             let charter = self.charter();
-            if lock(&self.view.recorded_charter).is_removal_next(&charter) {
-                self.keepers.wait_for_hand_over().await?;
-            }
             let entries = lock(&self.view.recorded_charter).missing(&charter);
             if entries.is_empty() {
                 break;
@@ -179,18 +188,6 @@ impl Coordinator {
             self.view.catch_up().await?;
         }
         Ok(())
-    }
-
-    /// Does what [`Self::record_charter`] does, for a request that depends only on who the analysts and
-    /// approvers are. If the ledger knows those, it does not wait for leaving sites to hand over their rows.
-    pub(crate) async fn record_analysts(&self) -> Result<(), LedgerError> {
-        let (charter, recorded) =
-            (self.charter(), lock(&self.view.recorded_charter).editions.len());
-        let newest = recorded.checked_sub(1).and_then(|index| charter.editions().get(index));
-        let are_recorded = newest.is_some_and(|it| {
-            it.charter.analysts == charter.analysts && it.charter.approvers == charter.approvers
-        });
-        if are_recorded { Ok(()) } else { self.record_charter().await }
     }
 
     /// Takes a site's endorsements, and any edition that enough sites have now reported.
@@ -222,13 +219,15 @@ impl Coordinator {
         });
     }
 
-    /// Returns whether the holder of `key` may connect. A removed site may while it is leaving, and
+    /// Returns whether the holder of `key` may connect. A removed site may until it is released, and
     /// while rows are missing of which it could have the last copy.
     pub fn admits(&self, key: &PublicKey) -> bool {
         let charter = self.charter();
         charter.user_of(key).is_some()
             || self.is_leaving(key)
-            || (charter.former_site(key).is_some() && self.keepers.lacks_rows.load(Relaxed))
+            || charter.former_site(key).is_some_and(|(site, _)| {
+                self.keepers.lacks_rows.load(Relaxed) || self.unreleased_sites().contains(&site)
+            })
     }
 
     /// Returns whether a removed site may still count in replication. It hears of no later edition, so

@@ -67,7 +67,7 @@ impl Coordinator {
             if !(is_open && matches!(control, ScanControl::Cancel)) {
                 self.check_room()?;
             }
-            self.record_analysts().await.map_err(request_error)?;
+            self.record_charter().await.map_err(request_error)?;
             let key = format!("control/{}/{number}", scan.id);
             let entry = LedgerEvent::SignedControl(Box::new(request.clone())).entry(Some(key));
             self.record_request(vec![entry]).await?;

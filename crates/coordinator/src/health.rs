@@ -61,6 +61,7 @@ impl Coordinator {
             health.is_catching_up &= !is_standby;
             health
         };
+        let unreleased_sites = self.unreleased_sites();
         HealthReport {
             sites_on_another_branch: shown.clone().filter(has_diverged).cloned().collect(),
             reported_genotypes: ready_site
@@ -69,6 +70,7 @@ impl Coordinator {
             scans_lacking_copies: self.keepers.short_scans(),
             published_editions: crate::lock(&self.view.recorded_charter).editions_upto(watermark),
             sites_without_log: shown.clone().filter(|s| catching_up.contains(s)).cloned().collect(),
+            unreleased_sites,
             is_standby,
             frozen_genotypes: None,
             freeze_error: None,

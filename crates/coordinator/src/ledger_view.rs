@@ -76,6 +76,8 @@ pub(crate) enum LedgerEvent {
     SubmittedAfter(ScanId, Arc<Signed<ScanRequest>>),
     /// An approver decided to go on with the entries before this one.
     LossDecided(Box<DecidedLoss>),
+    /// The sites that this edition removes have begun to hand over their rows, or have finished.
+    HandOver { edition: u32, is_done: bool },
 }
 
 /// The state in which a scan ended, and the reason to show to the analyst.
@@ -532,7 +534,9 @@ impl ScanRegistry {
                 self.freezes.push(freeze.digest);
                 self.freeze = Some(freeze);
             }
-            LedgerEvent::CharterEdition(..) | LedgerEvent::CharterEndorsed(_) => {}
+            LedgerEvent::CharterEdition(..)
+            | LedgerEvent::CharterEndorsed(_)
+            | LedgerEvent::HandOver { .. } => {}
             LedgerEvent::FrozenByEarlierRelease => self.freeze = None,
             LedgerEvent::LossAccepted(loss) => self.apply_accepted_loss(sequence, &loss, charter),
             LedgerEvent::LossDecided(loss) => self.apply_decided_loss(sequence, &loss, charter),

@@ -38,6 +38,7 @@ mod charter;
 mod completions;
 mod control;
 mod excerpts;
+mod hand_over;
 mod health;
 mod keepers;
 mod lease;

@@ -42,4 +42,6 @@ pub struct HealthReport {
     pub published_editions: usize,
     /// Those of `sites` that have yet to store some of the ledger's published log.
     pub sites_without_log: SiteSet,
+    /// The removed sites that may still have rows of which the others have too few copies.
+    pub unreleased_sites: SiteSet,
 }

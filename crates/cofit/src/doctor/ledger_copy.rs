@@ -28,6 +28,11 @@ pub(super) fn copies(report: &HealthReport, is_site: bool, findings: &mut Findin
         }
     }
     match report.scans_lacking_copies {
+        _ if !report.unreleased_sites.is_empty() && !report.is_standby => findings.warn(
+            "keepers",
+            format!("the hand-over of these removed sites' results is not complete: {}", report.unreleased_sites),
+            "keep their gateways running, and their disks, until it is. The other sites must be connected and have room",
+        ),
         None => {}
         // Another finding names the sites that lack some of the log.
         Some(0) if !report.sites_without_log.is_empty() => {}

@@ -12,14 +12,14 @@ use super::{Keeper, Keepers};
 use crate::{Coordinator, lock};
 
 impl Coordinator {
-    /// Calls [`Keepers::fetch`], and expects answers from the members and from any site whose removal
-    /// is not yet recorded.
+    /// Calls [`Keepers::fetch`], and expects answers from the members and from any removed site
+    /// that is not yet released.
     pub(crate) async fn fetch_kept(
         &self,
         scan: &str,
         digests: &[Digest],
     ) -> (Vec<Option<Vec<u8>>>, SiteSet) {
-        let expected = self.charter().site_set().union(&self.recorded_sites()).cloned().collect();
+        let expected = self.charter().site_set().union(&self.unreleased_sites()).cloned().collect();
         self.keepers.fetch(scan, digests, &expected).await
     }
 }

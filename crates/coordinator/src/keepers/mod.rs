@@ -52,6 +52,7 @@ pub(crate) struct Keepers {
     progress: watch::Sender<Option<Progress>>,
     /// Whether the last refill left batches that no connected site had.
     pub lacks_rows: AtomicBool,
+    started: Instant,
 }
 
 /// A site's last report, brought up to date with its replies.
@@ -119,7 +120,14 @@ pub(crate) struct KeeperInbox<'a> {
 impl Keepers {
     pub(crate) fn new(charter: Live<CharterChain>) -> Self {
         let (changes, progress, lacks_rows) = Default::default();
-        Self { charter, sites: Mutex::default(), changes, progress, lacks_rows }
+        Self {
+            charter,
+            sites: Mutex::default(),
+            changes,
+            progress,
+            lacks_rows,
+            started: Instant::now(),
+        }
     }
 
     /// Returns the inbox for a site's new link.

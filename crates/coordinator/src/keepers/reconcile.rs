@@ -38,7 +38,6 @@ const MAX_HAND_OVER_WAIT: Duration = Duration::from_secs(3);
 /// Reconciles whenever the ledger may be used. It never returns.
 pub(crate) async fn run(coordinator: Arc<Coordinator>) {
     let (keepers, mut status) = (&coordinator.keepers, coordinator.view.status.subscribe());
-    let started = Instant::now();
     loop {
         drop(status.wait_for(|status| *status == LedgerStatus::Verified).await);
         let is_in_doubt =
@@ -46,7 +45,7 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
         tokio::select! {
             biased;
             () = is_in_doubt => {}
-            () = Reconciler::new(coordinator.clone(), started).run() => {}
+            () = Reconciler::new(coordinator.clone()).run() => {}
         }
         keepers.progress.send_replace(None);
         sleep(RETRY_PAUSE).await;
@@ -61,19 +60,35 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
 }
 
 impl Keepers {
+    /// Returns whether the charter's present members have the rows that others kept.
+    pub(crate) fn is_handed_over(&self) -> bool {
+        self.is_settled(&self.progress.borrow())
+    }
+
+    fn is_settled(&self, progress: &Option<Progress>) -> bool {
+        progress
+            .as_ref()
+            .is_some_and(|it| it.is_settled && it.members == self.charter.get().site_set())
+    }
+
+    /// Returns whether a site has had no link for longer than a running gateway needs to connect.
+    pub(crate) fn is_away(&self, site: &SiteName) -> bool {
+        let since = lock(&self.sites).get(site).map_or(Some(self.started), |keeper| {
+            keeper.absent_since.filter(|_| !keeper.link.is_open())
+        });
+        since.is_some_and(|since| since.elapsed() >= MAX_REPORT_WAIT)
+    }
+
     /// Waits briefly until the charter's present members have the rows that others kept.
     ///
     /// # Errors
     ///
     /// Returns [`LedgerError::Unavailable`] if they do not have them yet.
     pub(crate) async fn wait_for_hand_over(&self) -> Result<(), LedgerError> {
-        let (mut progress, members) = (self.progress.subscribe(), self.charter.get().site_set());
-        let is_done = |progress: &Option<Progress>| {
-            progress.as_ref().is_some_and(|it| it.is_settled && it.members == members)
-        };
+        let mut progress = self.progress.subscribe();
         let reason = "the results that the leaving sites keep are being copied to the others, \
                       which must be connected and have room; `cofit doctor` shows the progress";
-        let waited = timeout(MAX_HAND_OVER_WAIT, progress.wait_for(is_done)).await;
+        let waited = timeout(MAX_HAND_OVER_WAIT, progress.wait_for(|it| self.is_settled(it))).await;
         waited.map(drop).map_err(|_| LedgerError::Unavailable(reason.into()))
     }
 }
@@ -81,7 +96,6 @@ impl Keepers {
 /// Reconciles the sites with one history of the ledger.
 struct Reconciler {
     coordinator: Arc<Coordinator>,
-    started: Instant,
     /// The head when reconciliation began. Any scan may have batches up to it.
     first_head: u64,
     /// The position up to which the log has been read since.
@@ -109,11 +123,10 @@ struct Survey {
 }
 
 impl Reconciler {
-    fn new(coordinator: Arc<Coordinator>, started: Instant) -> Self {
+    fn new(coordinator: Arc<Coordinator>) -> Self {
         let read = *coordinator.view.head.borrow();
         Self {
             coordinator,
-            started,
             first_head: read.sequence,
             read,
             newest_batches: BTreeMap::new(),
@@ -133,7 +146,7 @@ impl Reconciler {
             let newest = coordinator.charter();
             let has_changed = sites.borrow_and_update().has_changed()
                 | (std::mem::replace(&mut charter, newest).sites != charter.sites);
-            if has_changed || coordinator.recorded_sites() != charter.site_set() {
+            if has_changed || !coordinator.unreleased_sites().is_empty() {
                 self.due = coordinator.view.head.borrow().sequence;
             }
             let has_events = registry.borrow_and_update().has_changed();
@@ -265,7 +278,7 @@ impl Reconciler {
                 candidate.is_avoided = refused_since.is_some_and(|at| at.elapsed() >= MAX_ABSENCE);
                 (is_present && (can_receive || may_have_all)).then_some(candidate)
             });
-            let awaits_reports = self.started.elapsed() < MAX_REPORT_WAIT
+            let awaits_reports = self.coordinator.keepers.started.elapsed() < MAX_REPORT_WAIT
                 && eligible.len() > KEEPERS
                 && eligible
                     .iter()

@@ -71,10 +71,13 @@ pub(super) async fn until_all_have_caught_up(cluster: &Cluster) -> Result<(), &'
     timeout(MAX_TIME_TO_FINISH, caught_up).await.or(Err("a site never caught up"))
 }
 
-/// Waits until `cofit doctor` would say that `charter` is safe from any lost disk.
+/// Waits until `cofit doctor` would say that `charter` is safe from any lost disk, and that no removed
+/// site is needed.
 async fn until_published(cluster: &Cluster, charter: &CharterChain) {
     let editions = charter.editions().len();
-    while cluster.health().await.is_none_or(|report| report.published_editions < editions) {
+    while cluster.health().await.is_none_or(|report| {
+        report.published_editions < editions || !report.unreleased_sites.is_empty()
+    }) {
         sleep(POLL_INTERVAL).await;
     }
 }
