@@ -18,5 +18,5 @@ which is expected to fail.
 
 **It also failed a test once.** `test_a_status_does_not_name_a_fault_of_the_ledger_that_has_passed` restarts three sites and two coordinators, and killed one of each within 0.6 s
 of their connecting. By the audit logs, the coordinators were still competing for the lead, so probably no site had caught up, and the next election needed all three.
-An answer to `scan list` had not ruled that out. The test now completes a scan before it kills the site.
+An answer to `scan list` had not ruled that out. Such an answer now [needs a round of the sites](former-primary-denies-scans.md), so the test is as it was.
 Its error also misled, since it named all three sites as awaited although two were connected.

@@ -66,7 +66,7 @@ def stopped(cluster, gateways):
 def prepare_disks(cluster):
     """Keeps an old copy of every disk, and a database with a scan that no site remembers.
 
-    That database has not published the scan. If it had, only an approver could give it up.
+    One copy of that database has published the scan, so that only an approver can give it up.
     """
     disks, gateways = Disks(cluster), names(cluster, "gateway")
     with stopped(cluster, gateways):
@@ -74,6 +74,7 @@ def prepare_disks(cluster):
         published = cluster.value("SELECT witnessed FROM watermark")
     cluster.finish(*HEIGHT)
     with stopped(cluster, gateways):
+        disks.keep("published fork", HUB)
         with tables(cluster.state / "ledger") as db:
             db.execute("UPDATE watermark SET witnessed = ?", [published])
         disks.keep("forked", HUB)
@@ -191,3 +192,14 @@ def test_nothing_that_was_confirmed_is_lost(tmp_path):
         cluster.launch(*gateways[2:], STANDBY)
         assert {scan: cluster.results(scan).read_bytes() for scan in exports} == exports
         assert all(map(is_refused, analysts.values()))
+
+        cluster.kill(STANDBY)
+        shutil.copy(charter, cluster.state / f"{HUB}.charter")
+        disks.replace("published fork", HUB)
+        cluster.launch(*gateways[:2], HUB)
+        assert "rolled back" in cluster.refusal()
+        assert not (cluster.state / "ledger/set-aside").exists()
+        cluster.accept_loss()
+        assert {scan: cluster.results(scan).read_bytes() for scan in exports} == exports
+        assert all(map(is_refused, analysts.values()))
+        assert passes(cluster, "height", "--request-key", "last")["people"] == everyone - 1

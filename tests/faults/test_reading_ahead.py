@@ -14,6 +14,7 @@ from e2e.settings import amend
 from oracle import Data, Scan, compare
 
 from .shards import WatchedSite, metrics_at
+from .test_ledger_damage import wait_until_uploaded
 
 MODEL = ("--pheno", "disease", "--covar", "age,sex")
 
@@ -58,8 +59,8 @@ def workers(cluster, expected):
 @contextmanager
 def read_ahead(cluster, workers):
     """Yields a scan that waits for another site, once every worker has read some of it ahead."""
-    # A site that has just restarted needs the others before its copy of the ledger counts.
-    cluster.run("scan", "submit", *MODEL, "--dry-run")
+    # A restarted site must count again as soon as the doctor says so, with no request in between.
+    wait_until_uploaded(cluster)
     pause(cluster.node(name="site02-gateway")["pid"])
     try:
         scan = cluster.submit(*MODEL)

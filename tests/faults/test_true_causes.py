@@ -168,8 +168,6 @@ def test_a_status_does_not_name_a_fault_of_the_ledger_that_has_passed(new_rig):
     cluster = rig.cluster
     with rig.dead(FIRST):
         until(lambda: not cluster.run("scan", "list", check=False).returncode, "the other's answer")
-        # The rig has restarted all sites, so an election needs each until they have caught up.
-        cluster.wait(cluster.submit(*DISEASE))
         cluster.kill(GATEWAY)
         scan = cluster.submit(*HEIGHT)
         wait_until_running(cluster, SECOND, scan)

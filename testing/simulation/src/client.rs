@@ -285,7 +285,7 @@ pub(crate) async fn export_all(cluster: &Cluster) {
 }
 
 /// Returns the betas and standard errors of a verified export, in the order of the variants.
-async fn export(
+pub(crate) async fn export(
     analyst: &mut Analyst,
     cluster: &Cluster,
     id: &ScanId,

@@ -76,7 +76,7 @@ pub(super) fn refused_as_rolled_back(trace: &Trace) -> CheckResult {
             "the export of {id} was not refused as rolled back, despite a second history: {error:?}"
         );
     }
-    Ok(())
+    trace.losses.first().cloned().map_or(Ok(()), Err)
 }
 
 pub(super) fn lasting(dataset: &Dataset, trace: &Trace) -> CheckResult {

@@ -1,6 +1,7 @@
 //! Draws and injects a schedule of overlapping faults, each with its own node, start and duration.
 
 mod files;
+mod first_history;
 mod lost_site;
 mod rollback;
 

@@ -8,6 +8,7 @@ use fastrand::Rng;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
+use super::first_history::FirstHistory;
 use super::{Disk, copy_of, crash, isolate, until_committed};
 use crate::cluster::Cluster;
 use crate::dataset::{SITES, scanned_variants};
@@ -55,7 +56,10 @@ pub(crate) async fn roll_back(cluster: &Cluster, backup: Backup, mut rng: Rng) {
         sleep(SETTLING_TIME).await;
     }
     let needed_to_elect = sites.len() / 2 + 1 + sites.len().div_ceil(4);
-    if !is_injected && forgetting.len() >= needed_to_elect {
+    let may_fork = !is_injected && forgetting.len() >= needed_to_elect;
+    let mut first_history = None;
+    if may_fork {
+        first_history = Some(FirstHistory::read(cluster).await);
         let mut trace = lock(&cluster.trace);
         trace.before_a_quorum_forgot = Some(checkers::check(&cluster.dataset, &trace));
     }
@@ -82,18 +86,24 @@ pub(crate) async fn roll_back(cluster: &Cluster, backup: Backup, mut rng: Rng) {
         join_all(remembering.iter().map(|site| crash(cluster, site, Duration::ZERO, None))).await;
     }
     let absence = Duration::from_millis(rng.u64(..2) * rng.u64(..20_000));
-    if !is_injected && forgetting.len() >= needed_to_elect {
+    if may_fork {
         lock(&cluster.trace).forgotten_until = Some(Instant::now() + absence);
     }
     let read = async {
         cluster.ensure_all_running();
         client::observe_all(cluster).await;
+        if let Some(first) = first_history.as_ref().filter(|_| !is_silenced) {
+            first.require_no_other_rows(cluster).await;
+        }
     };
     tokio::join!(biased; isolate(cluster, remembering, absence), read);
 
     if !is_injected && !is_silenced {
         cluster.databases[0].server.restore(newest);
         sleep(SETTLING_TIME).await;
+        if let Some(first) = &first_history {
+            first.require_kept(cluster, remembering).await;
+        }
     }
     if is_silenced {
         sleep(SETTLING_TIME).await;
