@@ -8,6 +8,6 @@
 
 **Cause.** The tolerance for ties came from the median residual, which was itself rounding error. The first stage applied the pooled bound on collinearity to one site.
 
-**Fix.** The tolerance also follows the trait's median size. A covariate is dropped only if rounding explains what is left of it, after a second pass.
+**Fix.** The tolerance also follows the trait's median size. A covariate is dropped only if rounding explains what is left of it, after a second pass. That includes 1e-13 of its variation, since a first fix fitted the errors of fractions that were kept in single precision.
 
 **Test.** `residuals_of_zero_are_tied_if_they_are_most` and `powers_of_a_year_give_the_same_ranks_from_any_origin` in `crates/phenotypes`.

@@ -8,6 +8,6 @@
 
 **Cause.** `is_sex_column` looks for the word in a column's name.
 
-**Fix.** The column of `--males` is always checked. Another is only if its whole name says sex, as `is_male` or `genetic_sex` does.
+**Fix.** The column of `--males` is always checked. Another is only if its whole name says sex, as `is_male` or `genetic_sex` does. The sites' codings are still compared for any covariate that mentions sex; a first fix had lost that for `sex_f31_0_0`.
 
 **Test.** `tests/e2e/test_sound_sites.py`.

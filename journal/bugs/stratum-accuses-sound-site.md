@@ -1,6 +1,6 @@
 # A scan of one ancestry says that a sound site's alleles are reversed
 
-**Status.** Fixed.
+**Status.** Open.
 
 **Found by.** An outside test of the analyses.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `frequency_pairs` subtracts the frequency among all of the site's people from the pooled one among the analysed.
 
-**Fix.** A site gives no verdict if it has most of the analysed people while the scan leaves out most of its own. It still votes, so that its error cannot have the others accused. Counting among the analysed would need another pass over genotypes.
+**Fix.** None yet. The site must count among the analysed. Abstaining when a scan leaves out most of its people was tried and undone: the largest site's truly reversed alleles then got no notice in a scan of men.
 
-**Test.** `tests/e2e/test_sound_sites.py`.
+**Test.** `test_a_scan_of_one_ancestry_does_not_accuse_a_sound_site` is expected to fail.

@@ -8,7 +8,7 @@
 
 **Cause.** Only other columns could raise the doubt.
 
-**Fix.** A column is also refused if it has a number such as `3.150` beside one such as `980`, which no writer of decimals gives. One whose values all exceed a thousand still cannot be told from kilograms; the dictionary's range shows that.
+**Fix.** A column is also refused if it has a number such as `3.150` beside two such as `980` and `870`, which no writer of decimals gives. A first fix counted one, and so refused a column with the code 999. One whose values all exceed a thousand still cannot be told from kilograms; the dictionary's range shows that.
 
 **Test.** `a_mark_that_may_separate_thousands_stops_its_column` in `crates/phenotypes`.
 

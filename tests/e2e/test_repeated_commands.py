@@ -29,11 +29,13 @@ def test_a_study_can_be_submitted_again_after_a_freeze_of_unchanged_files(cluste
 
 def test_a_scan_whose_id_could_not_be_printed_is_not_submitted_twice(cluster):
     words = ("scan", "submit", *HEIGHT)
+    command = [COFIT, *words, "--profile", cluster.profile]
     with open("/dev/full", "w") as full:
-        command = [COFIT, *words, "--profile", cluster.profile]
-        assert subprocess.run(command, stdout=full, timeout=HANG_TIMEOUT_S).returncode != 0
+        for _ in range(2):
+            assert subprocess.run(command, stdout=full, timeout=HANG_TIMEOUT_S).returncode != 0
     cluster.run("freeze", "--variants", cluster.state / "variants.tsv")
-    cluster.run(*words, "--profile", cluster.profile)
+    done = cluster.run(*words, "--profile", cluster.profile, check=False)
+    assert done.returncode != 0 and "on an earlier freeze" in done.stderr
     scans = json.loads(cluster.run("scan", "list", "--json").stdout)["scans"]
     assert len(scans) == 1
 

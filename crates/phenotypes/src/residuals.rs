@@ -11,6 +11,8 @@ use crate::evaluate::inverse_normal_ranks;
 /// A covariate is dropped only if rounding can explain what is left of its squares. The scan's own
 /// bound would drop one that is nearly collinear at this site alone.
 const MAX_ROUNDING_SHARE: f64 = 1e-24;
+/// What inputs that were kept in single precision can leave of a collinear covariate's variation.
+const MAX_FLOAT32_SHARE: f64 = 1e-13;
 /// If less than this is left of a covariate's variation, a second pass removes the first one's errors.
 const MIN_SHARE_AFTER_ONE_PASS: f64 = 1e-10;
 
@@ -48,7 +50,7 @@ pub(crate) fn ranks(columns: &Columns, numeric: usize, shared_levels: &[SiteValu
             part = centred(part, &groups);
             basis.iter().for_each(|earlier| project_out(&mut part, earlier));
         }
-        if dot(&part, &part) > MAX_ROUNDING_SHARE * before {
+        if dot(&part, &part) > (MAX_ROUNDING_SHARE * before).max(MAX_FLOAT32_SHARE * variation) {
             basis.push(part);
         }
     }
@@ -125,6 +127,13 @@ mod tests {
         let scores =
             ranks_of(|row| ever(row) * (row % 37.0), &[&ever, &sex, &|it| ever(it) * sex(it)]);
         assert_eq!(scores[0], scores[1]);
+    }
+
+    #[test]
+    fn what_single_precision_leaves_of_a_collinear_covariate_is_not_fitted() {
+        let share = |row: f64| row % 97.0 / 97.0;
+        let rest = |row| f64::from((1.0 - share(row)) as f32);
+        assert_eq!(ranks_of(libm::sin, &[&share, &rest]), ranks_of(libm::sin, &[&share]));
     }
 
     #[test]

@@ -75,8 +75,8 @@ fn a_mark_that_may_separate_thousands_stops_its_column() {
     for text in [
         "IID;x;z\n0;2.150;1,5\n1;900;2\n",
         "IID;x\n0;2.150\n1;900\n",
-        "IID;x\n0;2,150\n1;900\n",
-        "IID\tx\n0\t2.150\n1\t900\n",
+        "IID;x\n0;2,150\n1;900\n2;870\n",
+        "IID\tx\n0\t2.150\n1\t900\n2\t870\n",
         "IID;x;z\n0;2,150;1.5\n",
         "IID;x;z\n0;2,150;1,380,245.91\n",
         "IID\tx\tz\n0\t2.150\t1.380,5\n",
@@ -86,6 +86,13 @@ fn a_mark_that_may_separate_thousands_stops_its_column() {
     ] {
         assert!(problem(&read(text, &[]).unwrap()).contains("thousands"), "{text:?}");
     }
+    assert_eq!(
+        problem(&column(
+            &["2.150", "999", "888", "100"],
+            &[("recode.txt", "x 2.150=2.15 999=NA 888=NA\n")]
+        )),
+        ""
+    );
     for text in ["IID;x\n0;2,150\n", "IID;x;z\n0;2.150;0.5\n", "IID,x\n0,2.150\n"] {
         let table = read(text, &[]).unwrap();
         assert!(table.value_problems(&samples(&table)).is_empty(), "{text:?}");

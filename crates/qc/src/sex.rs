@@ -21,13 +21,25 @@ const MIN_PEOPLE: u32 = 30;
 /// The share of them that must have one sex for the label to stand for it.
 const MIN_AGREEMENT: f64 = 0.7;
 
+const WORDS_FOR_SEX: [&str; 4] = ["sex", "gender", "male", "female"];
+/// The words beside which a name still means sex.
+const QUALIFIERS: &str =
+    "is genetic biological imputed inferred self reported submitted at birth code numeric f";
+
+fn words(name: &str) -> impl Iterator<Item = String> {
+    let words = name.split(|letter: char| !letter.is_alphabetic());
+    words.filter(|word| !word.is_empty()).map(str::to_lowercase)
+}
+
+/// Returns whether a column may record sex, so that the sites should agree on its coding.
+pub fn mentions_sex(name: &str) -> bool {
+    words(name).any(|word| WORDS_FOR_SEX.contains(&&*word))
+}
+
 /// Returns whether a column's name says that it records sex, and nothing else.
 pub fn is_sex_column(name: &str) -> bool {
-    let is_sex = |word: &str| ["sex", "gender", "male", "female"].contains(&word);
-    let qualifiers = ["", "is", "genetic", "inferred", "self", "reported", "at", "birth", "code"];
-    let name = name.to_lowercase();
-    let mut words = name.split(|letter: char| !letter.is_alphabetic());
-    words.clone().any(is_sex) && words.all(|word| is_sex(word) || qualifiers.contains(&word))
+    let is_known = |word: String| QUALIFIERS.split(' ').chain(WORDS_FOR_SEX).any(|it| it == word);
+    mentions_sex(name) && words(name).all(is_known)
 }
 
 impl XCalls {

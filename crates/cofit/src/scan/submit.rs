@@ -3,7 +3,7 @@
 use std::io::IsTerminal;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use cofit_client::{Analyst, Error};
 use cofit_core::{Analysis, Digest, Firth, SiteSet};
 use cofit_protocol::analyst::{FreezeSummary, ScanState, ScanStatus};
@@ -101,6 +101,18 @@ pub(crate) async fn run(analyst: &mut Analyst, args: &SubmitArgs, output: &Print
     let (mut earlier, is_alone) = (Vec::new(), phenotypes.len() == 1);
     for phenotype in &phenotypes {
         earlier.push(earlier_scan(analyst, args, &key, &used, phenotype, is_alone).await?);
+    }
+    if automatic.is_repeated
+        && let Some(id) = earlier.iter().flatten().next()
+    {
+        let freeze = cofit_client::snapshot(analyst, id).await?.request.body.freeze;
+        if is_replaced(analyst, freeze).await? {
+            automatic.forget();
+            bail!(
+                "it began scan {id} on an earlier freeze; add --request-key {key} to get its scans, \
+                 or repeat the command to scan the present freeze"
+            );
+        }
     }
     if current.is_none() && earlier.contains(&None) {
         current = Some(requests(analyst, args).await?);

@@ -19,14 +19,14 @@ struct MarkUse {
     first_unclear: Option<usize>,
     /// Whether such a number ends in a zero.
     is_padded: bool,
-    /// Whether a number of three digits has no mark.
-    has_bare_hundreds: bool,
+    /// A bit for the first two digits of each number of three that has no mark and looks like no code.
+    bare_hundreds: u128,
 }
 
 impl MarkUse {
-    /// Returns whether no writer of decimals gives these numbers, as with `3.150` beside `980`.
+    /// Returns whether no writer of decimals gives these numbers, as with `3.150`, `980` and `870`.
     fn is_uneven(&self) -> bool {
-        self.is_padded && self.has_bare_hundreds
+        self.is_padded && self.bare_hundreds.count_ones() > 1
     }
 }
 
@@ -51,6 +51,11 @@ fn grouping_mark(cell: &str) -> Option<usize> {
     let whole = cell.split(MARKS[1 - mark]).next()?;
     let is_number = cell.replace(MARKS, "").parse::<i128>().is_ok();
     (is_number && whole.split(MARKS[mark]).skip(1).all(|group| group.len() == 3)).then_some(mark)
+}
+
+/// Returns the first two of a number's three digits, unless they are equal as in the codes 888 and 998.
+fn uncoded_tens(cell: &str) -> Option<u32> {
+    is_three_digits(cell).then(|| cell[..2].parse().ok())?.filter(|tens| tens % 11 != 0)
 }
 
 fn is_three_digits(text: &str) -> bool {
@@ -90,8 +95,8 @@ impl TableFile {
                     continue;
                 } else if let Some(mark) = grouping_mark(cell) {
                     uses[mark].is_grouping = true;
-                } else if is_three_digits(cell) {
-                    uses.iter_mut().for_each(|it| it.has_bare_hundreds = true);
+                } else if let Some(tens) = uncoded_tens(cell) {
+                    uses.iter_mut().for_each(|it| it.bare_hundreds |= 1 << tens);
                 }
                 let Some(mark) = MARKS.iter().position(|&mark| cell.contains(mark)) else {
                     continue;

@@ -75,14 +75,11 @@ pub(super) async fn check(
         let pairs = cofit_qc::frequency_pairs(&survey, digest, analysed);
         let share = analysed as f64 / f64::from(null.sample_count());
         let warning = cofit_qc::compare_frequencies(&pairs, share, sum).await;
-        // The survey is of all of the site's people, so it cannot take a stratum of them out of a total.
-        let is_known = share <= 0.5 || 2 * analysed >= manifest.samples.len();
-        let warning = warning.filter(|_| is_known);
         effect = own_effect(site, plan, &manifest, &columns, digest).await;
         let has_error = has_scale_error || warning.is_some();
         let found = cofit_qc::compare_effects(name, columns.family, effect, has_error, sum).await;
         found.into_iter().for_each(|found| found.add_to(&mut warnings));
-        frequencies = Some((pairs, warning)).filter(|(pairs, _)| is_known && !pairs.is_empty());
+        frequencies = Some((pairs, warning)).filter(|(pairs, _)| !pairs.is_empty());
     }
     let of_trait = TraitFindings { scan: scan.request.id().0, effect, warnings: warnings.clone() };
     let findings = site.update_findings(&manifest, scan.layout(), |findings| {
@@ -161,6 +158,7 @@ async fn check_sex(
     let analysis = &scan.request.analysis;
     let of_males = analysis.males.as_ref().map(|males| males.column.as_str());
     let is_sex = |name: &str| of_males == Some(name) || cofit_qc::is_sex_column(name);
+    let may_be_sex = |name: &str| is_sex(name) || cofit_qc::mentions_sex(name);
     let mut columns = Vec::new();
     if let Some(inputs) = (!survey.x_calls.is_empty()).then(|| site.inputs(manifest).ok()).flatten()
     {
@@ -168,7 +166,7 @@ async fn check_sex(
         let allowed = allowed.unwrap_or(table.names());
         let is_allowed = |name: &str| allowed.iter().any(|one| one == name);
         let names = allowed.iter().filter(|name| table.with_inputs(name).all(is_allowed));
-        columns.extend(names.filter(|name| is_sex(name)).map(|name| {
+        columns.extend(names.filter(|name| may_be_sex(name)).map(|name| {
             SexColumn::count(
                 name,
                 table,
@@ -178,8 +176,9 @@ async fn check_sex(
             )
         }));
     }
-    let mut warnings = Vec::from_iter(columns.iter().find_map(SexColumn::mismatch));
-    let used = analysis.columns().filter(|name| is_sex(name));
+    let of_sex = columns.iter().filter(|column| is_sex(&column.name));
+    let mut warnings = Vec::from_iter(of_sex.filter_map(SexColumn::mismatch).take(1));
+    let used = analysis.columns().filter(|name| may_be_sex(name));
     for name in used.filter(|_| !scan.layout().x.is_empty()).collect::<BTreeSet<_>>() {
         let column = columns.iter().find(|column| column.name == name);
         let found = cofit_qc::compare_sex_codes(column, sum).await;
