@@ -14,6 +14,7 @@ They also list some that have no page.
 - [A conditioned row can be nearly one site's own](conditioned-row-is-one-sites.md)
 - [The rules on conditioning ignore earlier lists](conditioning-rules-ignore-earlier-lists.md)
 - [After a rebuild, a consented scan of women can hold the repeat of men](consented-stratum-holds-other.md)
+- [Cox null fits with many site levels exceed a gateway's memory](cox-null-fits-exceed-memory.md)
 - [A Cox variant that reverses a covariate with a huge value can lack its estimate](cox-variant-reverses-extreme.md)
 - [A flipped bit in the record of listed people stops every scan](damaged-record-of-listed-people.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
@@ -38,7 +39,6 @@ They also list some that have no page.
 - [The first rebuild takes the present files for those of 0.1.0](rebuild-trusts-present-files.md)
 - [A renamed local site whose samples have changed forgets its withdrawals](renamed-local-site-with-other-samples.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
-- [A coordinator cannot restart if root has filled the ledger's disk](restart-on-disk-filled-by-root.md)
 - [A restored coordinator refuses sites that have rotated their keys](restored-coordinator-refuses-sites.md)
 - [A replaced key can work for longer than it should](retired-keys-linger.md)
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
@@ -545,6 +545,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [One scan held rows of two versions of a site's data](rerun-reads-edited-data.md)
 - [A restart after a second unfinished rotation stopped scans](restart-after-second-rotation.md)
 - [A gateway that restarted during its key's rotation stopped scans](restart-during-rotation.md)
+- [A coordinator cannot restart if root has filled the ledger's disk](restart-on-disk-filled-by-root.md)
 - [A coordinator that restarts on a full disk serves nothing](restart-on-full-disk.md)
 - [A restart replaces a site's only store of genotypes](restart-replaces-the-only-store.md)
 - [A site that restarts often is lost instead of one that hangs](restarts-hide-hung-site.md)
