@@ -1,14 +1,9 @@
-"""Measures how other sites' imputation noise hides a founder variant from the rule against it.
+"""Counts the rows that the rule on sites' shares withholds, by the oracle's copy of it.
 
     ./test.sh --setup
-    .venv/bin/python bench/founder_variants.py [DATA]
+    .venv/bin/python bench/founder_variants.py DATA TRAIT [GROUP ...]
 
-The rule weighs a site by its minor alleles, but its part in a row is its share of the dosages'
-variation within sites. The square root of that share is the correlation between the row and the
-site's own result. Noise adds many alleles and little variation.
-
-Without DATA this simulates a site of 30,000 among 620,000 people, of whom 50 others are carriers.
-With a folder from `cofit synth`, it counts that consortium's variants.
+DATA is a folder from `cofit synth`, and each privacy GROUP lists its sites with commas.
 """
 
 import sys
@@ -19,47 +14,30 @@ import numpy as np
 
 sys.path.insert(1, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from oracle import Data  # noqa: E402
-from oracle.rows import is_founder_variant, passes_carrier_filter  # noqa: E402
-
-Dosages = dict[str, np.ndarray]
-FREQUENCIES = [0.01, 0.03, 0.1, 0.3]
-NOISE_MEANS = [0, 1e-5, 1e-4, 3e-4, 1e-3, 3e-3, 1e-2]
+from oracle import Data, Scan, Variant  # noqa: E402
+from oracle.design import Design  # noqa: E402
+from oracle.rows import exposes_a_group, passes_carrier_filter  # noqa: E402
+from oracle.shares import Shares  # noqa: E402
 
 
-def judge(dosages: Dosages) -> tuple[str, float]:
-    """Returns what becomes of a variant, and the largest site's share of its variation."""
-    everybody = {site: np.ones(len(values), bool) for site, values in dosages.items()}
-    if not passes_carrier_filter(dosages, everybody, 20):
-        return "too few carriers", np.nan
-    called = [values[~np.isnan(values)] for values in dosages.values()]
-    squares = [len(values) * values.var() for values in called if len(values)]
-    verdict = "withheld" if is_founder_variant(dosages, everybody) else "published"
-    return verdict, max(squares) / sum(squares)
+def count(data: Data, trait: str, groups: list[list[str]]) -> Counter[str]:
+    design = Design(data, Scan(trait, site_intercepts=True), data.sites)
+    whole, grouped = Shares(design), Shares(design, groups)
 
+    def judge(variant: Variant) -> str:
+        dosages = data.dosages(variant)
+        if not passes_carrier_filter(dosages, design.analysed, 20):
+            return "too few carriers"
+        pooled = np.concatenate([dosages[site][rows] for site, rows in design.analysed.items()])
+        if whole.status(pooled):
+            return "withheld"
+        is_reducible = not exposes_a_group(dosages, groups)
+        return "withheld for a group" if grouped.status(pooled, is_reducible) else "published"
 
-def simulate() -> None:
-    random = np.random.default_rng(1)
-    print("The correlation of a published row, by the non-carriers' mean dosage")
-    print("frequency", *NOISE_MEANS, sep="\t")
-    for frequency in FREQUENCIES:
-        calls = np.r_[random.binomial(2, frequency, 30_000), np.arange(590_000) % 11_800 == 0]
-        cells = []
-        for mean in NOISE_MEANS:
-            noisy = np.where(calls > 0, calls, random.exponential(mean, len(calls)))
-            verdict, share = judge(
-                dict(zip("abc", np.split(noisy, [30_000, 325_000]), strict=True))
-            )
-            cells.append(f"{np.sqrt(share):.3f}" if verdict == "published" else "-")
-        print(frequency, *cells, sep="\t")
-
-
-def count(data: Data) -> None:
-    judged = (judge(data.dosages(variant)) for variant in data.listed)
-    counts = Counter((verdict, share > 0.9) for verdict, share in judged)
-    for (verdict, is_dominated), number in sorted(counts.items()):
-        print(number, verdict + ", with over 90% of the variation at one site" * int(is_dominated))
+    return Counter(map(judge, data.listed))
 
 
 if __name__ == "__main__":
-    count(Data(sys.argv[1])) if sys.argv[1:] else simulate()
+    folder, trait, *groups = sys.argv[1:]
+    for verdict, number in count(Data(folder), trait, [it.split(",") for it in groups]).items():
+        print(number, verdict)

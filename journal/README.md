@@ -74,6 +74,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [review-of-cox](review-of-cox.md) | What did a second reader get out of Cox scans, and which rows were wrong? |
 | [review-of-signals](review-of-signals.md) | What did a second reader get out of conditional scans, and where were signals wrong? |
 | [model-options](model-options.md) | How do offsets, strata and conditioning avoid new leaks? |
+| [weighing-information](weighing-information.md) | How is each site's real part in a row weighed, without opening a total that is nearly its own? |
 | [founder-variants](founder-variants.md) | How is a variant withheld when one site has nearly all its alleles, and what does imputation noise hide? |
 | **Fitting** | |
 | [fit-numerics](fit-numerics.md) | How do normal equations stay within 1e-6 of the pooled fit? |

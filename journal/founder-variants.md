@@ -1,5 +1,7 @@
 # Founder variants
 
+This page describes the rule of 0.3.0. [Weighing information](weighing-information.md) has replaced it, and the script now measures that rule.
+
 ## The problem
 
 The carrier filter asks for 20 carriers, with at most 7 counted at each site. A variant with a frequency of 30% at one site of 1,000 people,

@@ -417,6 +417,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A record without ALT is read as a deletion](no-alt-read-as-deletion.md)
 - [Most commands do not fail over from a coordinator without a ledger](no-failover-for-list.md)
 - [`ledger check` passed on a rolled-back ledger whose disk was full](no-room-for-note-of-rollback.md)
+- [Imputation noise hides a founder variant](noise-hides-founder-variant.md)
 - [Haploid people without ALT are taken for diploid](noncarrier-taken-for-diploid.md)
 - [The note of a rollback is ignored while the clock is set back](note-ignored-after-clock-set-back.md)
 - [The note of a forked charter stopped a coordinator that could have followed the sites](note-of-fork-stops-coordinator.md)
@@ -438,6 +439,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [One halved male costs an imputing site all of X](one-male-costs-array-x.md)
 - [Two ordinary scans gave one man's Y chromosome](one-mans-y-chromosome.md)
 - [One site may have nearly all the analysed people](one-site-has-the-people.md)
+- [One site can supply nearly all of the offsets](one-site-supplies-offsets.md)
 - [A trait of 1 and 2 runs as a quantity](one-two-trait-as-quantity.md)
 - [One unknown sex costs a site all of its imputed X](one-unknown-sex-costs-imputed-x.md)
 - [One wrong call ended the doubt about a third allele](one-wrong-call-keeps-third-allele.md)
@@ -603,6 +605,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A credible set drops a variant that does not converge](set-drops-unconverged-variant.md)
 - [A site that had settled was said to keep reconnecting](settled-site-called-reconnecting.md)
 - [The check of sex goes by a column's name](sex-check-goes-by-name.md)
+- [The share check's total can show each site's rounded weight](share-total-shows-weights.md)
 - [The comparison of the sexes declined a sound X, and missed halved males](sexes-compared-wrongly.md)
 - [Halved males passed where the sexes were labelled `Man` and `Kvinna`](sexes-in-another-language.md)
 - [A code that several covariates share makes them count as collinear](shared-code-drops-covariates.md)

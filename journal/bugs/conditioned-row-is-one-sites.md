@@ -1,6 +1,6 @@
 # A conditioned row can be nearly one site's own
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the [rule for founder variants](../founder-variants.md).
 
@@ -11,8 +11,9 @@ Their `BETA` had a correlation of 0.98 with that site's own conditioned result.
 **Cause.** The rule weighs sites by minor alleles. A conditioned row weighs them by the variation that the conditioning variants leave, which is nearly all
 at the site where the linkage differs.
 
-**Fix.** None yet. Each site would have to compare its residual variation with the total before any sum with the trait is opened. Those come in the same round today.
+**Fix.** Sites are [weighed by their information](../weighing-information.md), both before and after the conditioning variants. A row that fails only afterwards is `COLLINEAR` if under a tenth of its information is left, and otherwise withheld.
+Withholding them all would have stopped `--stepwise` at nearly every locus, since most leads have a proxy that differs in a few people.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** Two more rounds for each batch of a conditioned scan, and up to ten more if rows fail. Such proxies no longer have a conditional estimate.
 
-**Test.** `test_a_conditioned_row_is_not_the_own_of_a_site_with_other_linkage` is expected to fail.
+**Test.** `test_a_conditioned_row_is_not_the_own_of_a_site_with_other_linkage` and `test_a_proxy_that_differs_from_its_lead_at_one_site_does_not_stop_a_search` in `tests/disclosure/test_shares.py`.

@@ -11,10 +11,11 @@ site's own `BETA`. In the same way, everyone less men gave rows that the scan of
 
 **Cause.** [A variant's calls are weighed](row-dominated-where-sites-lack-variant.md) in the whole scan only. Its carrying sites are also counted in each group.
 
-**Fix.** None yet. Weighing the calls in each group was designed and not built, because it would open each group's numbers of people and of calls
-in every scan. The whole less those totals is the count of a group in which only one or two sites analyse anybody, which is a new leak. It would
-not help with strata either, since no scan knows the calls of the people whom it leaves out. A fix needs a comparison that opens no group's total.
+**Fix.** Groups are fixed. Sites are [weighed by their information](../weighing-information.md) within each privacy group that another scan could leave out, and only blurred totals of a group are opened.
+A group that one or two sites dominate whatever the variant is not weighed, or the scan of all sites would lose every row. The pair check holds the scan without that group instead.
 
-**Cost.** None so far, since nothing has changed.
+Strata are open, since no scan knows the dosages of the people whom it leaves out. Each batch would have to read its difference from every earlier scan.
 
-**Test.** `test_a_dominated_row_is_not_the_difference_of_two_published_ones` in `tests/known_issues/test_disclosure.py` is expected to fail. Strata have none.
+**Cost.** A variant that one site dominates within its group is withheld from the scan of all sites, even if nobody ever leaves that group out.
+
+**Test.** `test_a_dominated_row_is_not_the_difference_of_two_published_ones` in `tests/disclosure/test_shares.py`. `test_a_dominated_row_is_not_everyone_less_one_stratum` is expected to fail.

@@ -12,7 +12,7 @@ Their difference had a correlation above 0.999 with that site's own scores.
 **Fix.** The share check weighs a registered site covariate too. Each site at which it varies among the analysed weighs one, so one or two such sites hold the scan until they consent.
 Digesting it among the analysed would have done the same, but would have added every registered PC of every scan to the history.
 
-**Cost.** One more total and two votes for each such covariate at admission, and no round. A site's consent covers that covariate in later scans of those variants, whatever their trait.
+**Cost.** One more total and two votes for each such covariate at admission, and no round.
 
 **Test.** `test_a_registered_site_covariate_does_not_give_one_sites_own_scan` in `tests/disclosure/test_shares.py`, and
 `a_registered_site_covariate_must_vary_among_the_analysed_at_three_sites_or_none` in `crates/disclosure`.

@@ -1,6 +1,6 @@
 # A row can be nearly one site's own where the other large sites lack the variant
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the rules for one site's sums.
 
@@ -10,17 +10,10 @@ The scan was not held, 14 of those rows were published, and their `BETA` had a c
 **Cause.** The [share check](trait-varies-at-one-site.md) weighs the sites once for each scan. The rules for each variant only count sites,
 however few people they analyse.
 
-**Fix.** The case of one site is fixed for a single scan, though [not for the difference of two](dominated-row-by-subtraction.md). After the carrier filter, each batch adds the numbers of calls. For a variant with any missing, each site
-then says whether it has over 90% of them, at over twice its odds among all the scan's people, and if one does the variant is withheld. The admission
-has accepted those odds, with consent where it was needed, so the plan need not say who consented. No sum of dosages is opened before this. The sites
-learn a withheld variant's number of calls, which its row used to show, and that some site dominates it.
+**Fix.** Sites are [weighed by their information](../weighing-information.md) at each variant, and the plan records which have consented at the admission.
 
-The case of two sites is open. They can have over 99.5% of a row's people if a third has a handful. Weighing each site against its own share of the
-scan cannot find that, since the small site's share only grows when others lack the variant. A fixed share would withhold every row of a scan
-to which two sites have consented. That case does need a plan that records the consents.
-
-The trait's variation is not weighed for each variant either, which is open too. In an outside test of this release's fixes, a variant's holders had equal
-numbers of people but 781, 5 and 5 cases, and `Z` had a correlation of 0.987 with the first site's own.
+The first fix weighed only each variant's calls, and only against one site. It missed two sites with over 99.5% of a row's people. It also missed holders with equal numbers of people
+but 781, 5 and 5 cases, where `Z` had a correlation of 0.987 with the first site's own.
 
 A fix for both was built and undone (c3f9d65c to 3fc1c74f). Where a site lacked a variant, three more rounds weighed its holders by their people and by the trait, in steps
 of 0.5%. Both expected failures passed with it. But an outside test found two new faults. With under about 200 cases a step is less than one case, so any site could read
@@ -28,10 +21,9 @@ a lacking site's exact number of cases (40 of 40), and from two strata one perso
 for 4 of 8 traits at a site with 83% to 86% of the trait. The test's author would have kept the fix, since the old leak is in published rows and only sites see the new one.
 We undid it because the new one reaches a single person, wherever a site lacks a variant. The fix also missed sites that lack a variant only for their cases.
 
-**Cost.** Under `standard` and `strict` each batch takes one more round, and two if calls are missing. No variant with complete calls is withheld,
-nor any of which no site has 90%. In the test, 12 of 30 variants are withheld, against none before, and they are the 12 that one site dominates.
+**Cost.** [The rule's page](../weighing-information.md#cost) has it.
 
-That outside test counted the withheld variants among 400, before and after the fix, where sites lack variants independently:
+That outside test counted the withheld variants among 400, before and after the first fix, where sites lack variants independently:
 
 | consortium | complete trait | trait that the small sites half lack |
 |---|---|---|
@@ -41,8 +33,5 @@ That outside test counted the withheld variants among 400, before and after the 
 | sites of 50% and 44% and four small ones, each lacking 15% | 13, then 34 | 47, then 96 |
 | ten sites from 34% down to 3%, each lacking 20% | 0, then 0 | 0, then 0 |
 
-The `diverse` preset did not change. No approval or consent brings such rows back, and a row does not say which rule withheld it.
-
-**Test.** `test_a_row_is_not_one_sites_own_where_the_other_large_sites_lack_it` in `tests/disclosure/test_one_site.py`.
-`test_a_row_is_not_two_sites_own_where_the_other_large_sites_lack_it` in `tests/known_issues/test_disclosure.py` is expected to fail,
-as is `test_a_row_is_not_one_sites_own_where_its_other_holders_have_few_cases` there.
+**Test.** `test_a_row_is_not_one_sites_own_where_the_other_large_sites_lack_it` in `tests/disclosure/test_one_site.py`, and
+`test_a_row_is_not_two_sites_own_where_the_other_large_sites_lack_it` and `test_a_row_is_not_one_sites_own_where_its_other_holders_have_few_cases` in `tests/disclosure/test_shares.py`.

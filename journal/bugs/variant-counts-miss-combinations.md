@@ -14,8 +14,11 @@ the sites can combine its totals into a sum over that one site.
 If only some sites are in such a set, a variant needs carriers at three of them. Plans that were made earlier [give no more rows](earlier-plan-lacks-offset-rule.md).
 A set of [one or two sites](offset-varies-at-one-site.md) refuses the scan.
 
-Combinations are open. A full test needs a matrix of the carrying sites' shares for each variant, which is a new total to open and a new cost for every
-row. So is an offset that most sites have in a far smaller unit, since judging that would open its pooled variance.
+The combination above is fixed too. For each shared covariate, a variant needs carriers at three of the sites at which the other covariates leave a thousandth of its variance.
+Any combination with that covariate varies at all of those. That costs a few bits a row for each covariate that some site computes from others.
+
+It stays open where fewer than three such sites exist, as when half the sites use one formula and half another. A full test needs a matrix of the carrying sites' shares for each variant, which is a new total to open and a new cost for every
+row. An offset that most sites have in a far smaller unit is [refused](one-site-supplies-offsets.md) if only one or two have the large one, but with three its carrying sites are not counted.
 
 A conditioning variant's carrying sites are [counted for offsets](conditioning-on-withheld-variant.md), and also [for the trait, the covariates and the privacy groups](../signals.md#the-conditioning-gap).
 
@@ -23,4 +26,5 @@ A conditioning variant's carrying sites are [counted for offsets](conditioning-o
 half the sites set to zero withholds the 3 of 30 variants that only one of the others carries, against none before.
 
 **Test.** `test_a_variant_needs_carriers_at_three_of_the_sites_that_supply_an_offset` in `tests/disclosure/test_one_site.py`.
-`test_a_variant_needs_three_carrying_sites_for_a_combination_of_covariates` in `tests/known_issues/test_disclosure.py` is expected to fail.
+`test_a_variant_needs_three_carrying_sites_for_a_combination_of_covariates` is there too.
+`test_a_variant_needs_three_carrying_sites_for_each_formula_of_a_covariate` is expected to fail.

@@ -50,7 +50,7 @@ def test_a_founder_variant_is_withheld_until_its_own_site_consents(tmp_path):
         scan = cluster.submit(*SCAN.arguments())
         by_rule = {"few_sites": 1, "few_carriers": 1, "one_sites_calls": 0, "founder_variant": 3}
         assert cluster.outcome(scan)["withheld_by_rule"] == by_rule
-        assert "3 for nearly all minor alleles" in cluster.run("scan", "status", scan).stdout
+        assert "3 for nearly all information" in cluster.run("scan", "status", scan).stdout
         results = cluster.results(scan)
         compare(Data(cluster.data), SCAN, results, jobs=1).require()
         assert withheld(results) == [AT_A, REF_AT_A, AT_B, RARE, AT_TWO]

@@ -177,6 +177,18 @@ def test_a_row_is_not_one_sites_own_where_the_other_large_sites_lack_it(tmp_path
             assert fitted(cluster, "y", *OWN, "--condition", variant_id(shared))
 
 
+def test_a_variant_needs_three_carrying_sites_for_a_combination_of_covariates(tmp_path):
+    study = Study(tmp_path, VARIANTS, sites=6)
+    derived = 2 * study.table.age + 1
+    study.table["derived"] = np.where(study.at("abc"), 110 + 17 * study.normal(), derived)
+    study.dosages[VARIANTS[0]][study.at("bc")] = 0
+    with Cluster(study.write(), tmp_path / "state") as cluster:
+        assert len(fitted(cluster, "y", *OWN, "--covar", "derived")) == len(VARIANTS)
+        both = (*OWN, "--covar", "age,derived")
+        assert_withheld(fitted(cluster, "y", *both), VARIANTS[:1])
+        assert_refused(cluster, "too few sites", *both, "--condition", variant_id(VARIANTS[0]))
+
+
 def write_offsets(study, offsets):
     for site in study.sites:
         names = " ".join(f"{name}_{name}" for name in study.ids(site))
@@ -214,7 +226,7 @@ def test_an_offset_that_varies_at_one_or_two_sites_is_refused(tmp_path):
         assert len(fitted(cluster, "y", *OWN, "--offsets", "abc")) == len(VARIANTS)
 
 
-def test_a_rerun_says_that_one_site_may_have_nearly_all_the_calls(tmp_path):
+def test_a_rerun_says_that_one_site_may_have_nearly_all_the_information(tmp_path):
     study = Study(tmp_path, VARIANTS, sites=10, people=1000)
     row = study.table.groupby(study.home).cumcount()
     study.table.loc[(row >= 950) | study.at("de") & (row >= 30), "y"] = np.nan
@@ -223,4 +235,4 @@ def test_a_rerun_says_that_one_site_may_have_nearly_all_the_calls(tmp_path):
     with Cluster(study.write(), tmp_path / "state") as cluster:
         cluster.kill("j-gateway")
         status = outcome(cluster, "y", *OWN, "--on-site-loss", "reduce", "--site-timeout", "5s")
-    assert "10 variants by" in status["reason"] and "nearly all the calls" in status["reason"]
+    assert "10 variants by" in status["reason"] and "nearly all the information" in status["reason"]

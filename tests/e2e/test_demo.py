@@ -19,7 +19,7 @@ def test_the_demo_finds_a_true_locus_and_leaves_only_its_results(tmp_path):
     data = synth(tmp_path / "data")  # The demo's consortium is the default one.
     pooled = Data(data)
     by_size = sorted(pooled.sites, key=lambda site: -len(pooled.sites[site].people))
-    groups = [by_size[:7], by_size[7:]]
+    groups = [by_size[:5], by_size[5:]]
     scan = Scan("disease", COVARIATES, site_intercepts=True, groups=groups, needs_voters=True)
     compare(pooled, scan, results, sample=200, jobs=4).require()
     rows = [row for row in read_results(results) if row["STATUS"] == "OK"]

@@ -53,7 +53,8 @@ def search(tmp_path_factory):
     "locus, leads, reason",
     [
         (1, 1, "a conditional scan withheld a variant"),
-        (2, 1, "a lead is still associated given the variant in its place"),
+        # The lead differs from the variant in its place at only two sites.
+        (2, 1, "a conditional scan withheld a variant"),
         (3, 2, "the sites refused a scan"),
     ],
 )

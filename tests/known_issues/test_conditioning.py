@@ -64,27 +64,6 @@ def test_two_conditioned_rows_do_not_show_one_persons_genotype_at_the_lead(start
     require(not np.allclose(guesses, truth, atol=0.05), "six genotypes of one person are shown")
 
 
-@known_issue(
-    "sites are weighed by their alleles, and not by the variation that conditioning leaves"
-)
-def test_a_conditioned_row_is_not_the_own_of_a_site_with_other_linkage(start, tmp_path):
-    lead, *proxies = variants = snps(61)
-    study = Study(tmp_path, variants, people=2000)
-    dosages, here = study.dosages, study.at("a")
-    for proxy in proxies:
-        is_linked = study.random.random(len(here)) < np.where(here, 0.7, 0.998)
-        dosages[proxy] = np.where(is_linked, dosages[lead], dosages[proxy])
-    path = start(study.write(), STANDARD).scan("--pheno", "y", "--condition", variant_id(lead))
-    published = pd.read_csv(path, sep="\t").BETA[1:]
-
-    def own_effect(proxy):
-        design = np.column_stack([dosages[proxy], dosages[lead], here])
-        return np.linalg.lstsq(design[here], study.table.y[here], rcond=None)[0][0]
-
-    found = published.corr(pd.Series(map(own_effect, proxies), published.index))
-    require(not found > 0.95, f"the correlation with site a's own rows is {found:.3f}")
-
-
 @known_issue("a variant counts as earlier once it is admitted, although its plan refuses it")
 def test_a_variant_that_was_refused_for_its_sites_does_not_block_its_neighbour(start, tmp_path):
     study = Study(tmp_path, VARIANTS)

@@ -32,47 +32,17 @@ def test_a_row_does_not_show_the_fractional_part_of_one_sites_sum(start, tmp_pat
     require(shown < len(own) / 2, f"{shown} rows give the fractional part of site a's sum")
 
 
-@known_issue("a variant's calls are weighed for one site, and not for two together")
-def test_a_row_is_not_two_sites_own_where_the_other_large_sites_lack_it(start, tmp_path):
-    study = Study(tmp_path, sites=6, people=1000)
-    row = study.table.groupby(study.home).cumcount()
-    study.table.loc[(row >= 950) | study.at("f") & (row >= 9), "y"] = np.nan
-    lacking = list(study.dosages)[:10]
-    for variant in lacking:
-        study.dosages[variant][study.at("abc")] = np.nan
-    fitted = allele_counts(start(study.write(), STANDARD), *MODEL)
-    shown = fitted.keys() & set(map(variant_id, lacking))
-    assert fitted.keys() - shown
-    require(not shown, f"sites d and e have over 99.5% of the people of {len(shown)} rows")
-
-
-@known_issue("a variant's calls are weighed, and not its holders' cases")
-def test_a_row_is_not_one_sites_own_where_its_other_holders_have_few_cases(start, tmp_path):
-    study = Study(tmp_path, sites=6, people=2000)
-    row = study.table.groupby(study.home).cumcount()
-    study.table["y"] = np.where(study.at("ef"), row % 400 == 0, study.normal() > 0.25) * 1
-    lacking = list(study.dosages)[:10]
-    for variant in lacking:
-        study.dosages[variant][study.at("abc")] = np.nan
-    fitted = allele_counts(start(study.write(), STANDARD), *MODEL)
-    shown = fitted.keys() & set(map(variant_id, lacking))
-    assert fitted.keys() - shown
-    require(not shown, f"site d has over 98% of the cases of {len(shown)} rows")
-
-
-@known_issue("a variant's calls are weighed in the whole scan, and not in each privacy group")
-def test_a_dominated_row_is_not_the_difference_of_two_published_ones(start, tmp_path):
-    study = Study(tmp_path, sites=10, people=[1200] * 5 + [1000, 800, 20, 20, 20])
-    lacking = list(study.dosages)[:10]
-    for variant in lacking:
-        study.dosages[variant][study.at("g")] = np.nan
+@known_issue("no scan weighs the sites among the people by whom two scans differ")
+def test_a_dominated_row_is_not_everyone_less_one_stratum(start, tmp_path):
+    study = Study(tmp_path, people=1000)
+    is_male = study.table.index % 1000 < np.where(study.at("ab"), 500, 10)
+    study.table["sex"], variant = 2 - is_male, next(iter(study.dosages))
+    study.dosages[variant][study.at("b")] = np.nan
     cluster = start(study.write(), STANDARD)
-    assert cluster.status()["groups"] == [list("abcde"), list("fghij")]
-    whole = allele_counts(cluster, *MODEL)
-    first = allele_counts(cluster, *MODEL, "--sites", "a,b,c,d,e")
-    assert whole
-    shown = whole.keys() & first.keys() & set(map(variant_id, lacking))
-    require(not shown, f"site f has 94% of the people by whom {len(shown)} pairs of rows differ")
+    everyone, women = (allele_counts(cluster, *MODEL, *it) for it in ([], ["--stratum", "sex=2"]))
+    shown = everyone.keys() & women.keys()
+    assert shown - {variant_id(variant)}
+    require(variant_id(variant) not in shown, "site a has 94% of the men by whom two rows differ")
 
 
 @known_issue("no scan counts the carriers among the people by whom two scans differ")
@@ -92,16 +62,15 @@ def test_a_stratum_does_not_show_the_other_carriers_at_one_site(start, tmp_path)
     require(not is_shown, "two rows differ by the alleles of site a's men")
 
 
-@known_issue("each variant's carrying sites are counted only for single columns")
-def test_a_variant_needs_three_carrying_sites_for_a_combination_of_covariates(start, tmp_path):
+@known_issue("a variant's carrying sites are counted only where no formula gives a covariate")
+def test_a_variant_needs_three_carrying_sites_for_each_formula_of_a_covariate(start, tmp_path):
     study = Study(tmp_path, sites=6)
-    derived = 2 * study.table.age + 1
-    study.table["derived"] = np.where(study.at("abc"), 110 + 17 * study.normal(), derived)
+    study.table["derived"] = np.where(study.at("abc"), 3, 2) * study.table.age
     variant = next(iter(study.dosages))
     study.dosages[variant][study.at("bc")] = 0
     fitted = allele_counts(start(study.write(), STANDARD), *MODEL, "--covar", "age,derived")
     assert fitted.keys() - {variant_id(variant)}
-    require(variant_id(variant) not in fitted, "the sum with derived - 2 age - 1 is site a's own")
+    require(variant_id(variant) not in fitted, "the sum with derived - 2 age is site a's own")
 
 
 @known_issue("the null fit's total weight is exact, and each site's part follows from two counts")
@@ -121,23 +90,3 @@ def test_the_plan_does_not_show_each_sites_number_of_cases(start, tmp_path):
     best = [abs(weights - x).argmin() for x in numbers if 0.9 * sum(cases) < x < sum(cases)]
     guesses = [[k.flat[at] for k in counts] for at in best]
     require(cases not in guesses, "a number in the plan gives every site's cases")
-
-
-@known_issue("sites are weighed by their sums of dosages, to which non-carriers' noise adds")
-def test_imputation_noise_does_not_hide_a_founder_variant(start, tmp_path):
-    """Two variants have the same carriers, of whom all but 14 are at site a."""
-    study = Study(tmp_path, people=1000)
-    clean, noisy = list(study.dosages)[:2]
-    others = study.at("bc") & (study.table.index % 1000 < 7)
-    calls = study.dosages[clean] = np.where(study.at("a"), study.dosages[clean], others)
-    noise = study.random.exponential(0.02, len(calls))
-    study.dosages[noisy] = np.where(calls == 0, noise, calls)
-    data = study.write(own_genotypes=study.sites)
-    for site in study.sites:
-        cells = {v: [f"{d:.3f}" for d in ds[study.at(site)]] for v, ds in study.dosages.items()}
-        path = study.file("genotypes.vcf.gz", site)
-        write_records(path, study.ids(site), cells, {"DS": FIELDS["DS"]})
-    fitted = allele_counts(start(data, STANDARD), *MODEL)
-    variances = [study.dosages[noisy][study.at(site)].var() for site in study.sites]
-    assert fitted and variant_id(clean) not in fitted and variances[0] > 0.95 * sum(variances)
-    require(variant_id(noisy) not in fitted, "site a has over 95% of a published row's variation")

@@ -29,18 +29,6 @@ def test_a_correction_does_not_show_the_persons_other_genotypes(tmp_path):
     require(found < 0.2, f"the correlation is {found:.2f}")
 
 
-@known_issue("no rule limits one site's share of the offsets")
-def test_a_site_of_twins_does_not_supply_nearly_all_of_the_offsets(tmp_path):
-    cohort = GeneticCohort(tmp_path, **dict.fromkeys("abcde", 1000))
-    height = cohort.random.normal(size=5000)
-    cohort.dosages[500:1000], height[500:1000] = cohort.dosages[:500], height[:500]
-    cohort.people["height"] = height
-    with cohort.start():
-        squares = cohort.rows_and_offsets("height")[1][1] ** 2
-    share = squares[cohort.site == "a"].sum() / squares.sum()
-    require(share < 0.9, f"its share is {share:.2f}")
-
-
 def test_two_site_covariates_together_do_not_mark_one_person(start, tmp_path):
     study = Study(tmp_path)
     study.table["first"], study.table["second"] = study.normal(), study.normal()

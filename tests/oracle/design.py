@@ -93,7 +93,7 @@ class Design:
             self._build(scan, tables, more_columns)
             if not (self.logistic and (left_out := separated(self.x, self.y)).any()):
                 break
-            for site, part in self._by_site(left_out).items():
+            for site, part in self.by_site(left_out).items():
                 chosen[site] = chosen[site].copy()
                 chosen[site][np.flatnonzero(chosen[site])[part]] = False
 
@@ -107,7 +107,7 @@ class Design:
         groups = sizes if has_own_columns else [len(self.y)]
         self.x = np.repeat(np.eye(len(groups)), groups, axis=1)
         self.basis = self.x / np.sqrt(groups)[:, None]
-        for site, places in self._by_site(np.arange(len(self.y))).items():
+        for site, places in self.by_site(np.arange(len(self.y))).items():
             for values in self.own[site][self.analysed[site]].T if site in self.own else ():
                 column = np.zeros(len(self.y))
                 column[places] = values - values[0]
@@ -120,16 +120,16 @@ class Design:
             self._add(column)
         voters = (self._voters(column, own_basis) for column in shared if scan.needs_voters)
         self.voters, self.has_checks = [sites for sites in voters if sites], scan.needs_voters
-        varying = [site for site, y in self._by_site(self.y).items() if np.ptp(y) > 0]
+        varying = [site for site, y in self.by_site(self.y).items() if np.ptp(y) > 0]
         if scan.needs_voters and 3 <= len(varying) < len(self.analysed):
             self.voters.append(varying)
 
-    def _by_site(self, values):
+    def by_site(self, values):
         ends = np.cumsum([chosen.sum() for chosen in self.analysed.values()])
         return dict(zip(self.analysed, np.split(values, ends[:-1])))
 
     def _voters(self, column, own_basis):
-        whole, left = self._by_site(column), self._by_site(column - own_basis @ column @ own_basis)
+        whole, left = self.by_site(column), self.by_site(column - own_basis @ column @ own_basis)
         return [s for s in whole if left[s] @ left[s] > COLLINEAR_BELOW * (whole[s] @ whole[s])]
 
     def _add(self, column):

@@ -13,7 +13,8 @@ from threadpoolctl import threadpool_limits
 from . import reference, tails
 from .comparison import Report, _agrees, _check_row, _list_problems, _name, _variant, read_results
 from .design import Design, Scan
-from .rows import Expected, passes_carrier_filter
+from .rows import Expected, exposes_a_group, passes_carrier_filter
+from .shares import Shares
 
 # X between its pseudoautosomal regions, in GRCh38.
 HEMIZYGOUS = range(2_781_480, 155_701_383)
@@ -84,6 +85,8 @@ class _PooledFit:
             return [self._genotype(variants_by_id[id_]) for id_ in model.condition]
 
         self.design = Design(self, scan, model.sites or data.sites, conditioning)
+        self.conditioning = conditioning(self.design)
+        self.shares = Shares(self.design, model.groups)
 
     def _table(self, site):
         model = self.model
@@ -139,18 +142,28 @@ class _PooledFit:
         least, own = self.model.min_carriers, self.design.own
         return all(passes_carrier_filter(dosages, part, least, own) for part in parts)
 
+    def _status_by_shares(self, variant):
+        if not (self.design.has_checks and self.model.min_carriers > 0):
+            return None
+        dosages = self.data.dosages(variant)
+        is_reducible = not exposes_a_group(dosages, self.model.groups)
+        male = self._column("is male") if self._halves(variant) else None
+        return self.shares.status(self._pooled(dosages), is_reducible, self.conditioning, male)
+
     def rows(self, design, variants):
         """Each variant's `Expected` and INFO."""
         rows, infos, genotypes = [], [], {}
         for variant in variants:
-            if not self._passes_carrier_filter(variant):
+            passes = self._passes_carrier_filter(variant)
+            status = self._status_by_shares(variant) if passes else "WITHHELD"
+            if status == "WITHHELD":
                 rows.append(Expected("WITHHELD"))
                 infos.append("NA")
                 continue
             called = self._pooled(self.data.dosages(variant))
             called = called[~np.isnan(called)]
             frequency, genotype = called.mean() / 2, self._genotype(variant)
-            if design.residual(genotype) is not None:
+            if not status and design.residual(genotype) is not None:
                 genotypes[len(rows)] = genotype
             rows.append(Expected("COLLINEAR", len(called), frequency))
             info = called.var() / (2 * frequency * (1 - frequency))

@@ -12,6 +12,7 @@ from threadpoolctl import threadpool_limits
 
 from . import fast, reference
 from .design import Fit
+from .shares import Shares
 
 ENGINES = {"fast": fast.fit_all, "reference": reference.fit_all}
 
@@ -52,18 +53,20 @@ def _shared_block(variants):
 
 def _block(data, design, min_carriers, groups, fit_all, variants):
     rows, genotypes = [], {}
+    shares = design.has_checks and min_carriers > 0 and Shares(design, groups)
     for variant in variants:
         dosages = data.dosages(variant)
-        if len(design.sites) < len(data.sites) and _exposes_a_group(dosages, groups):
+        if len(design.sites) < len(data.sites) and exposes_a_group(dosages, groups):
             rows.append(Expected("CLOSED"))
             continue
         passes = passes_carrier_filter(dosages, design.analysed, min_carriers, design.own)
-        if design.has_checks and min_carriers > 0:
-            passes = passes and not is_founder_variant(dosages, design.analysed)
         if not (passes and _has_enough_voters(dosages, design, groups, min_carriers)):
             rows.append(Expected("WITHHELD"))
             continue
         pooled = np.concatenate([dosages[site][chosen] for site, chosen in design.analysed.items()])
+        if shares and shares.status(pooled, not exposes_a_group(dosages, groups)):
+            rows.append(Expected("WITHHELD"))
+            continue
         missing = np.isnan(pooled)
         called = pooled[~missing]
         mean = called.mean() if len(called) else np.nan
@@ -83,26 +86,19 @@ def passes_carrier_filter(dosages, analysed, min_carriers, site_covariates=None)
     """
     if min_carriers == 0:
         return not all(np.isnan(d).all() for d in dosages.values())
-    counted = 0
+    cap, counts = -(-min_carriers // 3), []
     for site, chosen in analysed.items():
         count = _analysed_carriers(dosages[site], chosen, (site_covariates or {}).get(site))
-        counted += min(count, -(-min_carriers // 3))
-        if counted >= min_carriers:
+        counts.append(min(count, cap))
+        few = [count for count in counts if 0 < count < cap]
+        rest = sum(few) if len(few) >= 3 else max(few, default=0)
+        if cap * counts.count(cap) + rest >= min_carriers:
             return len(list(islice(filter(_counted_carriers, dosages.values()), 3))) == 3
     return False
 
 
 def _analysed_carriers(dosages, chosen, covariates):
     return _counted_carriers(dosages[chosen], None if covariates is None else covariates[chosen])
-
-
-def is_founder_variant(dosages, analysed):
-    """Whether a site has over 90% of the minor alleles, at over twice its odds among the people."""
-    parts = [dosages[site][chosen] for site, chosen in analysed.items()]
-    major = 2 * (np.nanmean(np.concatenate(parts)) > 1)
-    alleles, people = np.array([(np.nansum(abs(part - major)), len(part)) for part in parts]).T
-    most = np.maximum(9, 2 * people / (people.sum() - people))
-    return bool(np.any(alleles > most * (alleles.sum() - alleles)))
 
 
 def _has_enough_voters(dosages, design, groups, min_carriers):
@@ -115,7 +111,7 @@ def _has_enough_voters(dosages, design, groups, min_carriers):
 
     if design.has_checks and min_carriers > 0 and len(groups) > 1:
         analysing = [[site for site in group if site in design.analysed] for group in groups]
-        if _exposes_a_group(dosages, groups):
+        if exposes_a_group(dosages, groups):
             if not all(analysing):
                 return False
         elif any(0 < sum(map(counts, sites)) < 3 for sites in analysing if len(sites) >= 3):
@@ -123,7 +119,9 @@ def _has_enough_voters(dosages, design, groups, min_carriers):
     return all(sum(map(counts, sites)) >= 3 for sites in design.voters)
 
 
-def _exposes_a_group(dosages, groups):
+def exposes_a_group(dosages, groups):
+    if not groups:
+        return False
     counts = {site: _counted_carriers(d) for site, d in dosages.items()}
     if sum(count > 0 for count in counts.values()) < 3:
         return False  # The carrier filter withholds it from every site set.

@@ -113,7 +113,7 @@ pub struct GatewayConfig {
     /// Whether the site consents to whatever an approver signs.
     #[serde(default)]
     pub delegate_consent: bool,
-    /// Whether the site consents to rows for which it has nearly all the minor alleles.
+    /// Whether the site consents to the rows of single variants that are nearly its own result.
     #[serde(default)]
     pub allow_founder_variants: bool,
     /// The withdrawal list, by default `withdrawn.txt` beside the phenotypes. Once it is named or

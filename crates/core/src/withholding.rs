@@ -11,9 +11,9 @@ pub enum WithholdingRule {
     /// The analysed carriers are too few, in all or at some set of sites. These cases share one rule,
     /// since telling them apart would show more about a handful of carriers.
     FewCarriers,
-    /// One site has nearly all of the variant's calls.
+    /// One site has nearly all of the variant's calls. Since release 0.4.0, the next rule covers that.
     OneSitesCalls,
-    /// One site has nearly all of the variant's minor alleles, and has not consented.
+    /// One or two sites have nearly all the information on the variant, and have not consented.
     FounderVariant,
     /// The row is from a release before 0.3.0, which did not record the rule.
     Unrecorded,
@@ -54,7 +54,7 @@ impl WithheldCounts {
             (self.few_sites, "too few sites with the variant"),
             (self.few_carriers, "too few analysed carriers (min_carriers)"),
             (self.one_sites_calls, "nearly all calls at one site"),
-            (self.founder_variant, "nearly all minor alleles at one site"),
+            (self.founder_variant, "nearly all information at one or two sites"),
         ];
         let rest = recorded.iter().fold(total, |rest, (count, _)| rest.saturating_sub(*count));
         let unrecorded = (rest, "a rule that an earlier release did not record");

@@ -4,10 +4,13 @@
 //! decodes a record a block at a time, once for all scans, after a kernel has counted the carriers.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
 use cofit_core::VariantIndex;
 use cofit_genotypes::{Chunk, Dosages, FloatDecoder, MISSING, QuantisedDecoder, StoreError};
-use cofit_regression::{CarrierLimit, CovariateRows, Design, Partials, SampleGroup, Task, Work};
+use cofit_regression::{
+    CarrierLimit, CovariateRows, Design, DosageRegression, Partials, SampleGroup, Task, Work,
+};
 
 /// The number of samples that are decoded at a time.
 const BLOCK_SAMPLES: usize = 64;
@@ -19,7 +22,7 @@ pub(crate) struct CarrierLimits {
     all: CarrierLimit,
     /// The limits for the females and for the males, if the males' dosages are halved.
     by_sex: Option<[CarrierLimit; 2]>,
-    /// The memory that the limits take, apart from what is stored elsewhere.
+    /// The memory that the limits and their regressions take, apart from what is stored elsewhere.
     pub memory_bytes: usize,
 }
 
@@ -36,7 +39,16 @@ impl CarrierLimits {
         let by_sex = design.males.as_ref().map(|males| {
             [0.0, 1.0].map(|sex| all.among(males.indicator.iter().map(|&male| male == sex)))
         });
-        Self { all, by_sex, memory_bytes: analysed.len() * (1 + own_bytes) }
+        let own_bytes = own_bytes + design.conditioning.len() * size_of::<f64>();
+        Self { all, by_sex, memory_bytes: analysed.len() * (2 + own_bytes) }
+    }
+
+    /// Returns the regression of each [`SampleGroup`] that `design` has, in the order of that type.
+    pub(crate) fn regressions(&self, design: &Design) -> Vec<DosageRegression> {
+        let conditioning = Arc::<[_]>::from(&design.conditioning[..]);
+        let by_sex = self.by_sex.iter().flat_map(|[females, males]| [males, females]);
+        let limits = [&self.all].into_iter().chain(by_sex);
+        limits.map(|limit| DosageRegression::new(limit, conditioning.clone())).collect()
     }
 
     pub(crate) fn of(&self, group: SampleGroup) -> &CarrierLimit {

@@ -47,7 +47,9 @@ use std::sync::{Arc, Mutex, Weak};
 
 use cofit_core::Family;
 use cofit_genotypes::{Chunk, Dosages, SimdLevel, StoreError};
-use cofit_regression::{Design, DesignShape, Partials, SampleGroup, ScanOptions, Task, Work};
+use cofit_regression::{
+    Design, DesignShape, DosageRegression, Partials, SampleGroup, ScanOptions, Task, Work,
+};
 
 use self::carriers::CarrierLimits;
 pub use self::carriers::limit_carriers;
@@ -101,7 +103,7 @@ pub struct PreparedDesign {
 enum DesignLayout {
     /// The design's vectors disagree in length. Every task on it fails.
     Malformed,
-    Reference(Box<Design>),
+    Reference(Box<Design>, Vec<DosageRegression>),
     Tiled(Box<VectorLayouts>, SimdLevel),
 }
 
@@ -132,12 +134,13 @@ impl PreparedDesign {
         let (carrier_limits, layout) = match engine {
             _ if !design.is_whole() => (None, DesignLayout::Malformed),
             Engine::Reference => {
-                (Some(CarrierLimits::new(&design, None)), DesignLayout::Reference(design.into()))
+                let limits = CarrierLimits::new(&design, None);
+                let regressions = limits.regressions(&design);
+                (Some(limits), DesignLayout::Reference(design.into(), regressions))
             }
             Engine::Tiled(level) => {
-                let layouts = Box::new(VectorLayouts::new(level, &design));
-                let limits = CarrierLimits::new(&design, layouts.rows.site_covariates(&design));
-                (Some(limits), DesignLayout::Tiled(layouts, level))
+                let (layouts, limits) = VectorLayouts::new(level, &design);
+                (Some(limits), DesignLayout::Tiled(layouts.into(), level))
             }
         };
         Self {
@@ -270,8 +273,8 @@ fn answer_alike(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Partia
     for &ChunkTask { chunk, design, task } in tasks {
         match &design.layout {
             DesignLayout::Malformed => return Err(KernelError::Malformed),
-            DesignLayout::Reference(design) => {
-                replies.push(reference::answer(chunk, design, task)?)
+            DesignLayout::Reference(design, regressions) => {
+                replies.push(reference::answer(chunk, design, regressions, task)?)
             }
             DesignLayout::Tiled(layouts, _) => vectorised.push((chunk, &**layouts, task)),
         }

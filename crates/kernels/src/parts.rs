@@ -6,8 +6,10 @@ use std::sync::OnceLock;
 
 use cofit_core::{Coding, Genotype};
 use cofit_genotypes::{Dosages, MISSING, SimdLevel};
-use cofit_regression::linalg::compensated_total;
-use cofit_regression::{CarrierLimit, Design, DosageCounts, SampleGroup, VariantPart, Work};
+use cofit_regression::linalg::{compensated_total, dot};
+use cofit_regression::{
+    CarrierLimit, Design, DosageCounts, SampleGroup, VariantPart, Variation, Work,
+};
 
 use crate::simd::register::{OnRegisters, Register, with_registers};
 use crate::{ChunkTask, KernelError, PreparedDesign};
@@ -147,8 +149,9 @@ trait Value: Copy + Default + PartialOrd {
     /// Returns the least and the greatest value whose dosages are in `range`.
     fn bounds(range: RangeInclusive<f64>, one: Self) -> [Self; 2];
 
-    /// Returns the number of calls, and the sums of their additive and their recessive codings.
-    fn sums(level: SimdLevel, values: &[Self], one: Self) -> [f64; 3];
+    /// Returns the number of calls, the sums of their additive and their recessive codings, and the sums of
+    /// those codings' squares.
+    fn sums(level: SimdLevel, values: &[Self], one: Self) -> [f64; 5];
 
     fn is_within(self, [least, most]: [Self; 2]) -> bool {
         (least <= self) & (self <= most)
@@ -166,9 +169,10 @@ impl Value for u16 {
         [(range.start() * f64::from(one)).ceil() as u16, (range.end() * f64::from(one)) as u16]
     }
 
-    fn sums(level: SimdLevel, codes: &[Self], one: Self) -> [f64; 3] {
-        let [calls, additive, recessive] = with_registers(level, CodeSums(codes, one));
-        [calls, additive / f64::from(one), recessive / f64::from(one)]
+    fn sums(level: SimdLevel, codes: &[Self], one: Self) -> [f64; 5] {
+        let (sums, one) = (with_registers(level, CodeSums(codes, one)), f64::from(one));
+        let units = [1.0, one, one, one * one, one * one];
+        std::array::from_fn(|i| sums[i] / units[i])
     }
 }
 
@@ -183,12 +187,12 @@ impl Value for f64 {
         range.into_inner().into()
     }
 
-    fn sums(_: SimdLevel, dosages: &[Self], _: Self) -> [f64; 3] {
+    fn sums(_: SimdLevel, dosages: &[Self], _: Self) -> [f64; 5] {
         let mut called = dosages.to_vec();
         called.retain(|dosage| !dosage.is_nan());
-        let additive = compensated_total(&called);
+        let (additive, squares) = (compensated_total(&called), dot(&called, &called));
         called.iter_mut().for_each(|dosage| *dosage = Coding::Recessive.apply(*dosage));
-        [called.len() as f64, additive, compensated_total(&called)]
+        [called.len() as f64, additive, compensated_total(&called), squares, dot(&called, &called)]
     }
 }
 
@@ -196,9 +200,9 @@ impl Value for f64 {
 struct CodeSums<'a>(&'a [u16], u16);
 
 impl OnRegisters for CodeSums<'_> {
-    type Output = [f64; 3];
+    type Output = [f64; 5];
 
-    fn run<V: Register>(self) -> [f64; 3] {
+    fn run<V: Register>(self) -> [f64; 5] {
         let Self(codes, one) = self;
         let [mut missing, mut additive, mut recessive] = [0.0; 3];
         // A block's sums cannot overflow.
@@ -217,10 +221,23 @@ impl OnRegisters for CodeSums<'_> {
             additive += f64::from(sums.1);
             recessive += f64::from(sums.2);
         }
+        let squares = V::enabled(
+            #[inline(always)]
+            || {
+                let square = |code: u16| u64::from(u32::from(code) * u32::from(code));
+                codes.iter().fold((0u64, 0u64), |sums, &code| {
+                    let code = if code == MISSING { 0 } else { code };
+                    let above_one = square(code.saturating_sub(one));
+                    (sums.0.wrapping_add(square(code)), sums.1.wrapping_add(above_one))
+                })
+            },
+        );
         [
             codes.len() as f64 - missing,
             additive - missing * f64::from(MISSING),
             recessive - missing * f64::from(MISSING - one),
+            squares.0 as f64,
+            squares.1 as f64,
         ]
     }
 }
@@ -236,7 +253,7 @@ struct Members<T> {
     /// The number of called members that a sparse record does not list, and their value.
     unlisted: (u32, T),
     /// The [`Value::sums`] of all members.
-    sums: [f64; 3],
+    sums: [f64; 5],
 }
 
 impl<T: Value> Members<T> {
@@ -300,7 +317,7 @@ impl<T: Value> Members<T> {
         limit: &CarrierLimit,
         homozygote: f64,
     ) -> DosageCounts {
-        let [calls, additive, recessive] = self.sums;
+        let [calls, additive, recessive, additive_squares, recessive_squares] = self.sums;
         let (called, genotype) = (calls as u32, part.genotype());
         let total = match genotype {
             None => additive,
@@ -308,6 +325,16 @@ impl<T: Value> Members<T> {
             Some(Genotype::Heterozygous) => (additive - 2.0 * recessive).clamp(0.0, calls),
             Some(Genotype::HomozygousAlt) => recessive,
         };
+        // A dosage is its recessive coding plus a part that is one wherever that coding is not zero.
+        let squares = match genotype {
+            None => additive_squares,
+            Some(Genotype::HomozygousRef) => {
+                calls - 2.0 * additive + additive_squares - recessive_squares
+            }
+            Some(Genotype::Heterozygous) => additive_squares - 4.0 * recessive,
+            Some(Genotype::HomozygousAlt) => recessive_squares,
+        };
+        let variation = Variation::unadjusted(squares - total * total / calls.max(1.0), called);
         let carrying = if total <= calls { 0.5..=2.0 } else { 0.0..=1.5 };
         let carrying = genotype.map_or(carrying, Genotype::dosages);
         let carriers = self.count_within(carrying.clone(), enough);
@@ -326,7 +353,14 @@ impl<T: Value> Members<T> {
         let counted_carriers = limit.apply(carriers, differing.map(entry), large);
         let (away_from_zero, away_from_two) =
             if total <= calls { (carriers, 0) } else { (0, carriers) };
-        DosageCounts { called, dosage: total, away_from_zero, away_from_two, counted_carriers }
+        DosageCounts {
+            called,
+            dosage: total,
+            away_from_zero,
+            away_from_two,
+            counted_carriers,
+            variation,
+        }
     }
 }
 

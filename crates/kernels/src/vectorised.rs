@@ -4,8 +4,9 @@ use std::ptr;
 use std::sync::Arc;
 
 use cofit_genotypes::{Chunk, SimdLevel};
-use cofit_regression::{Design, Expansions, Partials, SampleGroup, SiteBasis, Task, Work};
+use cofit_regression::{Design, Expansions, Partials, SiteBasis, Task, Work};
 
+use crate::carriers::CarrierLimits;
 use crate::first_read::{
     Buffers, CountTask, CountedSamples, Counting, FirstReadColumns, FirstReadTask, FirstReads,
     Preparation,
@@ -31,21 +32,15 @@ pub(crate) struct VectorLayouts {
 }
 
 impl VectorLayouts {
-    /// Prepares a design that is whole.
-    pub(crate) fn new(level: SimdLevel, design: &Design) -> Self {
-        let mut counted = vec![CountedSamples::new(&design.analysed)];
-        if let Some(males) = &design.males {
-            counted.extend([1.0, 0.0].map(|sex| {
-                let mut sexes = males.indicator.iter();
-                let chosen = design.analysed.iter().map(|&is| is && sexes.next() == Some(&sex));
-                CountedSamples::new(&Vec::from_iter(chosen))
-            }));
-        }
+    /// Prepares a design that is whole, together with its limits, which share its rows.
+    pub(crate) fn new(level: SimdLevel, design: &Design) -> (Self, CarrierLimits) {
         let basis = (design.basis_columns > 0).then(|| SiteBasis::new(design));
         let basis = basis.filter(|basis| !basis.columns.is_empty());
         let rows = Arc::new(DesignRows::new(design, basis.as_ref()));
         let columns = basis.map(|it| with_registers(level, Preparation(design, &it, rows.clone())));
-        Self { rows, counted, columns }
+        let limits = CarrierLimits::new(design, rows.site_covariates(design));
+        let counted = limits.regressions(design).into_iter().map(CountedSamples::new).collect();
+        (Self { rows, counted, columns }, limits)
     }
 
     fn is_linear(&self) -> bool {
@@ -54,7 +49,10 @@ impl VectorLayouts {
 
     /// Returns the memory that the rows and columns take.
     pub(crate) fn memory_bytes(&self) -> usize {
-        self.rows.memory_bytes() + self.columns.as_ref().map_or(0, FirstReadColumns::memory_bytes)
+        let counted: usize = self.counted.iter().map(CountedSamples::memory_bytes).sum();
+        self.rows.memory_bytes()
+            + counted
+            + self.columns.as_ref().map_or(0, FirstReadColumns::memory_bytes)
     }
 }
 
@@ -77,7 +75,14 @@ pub(crate) fn answer(
                 let columns = design.rows.columns();
                 let reads =
                     if design.is_linear() { &mut linear_reads } else { &mut logistic_reads };
-                reads.push(FirstReadTask { chunk, scan: scan?, columns, variants, points })
+                let is_counted = tasks.iter().any(|other| {
+                    ptr::eq(other.1, design) && matches!(other.2.work(), Work::Count { .. })
+                });
+                let counted = match &design.counted[..] {
+                    [analysed] if is_counted => Some(analysed),
+                    _ => None,
+                };
+                reads.push(FirstReadTask { chunk, scan: scan?, columns, variants, points, counted })
             }
             Work::ExpandAt(_) => {}
             _ => others.push(TiledTask { chunk, design: &design.rows, task }),
@@ -88,11 +93,7 @@ pub(crate) fn answer(
     let linear_replies = with_registers(level, FirstReads(&linear_reads, buffers))?;
     let counts =
         Vec::from_iter(counts.into_iter().map(|(chunk, design, variants, group, enough)| {
-            let samples = &design.counted[match group {
-                SampleGroup::All => 0,
-                SampleGroup::Males => 1,
-                SampleGroup::Females => 2,
-            }];
+            let samples = &design.counted[group as usize];
             let (mut scan, mut beside) = (None, None);
             match &design.columns {
                 Some(FirstReadColumns::Logistic(columns)) => scan = Some(columns),

@@ -193,13 +193,16 @@ pub struct Findings {
     /// The encoded [`Signed<Approval>`] of each of those holds. Release 0.3.0 kept none.
     #[n(2)]
     pub signed: Option<Vec<Vec<u8>>>,
+    /// The sites that have nearly all of an admitted scan's people or trait, and have consented to that.
+    #[cbor(n(3), default)]
+    pub dominant_sites: SiteSet,
 }
 
 impl CheckedScan {
     /// Records an approval of what holds the scan now.
     pub fn add_approval(&mut self, approval: &Signed<Approval>, notice: &str) {
         self.approvals.push(format!("the scan was approved by {notice}"));
-        let Findings { open, approved, signed } = &mut self.findings.0;
+        let Findings { open, approved, signed, .. } = &mut self.findings.0;
         approved.append(open);
         signed
             .get_or_insert_default()

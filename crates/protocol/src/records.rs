@@ -116,12 +116,15 @@ pub struct PlanDetails {
     /// The null fit of a Cox model.
     #[n(2)]
     pub cox: Option<cofit_regression::CoxNull>,
+    /// The sites that have nearly all of the scan's people or trait. Their consent to that covers its rows.
+    #[cbor(n(3), default)]
+    pub dominant_sites: SiteSet,
 }
 
 /// The sites whose settings give up a protection for every scan.
 #[derive(Clone, Default)]
 pub struct StandingConsents {
-    /// The sites that allow rows for which they have nearly all the minor alleles.
+    /// The sites that allow rows that are nearly their own.
     pub founder_variants: SiteSet,
 }
 

@@ -34,9 +34,9 @@ pub type CovariateRows = Arc<dyn Fn(&[(usize, f64)], &mut [f64]) + Send + Sync>;
 /// Limits counts of carriers by the RSS of their dosages, for one set of samples.
 pub struct CarrierLimit {
     /// Says for each sample in the store whether it is in the set.
-    included: Vec<bool>,
-    rows: CovariateRows,
-    covariates: usize,
+    pub(crate) included: Vec<bool>,
+    pub(crate) rows: CovariateRows,
+    pub(crate) covariates: usize,
     /// The prefixes' cross products. Each is computed when a variant first needs it.
     prefixes: Vec<OnceLock<Prefix>>,
 }

@@ -3,11 +3,10 @@
 //! Such a variant must pass the minimum-carrier filter like any other, and its missing dosages are
 //! replaced by this mean.
 
-use cofit_core::{Columns, DisclosureThresholds, SecureSum};
+use cofit_core::{Columns, DisclosureThresholds, SecureSum, VariantIndex};
 
-use crate::batch::{DominanceTests, MaxOdds};
 use crate::null::{MIN_VOTERS, OwnColumns, add, offset_votes};
-use crate::{CarrierLimit, DosageCounts};
+use crate::{CarrierLimit, DosageCounts, DosageRegression, ShareRule, Variation, carrier_filter};
 
 /// Returns the dosage, 0 or 2, that every analysed sample with a call has, if there is one.
 ///
@@ -33,37 +32,38 @@ pub async fn dosage_if_no_carriers(
 ///
 /// `dosages` has one entry per sample in the store, with NaN for a missing value. If the males'
 /// dosages will be `halved`, each sex that has analysed samples must also pass the filter alone.
-/// With `dominance_tests`, the batches' rules for offsets and for a dominant site apply too.
+/// With a `share_rule`, the batches' rules for offsets and for the sites' shares apply too.
 ///
 /// # Cancel safety
 ///
 /// Dropping the future leaves `sum` out of step with the other sites, so it must not be used again.
 pub async fn mean_if_enough_carriers(
-    dosages: &[f64],
+    (variant, dosages): (VariantIndex, &[f64]),
     halved: bool,
-    dominance_tests: Option<DominanceTests>,
+    share_rule: Option<&ShareRule>,
     columns: &Columns,
     thresholds: &DisclosureThresholds,
     sum: &mut impl SecureSum,
 ) -> Option<f64> {
     let (counts, groups) = count_carriers(dosages, halved, columns, thresholds);
-    if dominance_tests.is_some()
-        && too_few_suppliers_carry(counts.carriers() > 0, columns, sum).await
-    {
+    if share_rule.is_some() && too_few_suppliers_carry(counts.carriers() > 0, columns, sum).await {
         return None;
     }
-    for mine in groups {
-        let totals = add(sum, mine.into()).await;
-        if totals[0] < f64::from(thresholds.min_carriers) && totals[1] > 0.0 {
+    for (carriers, people) in groups {
+        if carrier_filter::are_enough(&[carriers], thresholds, sum).await.ok()? != [true]
+            && sum.sum_i64(vec![(people > 0).into()]).await != [0]
+        {
             return None;
         }
     }
-    match dominance_tests {
-        Some(tests) => {
-            mean_unless_dominated(&counts, columns.analysed_count() as f64, tests, sum).await
+    if let Some(rule) = share_rule {
+        let shares = rule.pool(sum).await.ok()?;
+        if shares.are_shared(&[(variant, counts)], sum).await.ok()? != [true] {
+            return None;
         }
-        None => Some(pooled_mean(&counts, sum).await),
     }
+    let totals = add(sum, vec![counts.dosage, counts.called.into()]).await;
+    Some(totals[0] / totals[1].max(1.0))
 }
 
 /// Returns the counts of the analysed samples, and the counted carriers and the size of each group that
@@ -73,7 +73,7 @@ fn count_carriers(
     halved: bool,
     columns: &Columns,
     thresholds: &DisclosureThresholds,
-) -> (DosageCounts, Vec<[f64; 2]>) {
+) -> (DosageCounts, Vec<(u32, usize)>) {
     let site_covariates = OwnColumns::of(columns).unweighted().whitened_covariates();
     let all = CarrierLimit::new(&columns.analysed, &site_covariates);
     let mut analysed = columns.of_analysed(dosages);
@@ -82,24 +82,23 @@ fn count_carriers(
         let male = columns.of_analysed(male);
         groups.extend([0.0, 1.0].map(|sex| male.iter().map(|&male| male == sex).collect()));
     }
+    let mut variations = Vec::new();
     let groups = Vec::from_iter(groups.into_iter().map(|chosen| {
         let mut part: Vec<f64> =
             analysed.iter().zip(&chosen).filter_map(|(&d, &is_in)| is_in.then_some(d)).collect();
         let carriers =
             DosageCounts::of(&mut part).carriers().min(thresholds.carriers_counted_per_site());
-        let counted = all.among(chosen.into_iter()).apply(
-            carriers,
-            dosages.iter().copied().enumerate(),
-            std::iter::empty(),
-        );
-        [counted.into(), part.len() as f64]
+        let (limit, listed) = (all.among(chosen.into_iter()), dosages.iter().copied().enumerate());
+        let regression = DosageRegression::new(&limit, [].into());
+        variations.push(regression.variation_of(f64::NAN, listed.clone()));
+        let counted = limit.apply(carriers, listed, std::iter::empty());
+        (counted, part.len())
     }));
-    (DosageCounts::of(&mut analysed), groups)
-}
-
-async fn pooled_mean(counts: &DosageCounts, sum: &mut impl SecureSum) -> f64 {
-    let totals = add(sum, vec![counts.dosage, counts.called.into()]).await;
-    totals[0] / totals[1].max(1.0)
+    let variation = match variations[..] {
+        [_, females, males] => Variation::of_sexes(males, females),
+        _ => variations[0],
+    };
+    (DosageCounts { variation, ..DosageCounts::of(&mut analysed) }, groups)
 }
 
 /// Returns the place of the first variant that has carriers, but at too few of the sites that supply the
@@ -142,24 +141,4 @@ async fn too_few_suppliers_carry(
     let totals = sum.sum_i64(mine.map(i64::from).collect()).await;
     let enough = i64::from(MIN_VOTERS);
     totals[1..].chunks(2).any(|set| (enough..totals[0]).contains(&set[0]) && set[1] < enough)
-}
-
-/// Returns the pooled mean dosage, unless some site has nearly all the variant's calls or minor alleles.
-/// This one has these `counts` among its `own` people. The votes are reals, so that they share their
-/// rounds with [`supplier_sets`](crate::supplier_sets).
-async fn mean_unless_dominated(
-    counts: &DosageCounts,
-    own: f64,
-    tests: DominanceTests,
-    sum: &mut impl SecureSum,
-) -> Option<f64> {
-    let totals = add(sum, vec![counts.called.into(), own]).await;
-    let (called, max_odds) = (totals[0], MaxOdds::new(own, totals[1]));
-    if add(sum, vec![max_odds.is_exceeded(counts.called.into(), called).into()]).await != [0.0] {
-        return None;
-    }
-    let mean = pooled_mean(counts, sum).await;
-    let objects =
-        !tests.allows_founder_variants && max_odds.is_exceeded_by_alleles(counts, called, mean);
-    (add(sum, vec![objects.into()]).await == [0.0]).then_some(mean)
 }

@@ -37,6 +37,10 @@ pub struct Design {
     pub columns: Vec<Vec<f64>>,
     /// The number of columns after the constant that are this site's own covariates.
     pub site_covariate_count: usize,
+    /// The dosages of the conditioning variants, with one entry for each sample in the store. They are among
+    /// the covariates too, and are repeated here to measure what they leave of a variant at this site.
+    #[serde(with = "raw::columns")]
+    pub conditioning: Vec<Vec<f64>>,
     /// The males, if this design is for a region where they are hemizygous.
     pub males: Option<MaleSamples>,
     /// The number of columns of the design's [`SiteBasis`](crate::SiteBasis), or zero if the shared
@@ -90,6 +94,7 @@ impl Design {
         self.columns.first().is_some_and(is_constant)
             && self.site_covariate_count < self.columns.len()
             && vectors.all(|vector| vector.len() == samples)
+            && self.conditioning.iter().all(|column| column.len() == self.analysed.len())
             && self.agrees_with_ancestry()
     }
 

@@ -36,6 +36,7 @@
 mod ancestry;
 mod batch;
 mod carrier_count;
+mod carrier_filter;
 mod conditioning;
 mod cox;
 mod design;
@@ -48,14 +49,15 @@ pub mod logistic;
 mod null;
 mod p_value;
 mod scan_options;
+mod shares;
 mod site_basis;
 mod task;
 mod unexplained;
+mod variation;
 
 pub use ancestry::Ancestry;
 pub use batch::{
-    BatchError, CaseFrequencies, DominanceTests, FittedBatch, IterationBudget, PrivacyGroups,
-    fit_batch,
+    BatchError, CaseFrequencies, FittedBatch, IterationBudget, PrivacyGroups, fit_batch,
 };
 pub use carrier_count::{CarrierLimit, CovariateRows};
 pub use conditioning::{dosage_if_no_carriers, first_with_few_suppliers, mean_if_enough_carriers};
@@ -71,6 +73,7 @@ pub use null::{
 };
 pub use p_value::{normal_log10p, student_log10p};
 pub use scan_options::{PartRules, ScanOptions, VariantPart};
+pub use shares::ShareRule;
 pub use site_basis::{BasisSummary, SiteBasis};
 pub use task::{
     CrossProducts, DosageCounts, Evaluation, Expansion, ExpansionVectors, Expansions, GAMMA_TERMS,
@@ -78,6 +81,7 @@ pub use task::{
     SampleGroup, SeriesPoint, SeriesPoints, Task, Work, Workers,
 };
 pub use unexplained::{FilledDosages, unexplained_people};
+pub use variation::{DosageRegression, Variation};
 
 /// A covariate or a variant is collinear if 1 - R² on the columns before it is below this.
 ///

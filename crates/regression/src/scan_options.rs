@@ -48,9 +48,7 @@ pub struct PartRules {
 /// A column whose sums some scans reveal, so that it must pass the minimum-carrier filter by itself.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum VariantPart {
-    /// The dosages of all analysed samples.
-    Whole,
-    /// The [weights](Genotype::weight) that those dosages give one genotype.
+    /// The [weights](Genotype::weight) that the analysed samples' dosages give one genotype.
     Genotype(Genotype),
     /// The same among those of them who are [diploid](ScanOptions::diploid).
     DiploidGenotype(Genotype),

@@ -79,7 +79,7 @@ fn reply(work: &Work, columns: usize, with_itself: f64) -> Vec<Partials> {
         dosage: 4.0,
         away_from_zero: 3,
         away_from_two: 3,
-        counted_carriers: 0,
+        ..DosageCounts::default()
     };
     let products =
         CrossProducts { with_columns: vec![0.0; columns], with_outcome: 0.5, with_itself };

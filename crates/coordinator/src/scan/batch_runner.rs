@@ -102,7 +102,7 @@ impl ScanDriver {
         let rules = [
             "by the rule for privacy groups, since a group carries them at only one or two sites",
             "by the carrier filter, since those sites alone have too few carriers, \
-             or one of them has nearly all the calls or minor alleles",
+             or one or two of them have nearly all the information",
         ];
         let applied = counts.iter().zip(rules).filter(|&(&count, _)| count > 0);
         let applied: Vec<_> =

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cofit_core::{Digest, SecureSum, side_by_side};
+use cofit_core::{Digest, SecureSum, SiteSet, side_by_side};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -43,7 +43,7 @@ pub struct Admissions {
 /// What each site tells the others at the end of the job.
 #[derive(Serialize, Deserialize)]
 struct ClosingStatement {
-    /// For each scan, the site's fingerprint, and whether the scan waits for its consent.
+    /// For each scan, the site's fingerprint, and whether its verdict [names the site](is_named).
     scans: Vec<(Digest, bool)>,
     part: ByteBuf,
 }
@@ -148,7 +148,7 @@ pub async fn admit(
     let scans = evaluated.iter().enumerate();
     let report = ClosingStatement {
         scans: scans
-            .map(|(i, scan)| (scan.fingerprint, withholds_consent(&job, &shares, &outcome, i)))
+            .map(|(i, scan)| (scan.fingerprint, is_named(&job, &shares, &outcome, i)))
             .collect(),
         part: if has_record { history.seal(&part, &body, max_consents) } else { ByteBuf::new() },
     };
@@ -303,6 +303,14 @@ fn objections(job: &CheckJob, pairs: &[(usize, Target)]) -> impl Iterator<Item =
     })
 }
 
+/// Returns whether a scan is admitted although it is nearly this site's own, or waits for its consent.
+fn is_named(job: &CheckJob, shares: &Shares, outcome: &JobVerdicts, scan: usize) -> bool {
+    match outcome.verdicts[scan] {
+        CheckVerdict::Admitted(_) => shares.of(job, scan).any(|(_, it)| it.is_nearly_mine),
+        _ => withholds_consent(job, shares, outcome, scan),
+    }
+}
+
 /// Returns whether an approved scan is held for want of this site's consent.
 fn withholds_consent(job: &CheckJob, shares: &Shares, outcome: &JobVerdicts, scan: usize) -> bool {
     !job.scans[scan].has_consent() && objections(job, &outcome.consent_pairs[scan]).next().is_some()
@@ -318,14 +326,18 @@ fn decisions(
     let decision = |(index, mut verdict): (usize, CheckVerdict)| {
         let answers =
             || job.consortium.sites.iter().cloned().zip(reports.iter().map(|r| r.scans[index]));
-        if let CheckVerdict::Held(Hold { cause: Cause::Consent { sites, .. }, .. }) = &mut verdict {
-            *sites =
-                answers().filter(|(_, (_, withholds))| *withholds).map(|(site, _)| site).collect();
+        let named = answers().filter(|(_, (_, is))| *is).map(|(site, _)| site).collect();
+        let mut dominant_sites = SiteSet::default();
+        match &mut verdict {
+            CheckVerdict::Held(Hold { cause: Cause::Consent { sites, .. }, .. }) => *sites = named,
+            CheckVerdict::Admitted(_) => dominant_sites = named,
+            _ => {}
         }
         let in_scan =
             answers().filter(|(site, _)| job.scans[index].submission.scan.sites.contains(site));
         CheckResult {
             verdict,
+            dominant_sites,
             covered: covered[index].clone(),
             fingerprints: in_scan.map(|(site, (digest, _))| (site, digest)).collect(),
         }

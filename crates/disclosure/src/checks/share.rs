@@ -36,6 +36,8 @@ pub(crate) struct Exposure {
     pub(crate) is_objected_to: bool,
     /// Whether this site is exposed, and the history has no consent of it to that.
     pub(crate) needs_my_consent: bool,
+    /// Whether this site, alone or with one other, has nearly all of the people or the trait.
+    pub(crate) is_nearly_mine: bool,
 }
 
 /// How one sum is divided among the sites.
@@ -107,15 +109,24 @@ pub(crate) async fn find_exposures(
             continue;
         };
         let [_, _, objects] = Comparer::new(job, column).compare(Target::Zero);
-        failed.push((column, concentration, is_exposed && objects));
+        let is_nearly_mine = division.exposes_me() && is_people_or_trait(&job.columns[column]);
+        failed.push((column, (concentration, is_nearly_mine), is_exposed && objects));
     }
     let objections = failed.iter().map(|&(column, _, needs_my_consent)| {
         needs_my_consent && !(is_approved(job, pairs, column) && consents(job, column))
     });
     let objections = count_sites(objections.collect(), sum).await;
-    for ((column, concentration, needs_my_consent), sites) in failed.into_iter().zip(objections) {
+    for ((column, (concentration, is_nearly_mine), needs_my_consent), sites) in
+        failed.into_iter().zip(objections)
+    {
         let (is_approved, is_objected_to) = (is_approved(job, pairs, column), sites > 0);
-        let exposure = Exposure { concentration, is_approved, is_objected_to, needs_my_consent };
+        let exposure = Exposure {
+            concentration,
+            is_approved,
+            is_objected_to,
+            needs_my_consent,
+            is_nearly_mine,
+        };
         shares.0.insert(column, Some(exposure));
     }
     shares

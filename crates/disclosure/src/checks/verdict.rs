@@ -23,6 +23,8 @@ pub struct CheckResult {
     pub fingerprints: Fingerprints,
     /// The columns of an admitted scan whose outliers were approved in another scan.
     pub covered: Vec<CoveredColumn>,
+    /// The sites that have nearly all of an admitted scan's people or trait, and have consented to that.
+    pub dominant_sites: SiteSet,
 }
 
 /// A column that needed no approval of its outliers, because an earlier scan's covers them. It is

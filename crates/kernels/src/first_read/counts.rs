@@ -6,29 +6,11 @@ use cofit_regression::DosageCounts;
 use cofit_regression::linalg::BLOCK;
 
 use super::Buffers;
-use super::columns::Columns;
+use super::counted_samples::CountedSamples;
 use super::group::{Request, group};
 use super::scan::ScanColumns;
 use super::survey::{Extent, Survey};
 use crate::simd::register::{OnRegisters, Register};
-
-/// A set of samples that can be counted over.
-pub(crate) struct CountedSamples {
-    pub(super) indicator: Columns,
-    pub(super) count: u32,
-    /// The indicator in bits, of which the cache holds many scans'.
-    bits: Vec<u64>,
-}
-
-impl CountedSamples {
-    /// Takes one flag for each sample in the store.
-    pub(crate) fn new(chosen: &[bool]) -> Self {
-        let count = chosen.iter().filter(|&&is_chosen| is_chosen).count() as u32;
-        let word = |flags: &[bool]| flags.iter().rfold(0, |word, &is| word << 1 | u64::from(is));
-        let bits = chosen.chunks(64).map(word).collect();
-        Self { indicator: Columns::indicator(chosen), count, bits }
-    }
-}
 
 /// Asks for some variants' counts.
 pub(crate) struct CountTask<'a> {
@@ -39,7 +21,7 @@ pub(crate) struct CountTask<'a> {
     pub enough: u32,
     /// The scan's columns, if a logistic first read will follow. Its regressions are then computed on the way.
     pub scan: Option<&'a ScanColumns>,
-    /// Each variant's calls and dosage, if a first read has counted them already.
+    /// Each variant's calls, dosage and variation, if a first read has counted them already.
     pub known: Vec<Option<DosageCounts>>,
 }
 
@@ -86,9 +68,10 @@ impl OnRegisters for Counting<'_> {
             for (set, rows) in group.readers.iter().enumerate() {
                 for &(row, lane) in rows {
                     let counts = survey.counts(set, lane);
-                    let DosageCounts { called, dosage, .. } =
+                    let DosageCounts { called, dosage, variation, .. } =
                         tasks[row.request].known[row.row].unwrap_or(counts);
-                    replies[row.request][row.row] = DosageCounts { called, dosage, ..counts };
+                    replies[row.request][row.row] =
+                        DosageCounts { called, dosage, variation, ..counts };
                 }
             }
             survey.finish(buffers);
@@ -120,12 +103,14 @@ struct ListedSamples {
     indices: Vec<u32>,
     /// What each listed sample adds beyond `base`.
     changes: Vec<[f64; 4]>,
+    /// The dosage of a sample that is not listed, and those of the listed ones.
+    dosages: (f64, Vec<f64>),
 }
 
 impl ListedSamples {
     fn decode(&mut self, chunk: &Chunk, variant: VariantIndex) -> Option<()> {
         let value = |code: u16| if code == MISSING { f64::NAN } else { code.into() };
-        let (base, codes);
+        let (base, codes): (f64, Vec<f64>);
         if let Some((indices, dosages)) = chunk.sparse_floats(variant) {
             (self.indices, self.denominator) = (indices, 1.0);
             (base, codes) = (chunk.major_homozygote(variant).into(), dosages);
@@ -142,6 +127,7 @@ impl ListedSamples {
         }
         let one = self.denominator;
         self.base = counts_of(base, one);
+        self.dosages = (base / one, codes.iter().map(|code| code / one).collect());
         self.changes.clear();
         self.changes.extend(
             codes
@@ -165,12 +151,14 @@ impl ListedSamples {
         }
         let [called, codes, from_zero, from_two] =
             std::array::from_fn(|i| sums[i] + self.base[i] * f64::from(samples.count));
+        let listed = self.indices.iter().map(|&at| at as usize).zip(self.dosages.1.iter().copied());
         DosageCounts {
             called: called as u32,
             dosage: (codes / self.denominator).clamp(0.0, 2.0 * called),
             away_from_zero: from_zero as u32,
             away_from_two: from_two as u32,
             counted_carriers: 0,
+            variation: samples.regression.variation_of(self.dosages.0, listed),
         }
     }
 }

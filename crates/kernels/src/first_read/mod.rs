@@ -11,6 +11,7 @@
 mod ancestry;
 mod centring;
 mod columns;
+mod counted_samples;
 mod counts;
 mod expansion;
 mod group;
@@ -32,7 +33,8 @@ mod uncalled;
 use std::ops::Range;
 
 pub(crate) use self::centring::Centring;
-pub(crate) use self::counts::{CountTask, CountedSamples, Counting};
+pub(crate) use self::counted_samples::CountedSamples;
+pub(crate) use self::counts::{CountTask, Counting};
 use self::records::DecodedSpan;
 pub(crate) use self::task::{FirstReadColumns, FirstReadTask, FirstReads, Preparation};
 use crate::simd::register::{Aligned, Register};

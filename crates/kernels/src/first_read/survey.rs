@@ -1,20 +1,20 @@
 //! Goes through dense records once before their first read. It counts each scan's calls and carriers,
-//! and regresses the dosages on the ancestry columns.
+//! measures how much its dosages vary, and regresses the dosages on the ancestry columns.
 //!
-//! All of these are products of columns with four planes of words, so the scans share the decoding.
+//! All of these are products of columns with six planes of words, so the scans share the decoding.
 
 use bytemuck::cast_slice_mut;
 use cofit_regression::DosageCounts;
 
 use super::ancestry::{DosageFit, PreparedAncestry};
 use super::columns::{BLOCK, Columns, Precision};
-use super::counts::CountedSamples;
+use super::counted_samples::{CountedSamples, SetProducts};
 use super::product::{MAX_SHORT_WORD, PlaneSlot, Planes, Product};
 use super::records::{DecodedSpan, DenseRecord, SPAN};
 use super::{Buffers, sweeps};
 use crate::simd::register::Register;
 
-pub(super) const fn slot(number: usize, precision: Precision) -> PlaneSlot {
+const fn slot(number: usize, precision: Precision) -> PlaneSlot {
     PlaneSlot { offset: number * (BLOCK / 2 + 1), precision, has_short_words: false }
 }
 
@@ -22,10 +22,15 @@ pub(super) const fn slot(number: usize, precision: Precision) -> PlaneSlot {
 pub(super) const CENTRED: PlaneSlot = slot(0, Precision::Word);
 /// Is -1 for a missing dosage, and otherwise 0.
 pub(super) const UNCALLED: PlaneSlot = slot(1, Precision::Word);
+/// The upper word of a centred code's square, and the lower word less [`LOW_WORD_OFFSET`].
+pub(super) const SQUARES: [PlaneSlot; 2] = [slot(2, Precision::Word), slot(3, Precision::Word)];
+const LOW_WORD_OFFSET: u32 = 1 << 15;
 /// Are -1 for a dosage of at least 0.5, and for one of at most 1.5.
-const CARRIES: [PlaneSlot; 2] = [slot(2, Precision::Word), slot(3, Precision::Word)];
+const CARRIES: [PlaneSlot; 2] = [slot(4, Precision::Word), slot(5, Precision::Word)];
 /// What a float dosage has beyond its code, in two parts.
-const FRACTIONS: [PlaneSlot; 2] = [slot(4, Precision::Double), slot(6, Precision::Double)];
+const FRACTIONS: [PlaneSlot; 2] = [slot(6, Precision::Double), slot(8, Precision::Double)];
+/// The number of registers that hold the planes of words.
+pub(super) const WORD_REGISTERS: usize = FRACTIONS[0].offset;
 /// The number of registers that hold all planes of one register of variants.
 const PLANE_REGISTERS: usize = FRACTIONS[1].offset + BLOCK + 1;
 
@@ -38,13 +43,17 @@ pub(super) struct Extent {
     pub only_carriers: bool,
 }
 
-/// The sums of some records with each set of samples, and then with the ancestry's columns.
+/// The sums of some records with each set of samples, then with the ancestry's columns, and then with each
+/// set's basis.
 pub(super) struct Survey<'a> {
     sets: &'a [&'a CountedSamples],
     ancestry: Option<&'a PreparedAncestry>,
     denominators: Vec<u16>,
+    /// The number of the first column of each set's basis, unless only the carriers are wanted.
+    bases: Vec<usize>,
     centred: Product<'a>,
     uncalled: Product<'a>,
+    squares: Product<'a>,
     carries: Product<'a>,
     fractions: Product<'a>,
 }
@@ -60,8 +69,13 @@ impl<'a> Survey<'a> {
     ) -> Option<Self> {
         let indicators = || sets.iter().map(|set| &set.indicator);
         let regressors = ancestry.iter().flat_map(|it| [&it.members, &it.regressors]);
-        let (counted, all): (Vec<&Columns>, Vec<&Columns>) =
+        let (counted, mut all): (Vec<&Columns>, Vec<&Columns>) =
             (indicators().collect(), indicators().chain(regressors).collect());
+        let mut bases = Vec::new();
+        for set in sets.iter().filter(|_| !only_carriers) {
+            bases.push(all.iter().map(|columns| columns.count()).sum());
+            all.push(&set.basis);
+        }
         let Buffers { span, planes: buffer, spare, .. } = buffers;
         let mut product = |planes: &[PlaneSlot], columns: &[&'a Columns]| {
             let mut product = Product::new(records.len().next_multiple_of(V::LANES));
@@ -75,8 +89,10 @@ impl<'a> Survey<'a> {
             sets,
             ancestry,
             denominators: records.iter().map(|record| record.denominator).collect(),
+            bases,
             centred: product(&[PlaneSlot { has_short_words, ..CENTRED }], &all),
             uncalled: product(&[UNCALLED], &all),
+            squares: product(if only_carriers { &[] } else { &SQUARES }, &counted),
             carries: product(&CARRIES, &counted),
             fractions: product(&FRACTIONS, &counted),
         };
@@ -109,6 +125,9 @@ impl<'a> Survey<'a> {
                             [lacks_carriers, has_fractions],
                             buffer,
                         );
+                        if !only_carriers {
+                            cut_squares(buffer);
+                        }
                     }
                     let planes = Planes::<V> {
                         buffers: buffer.view(),
@@ -117,6 +136,7 @@ impl<'a> Survey<'a> {
                         registers: sweep.clone(),
                     };
                     survey.centred.add(&planes);
+                    survey.squares.add(&planes);
                     survey.uncalled.add(&planes.with_missing(records));
                     if lacks_carriers {
                         survey.carries.add(&planes);
@@ -132,7 +152,7 @@ impl<'a> Survey<'a> {
 
     /// Gives the survey's memory back.
     pub(super) fn finish(self, buffers: &mut Buffers) {
-        for product in [self.fractions, self.carries, self.uncalled, self.centred] {
+        for product in [self.fractions, self.carries, self.squares, self.uncalled, self.centred] {
             product.finish(&mut buffers.spare);
         }
     }
@@ -141,17 +161,20 @@ impl<'a> Survey<'a> {
     /// called enough.
     pub(super) fn counts(&self, set: usize, record: usize) -> DosageCounts {
         let sum = |product: &Product, column: usize| product.sums(column)[record];
-        let called = f64::from(self.sets[set].count) + sum(&self.uncalled, set);
-        let denominator = f64::from(self.denominators[record]);
-        let fractions = sum(&self.fractions, set) + sum(&self.fractions, self.sets.len() + set);
-        let codes = sum(&self.centred, set) + denominator * called;
-        DosageCounts {
-            called: called as u32,
-            dosage: (codes + fractions) / denominator,
-            away_from_zero: -sum(&self.carries, set) as u32,
-            away_from_two: -sum(&self.carries, self.sets.len() + set) as u32,
-            counted_carriers: 0,
+        let both = |product| [set, self.sets.len() + set].map(|column| sum(product, column));
+        let [away_from_zero, away_from_two] = both(&self.carries).map(|negated| -negated as u32);
+        let mut counts = DosageCounts::default();
+        if let Some(&basis) = self.bases.get(set) {
+            let products = [&self.centred, &self.uncalled].map(|product| SetProducts {
+                product,
+                indicator: set,
+                basis,
+            });
+            let (denominator, [high, low]) = (self.denominators[record], both(&self.fractions));
+            counts = self.sets[set].counts((record, denominator), &products, both(&self.squares));
+            counts.dosage += (high + low) / f64::from(denominator);
         }
+        DosageCounts { away_from_zero, away_from_two, ..counts }
     }
 
     /// Returns each record's regression, or nothing if the survey had no ancestry.
@@ -204,7 +227,7 @@ impl<V: Register> Thresholds<V> {
         V::enabled(
             #[inline(always)]
             || {
-                assert!(buffer.len() >= FRACTIONS[0].offset, "the planes of words fit");
+                assert!(buffer.len() >= WORD_REGISTERS, "the planes of words fit");
                 span.code_pairs(register, block, buffer);
                 for step in 0..BLOCK / 2 {
                     let is_missing = buffer[step].equals_i16(V::splat(u32::MAX));
@@ -227,4 +250,25 @@ impl<V: Register> Thresholds<V> {
             },
         );
     }
+}
+
+/// Writes [`SQUARES`] from [`CENTRED`].
+pub(super) fn cut_squares<V: Register>(buffer: &mut [V]) {
+    V::enabled(
+        #[inline(always)]
+        || {
+            let buffer = &mut buffer[..WORD_REGISTERS];
+            let offset = V::splat(LOW_WORD_OFFSET << 16 | LOW_WORD_OFFSET);
+            for step in 0..BLOCK / 2 {
+                let code = buffer[CENTRED.offset + step];
+                buffer[SQUARES[0].offset + step] = code.mul_high_i16(code);
+                buffer[SQUARES[1].offset + step] = code.mul_low_i16(code).sub_i16(offset);
+            }
+        },
+    );
+}
+
+/// Returns a column's product with the squared codes, given those with [`SQUARES`] and its own `total`.
+pub(super) fn joined_squares([high, low]: [f64; 2], total: f64) -> i64 {
+    ((high as i64) << 16) + (low + f64::from(LOW_WORD_OFFSET) * total) as i64
 }

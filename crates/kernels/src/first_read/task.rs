@@ -7,6 +7,7 @@ use cofit_genotypes::Chunk;
 use cofit_regression::{Design, DosageCounts, Expansions, NullPoint, SiteBasis};
 
 use super::centring::Centring;
+use super::counted_samples::CountedSamples;
 use super::group::{Group, Request, Row, group};
 use super::linear::{self, LinearColumns};
 use super::records::DenseRecord;
@@ -73,6 +74,8 @@ pub(crate) struct FirstReadTask<'a, S> {
     pub variants: &'a [VariantIndex],
     /// One for each variant.
     pub points: &'a [NullPoint],
+    /// The analysed samples, if a linear read should count the variants on its way. No dosage may be halved.
+    pub counted: Option<&'a CountedSamples>,
 }
 
 /// A reply to a [`FirstReadTask`].
@@ -80,7 +83,7 @@ pub(crate) struct FirstReply {
     pub expansions: Expansions,
     /// The rows that are still zeros, in ascending order, because the planes cannot serve them.
     pub unread: Vec<usize>,
-    /// Each row's calls and dosage, without its carriers, if the read has counted them on its way.
+    /// Each row's counts, without its carriers, if the read has counted them on its way.
     pub calls: Vec<Option<DosageCounts>>,
 }
 
@@ -123,8 +126,8 @@ impl OnRegisters for FirstReads<'_> {
 impl<'a, S> FirstReadTask<'a, S> {
     /// Returns the same task with another view of its scan.
     fn of<T>(&self, scan: &'a T) -> FirstReadTask<'a, T> {
-        let Self { chunk, columns, variants, points, .. } = *self;
-        FirstReadTask { chunk, scan, columns, variants, points }
+        let Self { chunk, columns, variants, points, counted, .. } = *self;
+        FirstReadTask { chunk, scan, columns, variants, points, counted }
     }
 
     /// Asks for the rows whose points the planes with this `key` can serve.

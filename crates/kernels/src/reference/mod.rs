@@ -5,15 +5,23 @@ pub(crate) mod expansion;
 mod sums;
 
 use cofit_genotypes::{Chunk, Dosages, StoreError};
-use cofit_regression::{Design, Partials, SiteBasis, Task, Work};
+use cofit_regression::{Design, DosageCounts, DosageRegression, Partials, SiteBasis, Task, Work};
 
-/// Computes the sums that `task` asks for.
-pub(crate) fn answer(chunk: &Chunk, design: &Design, task: &Task) -> Result<Partials, StoreError> {
+/// Computes the sums that `task` asks for. The design has one of the `regressions` for each group of samples.
+pub(crate) fn answer(
+    chunk: &Chunk,
+    design: &Design,
+    regressions: &[DosageRegression],
+    task: &Task,
+) -> Result<Partials, StoreError> {
     let variants = TaskVariants { chunk, design, task };
     Ok(match task.work() {
-        Work::Count { group, .. } => {
-            Partials::Counts(variants.map(|_, dosages| sums::count(design, *group, dosages))?)
-        }
+        Work::Count { group, .. } => Partials::Counts(variants.map(|_, dosages| {
+            let samples = (0..design.analysed.len()).filter(|&sample| design.analysed[sample]);
+            let listed = samples.zip(dosages.iter().copied());
+            let variation = regressions[*group as usize].variation_of(f64::NAN, listed);
+            DosageCounts { variation, ..sums::count(design, *group, dosages) }
+        })?),
         Work::CountParts { .. } => unreachable!("parts are counted ahead of the kernels"),
         Work::CrossProducts(genotypes) => Partials::CrossProducts(
             variants.map(|at, dosages| sums::cross_products(design, &genotypes[at], dosages))?,

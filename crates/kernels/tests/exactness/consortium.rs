@@ -9,8 +9,8 @@ use cofit_core::{
 use cofit_genotypes::{Shard, Store, StoreWriter};
 use cofit_kernels::{ChunkTask, Engine, PreparedDesign, Scratch, run_fused};
 use cofit_regression::{
-    Ancestry, Design, DominanceTests, GroupMember, GroupWorkers, IterationBudget, NullFitError,
-    Partials, SiteModel, Task, Work, fit_group, fit_null, leave_out_separated,
+    Ancestry, Design, GroupMember, GroupWorkers, IterationBudget, NullFitError, Partials,
+    ShareRule, SiteModel, Task, Work, fit_group, fit_null, leave_out_separated,
 };
 use futures::executor::block_on;
 use futures::future::join_all;
@@ -40,10 +40,12 @@ pub(crate) struct Workers(Vec<(Vec<PreparedDesign>, Vec<Scratch>)>);
 pub(crate) struct Batch {
     /// The rows of each member of the group.
     pub rows: Vec<Vec<Row>>,
-    /// The words that were opened, in order. A real number counts by its bits.
+    /// The words that were opened, in order.
     pub totals: Vec<i64>,
     /// The words that each site uploaded.
     pub uploads: Vec<Vec<i64>>,
+    /// The bits of the sites' weights and of their totals, which each batch of a scan adds again.
+    pub weights: BTreeSet<u64>,
     /// Each site's tasks, each with its scan and the digest of its reply.
     pub tasks: Vec<Vec<(usize, Task, Digest)>>,
 }
@@ -63,11 +65,10 @@ impl Consortium {
         let mut scans = Vec::new();
         for (number, scan) in cohort.scans.iter().enumerate() {
             let sums = local_sums(sites.len()).into_iter();
-            let models = block_on(join_all(sums.map(|sum| model_at(cohort, scan, sum))));
+            let models = block_on(join_all(sums.map(|sum| model_at(cohort, scan, withholds, sum))));
             let Ok(models) = Result::<Vec<_>, _>::from_iter(models) else { continue };
-            let tests = withholds.then_some(DominanceTests { allows_founder_variants: true });
             for (site, model) in sites.iter_mut().zip(models) {
-                site.models.push(model.with_dominance_tests(tests));
+                site.models.push(model);
             }
             scans.push(number);
         }
@@ -131,7 +132,8 @@ impl Consortium {
         let at_site = async |((site, worker), sum): ((&Site, &mut (_, _)), LocalSum)| {
             let member = |&(scan, variants)| GroupMember { model: &site.models[scan], variants };
             let members: Vec<GroupMember> = group.iter().map(member).collect();
-            let mut sum = RecordedSum { sum, uploads: Vec::new(), totals: Vec::new() };
+            let mut sum =
+                RecordedSum { sum, uploads: Vec::new(), totals: Vec::new(), weights: Vec::new() };
             let (designs, buffers): &mut (Vec<_>, Vec<_>) = worker;
             let scans = group.iter().map(|&(scan, _)| scan).collect();
             let mut worker =
@@ -146,6 +148,7 @@ impl Consortium {
             assert!(batch.rows.is_empty() || batch.rows == rows, "the sites disagree");
             (batch.rows, batch.totals) = (rows, sum.totals);
             batch.uploads.push(sum.uploads);
+            batch.weights.extend(sum.weights.into_iter().map(f64::to_bits));
             batch.tasks.push(log);
         }
         batch
@@ -171,6 +174,7 @@ impl Site {
 async fn model_at(
     cohort: &Cohort,
     scan: &Scan,
+    withholds: bool,
     mut sum: LocalSum,
 ) -> Result<SiteModel, NullFitError> {
     let people = &cohort.sites[sum.site_index()];
@@ -188,11 +192,14 @@ async fn model_at(
     let null = null.for_segment(&segment, &columns, &mut sum).await?;
     let secret = Digest::of("a test's secret", &sum.site_index());
     let dither_key = Digest::of("a test's dither key", &(secret, &null));
+    let rule = withholds.then(|| ShareRule::new(&columns, true, secret, None));
     let components = scan.ancestry.iter().map(|all| all[people.clone()].to_vec());
     let is_male = |all: &Vec<f64>| all[people.clone()].iter().map(|&male| male == 1.0).collect();
     let halved = scan.male.as_ref().map(is_male);
     let ancestry = Ancestry::new(secret, vec![true; people.len()], components, halved);
-    Ok(SiteModel::with_ancestry(&null, &columns, ancestry.into()).with_dither_key(dither_key))
+    Ok(SiteModel::with_ancestry(&null, &columns, ancestry.into())
+        .with_dither_key(dither_key)
+        .with_share_rule(rule))
 }
 
 struct Worker<'a> {
@@ -234,6 +241,7 @@ struct RecordedSum {
     sum: LocalSum,
     uploads: Vec<i64>,
     totals: Vec<i64>,
+    weights: Vec<f64>,
 }
 
 impl SecureSum for RecordedSum {
@@ -253,9 +261,9 @@ impl SecureSum for RecordedSum {
     }
 
     async fn sum_f64(&mut self, mine: Vec<f64>) -> Vec<f64> {
-        self.uploads.extend(mine.iter().map(|value| value.to_bits() as i64));
+        self.weights.extend(&mine);
         let totals = self.sum.sum_f64(mine).await;
-        self.totals.extend(totals.iter().map(|value| value.to_bits() as i64));
+        self.weights.extend(&totals);
         totals
     }
 }

@@ -79,6 +79,7 @@ impl Case {
         let group = Vec::from_iter(scans.iter().copied().zip(asked.iter().map(Vec::as_slice)));
         let batch = self.consortium.fit(&group, UntilConverged, workers);
         for (&scan, rows) in scans.iter().zip(&batch.rows).filter(|_| !self.whole.rows.is_empty()) {
+            assert!(batch.weights.is_subset(&self.whole.weights), "{}: other weights", self.name);
             for row in rows {
                 assert_eq!(
                     *row, self.whole.rows[scan][row.variant as usize],

@@ -230,8 +230,16 @@ fn an_early_read_changes_no_bit() {
 
 #[test]
 fn counts_are_those_of_the_reference() {
-    let (site, designs) = hard_site(0.0005, &mut Rng::with_seed(2));
+    let (site, mut designs) = hard_site(0.0005, &mut Rng::with_seed(2));
     let chunk = &site.chunks()[0];
+    let (mut decoded, mut lead) = Default::default();
+    let is_common =
+        |&it: &u32| !chunk.has_missing(it) && chunk.carriers(it) > chunk.sample_count() / 8;
+    chunk.decode(chunk.variants().find(is_common).unwrap(), &mut decoded).unwrap();
+    decoded.to_f64(&mut lead);
+    for design in &mut designs {
+        (design.site_covariate_count, design.conditioning) = (1, vec![lead.clone()]);
+    }
     for (level, design) in
         LEVELS.into_iter().flat_map(|level| designs[2..4].iter().map(move |it| (level, it)))
     {
@@ -259,6 +267,12 @@ fn counts_are_those_of_the_reference() {
                     ]
                 });
                 assert_eq!(fast_counts, plain_counts);
+                let [found, exact] =
+                    [fast.variation, plain.variation].map(|it| [it.adjusted, it.conditioned]);
+                // Float dosages are rounded to 14 bits.
+                let is_near =
+                    |i: usize| (found[i] - exact[i]).abs() <= 1e-3 * exact[i].sqrt().max(exact[i]);
+                assert!((0..2).all(is_near), "{found:?} {exact:?}");
                 assert!(
                     (fast.dosage - plain.dosage).abs() < 1e-9,
                     "{} {}",

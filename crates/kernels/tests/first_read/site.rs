@@ -136,6 +136,7 @@ impl Site {
             outcome: predictor.iter().map(outcome).collect(),
             predictor,
             site_covariate_count: 0,
+            conditioning: Vec::new(),
             males: kind
                 .halves_males
                 .then(|| MaleSamples { indicator: among(&self.others[1]), share: 0.48 }),

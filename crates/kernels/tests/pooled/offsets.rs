@@ -29,12 +29,11 @@ fn outcome(counts_suppliers: bool) -> Outcome {
         let whole = fit_null_if_shared(&columns, &rules, &mut sum).await.unwrap();
         let segment = Segment { variants: 0..1, chromosome: 1, hemizygous: false };
         let null = match counts_suppliers {
-            true => whole.for_segment_if_shared(&segment, &columns, &mut sum).await,
+            true => whole.for_segment_if_shared(&segment, &columns, false, &mut sum).await,
             false => whole.for_segment(&segment, &columns, &mut sum).await,
         };
-        let model = SiteModel::new(&null.unwrap(), &columns).with_dominance_tests(Some(
-            cofit_regression::DominanceTests { allows_founder_variants: true },
-        ));
+        let rule = cofit_regression::ShareRule::new(&columns, true, Default::default(), None);
+        let model = SiteModel::new(&null.unwrap(), &columns).with_share_rule(Some(rule));
         let (_folder, store) = store_of(&cohort, &samples);
         let design = postcard::from_bytes(&wire(model.design())).unwrap();
         let prepared = PreparedDesign::with_engine(Engine::from_env(), design);

@@ -100,8 +100,12 @@ impl<'a> Oracle<'a> {
 
     pub(crate) fn fit(&self, variant: usize, min_carriers: usize) -> Expected {
         let dosages = &self.cohort.variants[variant];
-        let counted = |site| self.carriers(dosages, site).min(min_carriers.div_ceil(3));
-        if (0..self.cohort.sites).map(counted).sum::<usize>() < min_carriers {
+        let cap = min_carriers.div_ceil(3);
+        let counts = (0..self.cohort.sites).map(|site| self.carriers(dosages, site));
+        let (full, few): (Vec<_>, Vec<_>) = counts.filter(|&it| it > 0).partition(|&it| it >= cap);
+        let rest =
+            if few.len() < 3 { few.into_iter().fold(0, usize::max) } else { few.iter().sum() };
+        if full.len() * cap + rest < min_carriers {
             return Expected::Withheld;
         }
         let Some(genotype) = self.genotype(variant) else {

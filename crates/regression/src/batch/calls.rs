@@ -6,7 +6,7 @@ use cofit_core::{CallStats, DisclosureThresholds, SecureSum, VariantIndex};
 
 use super::context::{BatchContext, BatchError};
 use crate::fixed_point::power_of_two_below;
-use crate::{DosageCounts, GenotypeCoding, Partials, SampleGroup, Work, Workers};
+use crate::{DosageCounts, GenotypeCoding, Partials, SampleGroup, Work, Workers, carrier_filter};
 
 /// The most that the rounding of the sites' sums may change an allele frequency, where nothing else
 /// depends on the mean dosage. It is a twentieth of the last published digit.
@@ -61,17 +61,14 @@ pub(super) async fn count_up_to(
     context.ask(requests, |mut same| same.swap_remove(0), unpack).await
 }
 
-/// Reveals one sum of capped carrier counts for each of `counts`, and returns whether it is enough.
+/// Returns whether each of this site's `counts` passes the minimum-carrier filter, with the other sites'.
 pub(super) async fn have_enough_carriers(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     thresholds: &DisclosureThresholds,
     counts: &[DosageCounts],
 ) -> Result<Vec<bool>, BatchError> {
-    let cap = thresholds.carriers_counted_per_site();
-    let mine = counts.iter().map(|counts| counts.counted_carriers.min(cap)).collect();
-    let max_total = u64::from(cap) * context.sum.site_count() as u64;
-    let carriers = context.add_counts(mine, max_total).await?;
-    Ok(carriers.into_iter().map(|total| total >= thresholds.min_carriers.into()).collect())
+    let carriers = Vec::from_iter(counts.iter().map(|counts| counts.counted_carriers));
+    carrier_filter::are_enough(&carriers, thresholds, context.sum).await
 }
 
 /// Pools each variant's number of calls.

@@ -151,8 +151,16 @@ impl<S: SecureSum, W: Workers> BatchContext<'_, S, W> {
     /// Adds `mine` across the sites. Without fields it takes no round, but still keeps this scan in
     /// step with its group.
     pub(crate) async fn add_fields(&mut self, mine: Fields) -> Result<Vec<i64>, BatchError> {
-        let length = mine.len();
-        let totals = self.sum.sum_fields(mine).await;
-        if totals.len() == length { Ok(totals) } else { Err(BatchError::MalformedTotal) }
+        add_fields(mine, self.sum).await
     }
+}
+
+/// Adds `mine` across the sites, and checks the length of the totals.
+pub(crate) async fn add_fields(
+    mine: Fields,
+    sum: &mut impl SecureSum,
+) -> Result<Vec<i64>, BatchError> {
+    let length = mine.len();
+    let totals = sum.sum_fields(mine).await;
+    if totals.len() == length { Ok(totals) } else { Err(BatchError::MalformedTotal) }
 }

@@ -1,7 +1,7 @@
 //! Fits one batch of variants, in stages. Each stage finishes some variants and passes on the rest.
 //!
 //! 1. [`gate`] applies the minimum-carrier filter, and pools the call counts and mean dosages.
-//!    [`voters`] and [`dominance`] withhold the variants whose sums would show one site.
+//!    [`voters`] and [`shares`](crate::shares) withhold the variants whose sums would show one site.
 //!    [`parts`] repeats those filters for each genotype, or for cases and controls, if a scan shows them.
 //!
 //! 2. [`series`] is the shared pass. It fits most variants from O(k) sums, for k covariates.
@@ -16,7 +16,6 @@
 mod calls;
 mod context;
 mod cox;
-mod dominance;
 mod gate;
 mod newton;
 mod options;
@@ -31,10 +30,8 @@ use cofit_core::{
 };
 
 use self::calls::GenotypeColumn;
-pub(crate) use self::context::BatchContext;
 pub use self::context::BatchError;
-pub use self::dominance::DominanceTests;
-pub(crate) use self::dominance::MaxOdds;
+pub(crate) use self::context::{BatchContext, add_fields};
 use self::newton::NewtonFit;
 pub use self::parts::cases::CaseFrequencies;
 use self::rounding::Candidate;
@@ -100,18 +97,26 @@ pub(crate) async fn fit_with_columns(
     let null = &model.null;
     let (counts, of_parts) = parts::count(&mut context, thresholds, variants).await?;
     let counted = Vec::from_iter(variants.iter().copied().zip(counts));
-    let mut called = gate::pass(&mut context, thresholds, counted, &mut rows).await?;
+    let shares = match &model.share_rule {
+        Some(rule) => Some(rule.pool(context.sum).await?),
+        None => None,
+    };
+    let shares = shares.as_ref();
+    let mut called = gate::pass(&mut context, thresholds, shares, counted, &mut rows).await?;
     if null.info && null.male_share.is_none() {
         options::add_info(&mut context, &mut called).await?;
     }
     let case_frequencies = match model.design().options.case_frequencies {
-        true => parts::cases::frequencies(&mut context, thresholds, &of_parts, &called).await?,
+        true => {
+            parts::cases::frequencies(&mut context, thresholds, shares, &of_parts, &called).await?
+        }
         false => CaseFrequencies::new(),
     };
     if model.design().options.coding != Coding::Additive {
         let context = &mut context;
         called =
-            parts::genotypes::recode(context, thresholds, &of_parts, called, &mut rows).await?;
+            parts::genotypes::recode(context, thresholds, shares, &of_parts, called, &mut rows)
+                .await?;
     }
     drop(of_parts);
     // The filters take more rounds for some scans, and all of a group must share their first read.

@@ -111,7 +111,7 @@ fn share_with_trait(null: &NullModel, columns: &Columns) -> PackedTriangle {
 }
 
 /// Returns the sum of squares of `values` about their mean, which is exactly zero for a constant.
-pub(super) fn squares_about_mean(values: &[f64]) -> f64 {
+pub(crate) fn squares_about_mean(values: &[f64]) -> f64 {
     let shifted = Vec::from_iter(values.iter().map(|value| value - values[0]));
     let mean = total(&shifted) / values.len().max(1) as f64;
     let centred = Vec::from_iter(shifted.iter().map(|value| value - mean));

@@ -99,6 +99,14 @@ pub enum NullFitError {
          allows that. Have more sites supply real offsets, or drop --offsets"
     )]
     OffsetNotShared,
+    /// One or two sites have nearly all of an offset's variation, and have not consented.
+    #[error(
+        "the offsets are not shared: one or two sites have nearly all of their variation, as a site with \
+         many close relatives can, so the difference from a scan without them would be nearly those \
+         sites' own sum. They can consent with `allow_founder_variants`. Otherwise drop --offsets or \
+         --polygenic"
+    )]
+    OffsetDominated,
 }
 
 impl NullFitError {
@@ -111,6 +119,7 @@ impl NullFitError {
                 | Self::InterceptNotShared
                 | Self::TraitNotShared
                 | Self::OffsetNotShared
+                | Self::OffsetDominated
         )
     }
 }

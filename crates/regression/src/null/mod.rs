@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::basis::mix_columns;
 use self::basis::{Basis, ColumnScale, unweighted_gram};
+pub(crate) use self::combinations::squares_about_mean;
 use self::data::AnalysedData;
 pub use self::error::NullFitError;
 use self::leverage::LeverageMoments;

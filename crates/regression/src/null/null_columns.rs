@@ -72,6 +72,7 @@ impl NullColumns {
             predictor: self.predictor,
             columns: self.columns,
             site_covariate_count: self.own.saturating_sub(1),
+            conditioning: Vec::new(),
             males: males
                 .map(|(male, share)| MaleSamples { indicator: columns.of_analysed(male), share }),
             basis_columns: 0,

@@ -35,10 +35,11 @@ impl NullModel {
         columns: &Columns,
         sum: &mut impl SecureSum,
     ) -> Result<Self, NullFitError> {
-        self.fit_segment(segment, columns, false, sum).await
+        self.fit_segment(segment, columns, None, sum).await
     }
 
-    /// Is like [`Self::for_segment`], but also tests that what the offsets leave is shared.
+    /// Is like [`Self::for_segment`], but also tests that the offsets, and what they leave, are shared. This
+    /// site `consents` if it allows results that are nearly its own.
     ///
     /// # Errors
     ///
@@ -47,16 +48,18 @@ impl NullModel {
         &self,
         segment: &Segment,
         columns: &Columns,
+        consents: bool,
         sum: &mut impl SecureSum,
     ) -> Result<Self, NullFitError> {
-        self.fit_segment(segment, columns, true, sum).await
+        self.fit_segment(segment, columns, Some(consents), sum).await
     }
 
+    /// Applies the tests only if it is told whether this site `consents`.
     async fn fit_segment(
         &self,
         segment: &Segment,
         columns: &Columns,
-        must_be_shared: bool,
+        consents: Option<bool>,
         sum: &mut impl SecureSum,
     ) -> Result<Self, NullFitError> {
         let mut null = if columns.offsets.contains_key(&segment.chromosome) {
@@ -64,11 +67,12 @@ impl NullModel {
                 ChromosomeOffset { chromosome: segment.chromosome, unit: self.offset_unit() };
             let Self { firth, test, info, .. } = *self;
             let mut partly_shared = self.partly_shared.clone();
-            if must_be_shared {
-                partly_shared.extend(offset_voters(self, segment.chromosome, columns, sum).await?);
+            if let Some(consents) = consents {
+                partly_shared
+                    .extend(offset_voters(self, segment.chromosome, columns, consents, sum).await?);
             }
             let (fitted, share) = fit_with(columns, Some(offset), sum).await?;
-            if must_be_shared {
+            if consents.is_some() {
                 let counting = CountingShares::pool(self, columns, sum).await;
                 counting.test(&fitted, &share, columns, sum).await?;
             }

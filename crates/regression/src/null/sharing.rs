@@ -11,6 +11,7 @@
 
 use std::borrow::Cow;
 
+use cofit_core::shares::{Share, rounded};
 use cofit_core::{Columns, Covariate, DisclosureThresholds, Family, SecureSum};
 
 use super::basis::ColumnScale;
@@ -19,6 +20,7 @@ use super::own_columns::{OwnColumns, standardise};
 use super::{AnalysedData, NullFitError, NullModel, add, fit_with};
 use crate::MIN_INDEPENDENT_SHARE;
 use crate::linalg::{PackedTriangle, add_scaled, dot, total};
+use crate::shares::vote;
 
 /// The fewest sites that a total may be a sum over. With two, each could subtract its own part.
 pub(crate) const MIN_VOTERS: u32 = 3;
@@ -31,6 +33,8 @@ const MIN_RELATIVE_VARIATION: f64 = 1e-12;
 /// A site has a material part of a column if its variance there is this share of the pooled one. In a
 /// unit that is 30 times too large it has not.
 const MIN_MATERIAL_VARIANCE: f64 = 1e-3;
+/// Is added to the diagonal of a matrix of correlations, so that it has an inverse.
+const RIDGE: f64 = 1e-10;
 /// The name by which messages refer to a categorical covariate's reference level.
 const REFERENCE_LEVEL: &str = "(its first level)";
 
@@ -139,11 +143,15 @@ pub async fn supplier_sets(
 
 /// Returns the places, among the votes of `null`, of the sets of only some sites that supply the offset
 /// of `chromosome`. Batches must count the carrying sites in each, since the totals of a scan without
-/// offsets could be subtracted. It takes one round, and fails if a set has just one or two sites.
+/// offsets could be subtracted. It takes three rounds.
+///
+/// It fails if the offset varies at just one or two sites, or if so few have nearly all of its variation
+/// and one of them has not consented to that. This site has if it `consents`.
 pub(super) async fn offset_voters(
     null: &NullModel,
     chromosome: u8,
     columns: &Columns,
+    consents: bool,
     sum: &mut impl SecureSum,
 ) -> Result<Vec<usize>, NullFitError> {
     let votes = offset_votes(Some(chromosome), columns);
@@ -151,6 +159,12 @@ pub(super) async fn offset_voters(
     let totals = sum.sum_i64(mine.map(i64::from).collect()).await;
     if totals[1..].iter().any(|voters| (1..MIN_VOTERS.into()).contains(voters)) {
         return Err(NullFitError::OffsetNotShared);
+    }
+    let offset = columns.of_analysed(&columns.offsets[&chromosome].values);
+    let weight = rounded(squares_about_mean(&offset));
+    let share = Share::of(weight, add(sum, vec![weight]).await[0] - weight);
+    if vote(vec![[share; 2]], consents, sum).await != Ok(vec![true]) {
+        return Err(NullFitError::OffsetDominated);
     }
     let first = with_reference_levels(columns).len() + further_votes(null, columns).len();
     let is_partly_shared = |voters: &i64| (MIN_VOTERS.into()..totals[0]).contains(voters);
@@ -199,6 +213,8 @@ pub(super) fn votes_for_partly_shared(null: &NullModel, columns: &Columns) -> Ve
 /// The trait has voters like a covariate. Each of these columns is also almost only the sum of the
 /// sites that have a material part of it. And without site intercepts, subtracting a constant removes
 /// the sites at which the column has only that value, which is either above its mean or below.
+///
+/// A combination with a covariate is a sum over at least the sites at which the others do not predict it.
 fn further_votes(null: &NullModel, columns: &Columns) -> Vec<bool> {
     let variance = match null.family {
         Family::Linear => null.loss / f64::from(null.samples),
@@ -219,7 +235,10 @@ fn votes_at_scales<'a>(
 ) -> Vec<bool> {
     let outcome = Covariate { name: String::new(), values: columns.outcome.clone() };
     let mut votes = votes(columns, &[Cow::Owned(outcome)]);
+    let mut covariates = Vec::new();
     for (values, scale, variance) in varying {
+        covariates
+            .extend(columns.covariates.iter().find(|it| std::ptr::eq(&it.values[..], values)));
         let values = scale.apply(&columns.of_analysed(values));
         let (squares, side) = (squares_about_mean(&values), total(&values));
         votes.push(squares > MIN_MATERIAL_VARIANCE * variance * values.len() as f64);
@@ -227,7 +246,28 @@ fn votes_at_scales<'a>(
             votes.extend([squares > 0.0 || side > 0.0, squares > 0.0 || side < 0.0]);
         }
     }
+    votes.extend(are_unpredicted(&covariates, columns));
     votes
+}
+
+/// Says for each of `covariates` whether the others, a constant and this site's own columns leave a material
+/// part of its variation here.
+fn are_unpredicted(covariates: &[&Covariate], columns: &Columns) -> Vec<bool> {
+    let (own, ones) = (OwnColumns::of(columns), vec![1.0; columns.analysed_count()]);
+    let mut left = Vec::from_iter(covariates.iter().map(|covariate| {
+        let values = columns.of_analysed(&covariate.values);
+        let (mean, squares) = (total(&values) / ones.len() as f64, squares_about_mean(&values));
+        let factor = if squares > 0.0 { squares.sqrt().recip() } else { 0.0 };
+        Vec::from_iter(values.iter().map(|value| (value - mean) * factor))
+    }));
+    own.unweighted().residualise_all(&mut left);
+    let (gram, count) = (PackedTriangle::gram(&left, &ones), covariates.len());
+    let ridged = PackedTriangle::from_fn(count, |i, j| gram[(i, j)] + RIDGE * f64::from(i == j));
+    let Some(root) = ridged.cholesky().map(|factor| factor.inverse()) else {
+        return vec![false; count];
+    };
+    let variance_inflation = |j| (j..count).map(|i| root[(i, j)].powi(2)).sum::<f64>();
+    (0..count).map(|j| variance_inflation(j) * MIN_MATERIAL_VARIANCE < 1.0).collect()
 }
 
 /// Says for each of the `candidates` whether this site's own columns leave some of it.

@@ -13,8 +13,7 @@ use crate::design::{Design, DesignShape};
 use crate::elimination::Elimination;
 use crate::linalg::PackedTriangle;
 use crate::{
-    Ancestry, BasisSummary, CoxNull, DominanceTests, PartRules, PrivacyGroups, ScanOptions,
-    SiteBasis,
+    Ancestry, BasisSummary, CoxNull, PartRules, PrivacyGroups, ScanOptions, ShareRule, SiteBasis,
 };
 
 /// The pooled [`NullModel`] together with the [`Design`] that it gives at this site.
@@ -35,8 +34,8 @@ pub struct SiteModel {
     pub(crate) votes: Vec<bool>,
     /// The privacy groups whose carrying sites are counted, if there are several.
     pub(crate) groups: Option<PrivacyGroups>,
-    /// Is set if a variant is withheld when one site dominates it.
-    pub(crate) dominance_tests: Option<DominanceTests>,
+    /// Is set if a variant is withheld when its row would be nearly one or two sites' own.
+    pub(crate) share_rule: Option<ShareRule>,
     /// The sums of the site's basis, which the shared pass needs.
     pub(crate) basis: BasisSummary,
     /// The rules for the parts of a variant that the scan's options reveal.
@@ -99,7 +98,7 @@ impl SiteModel {
             curvature_margin,
             votes,
             groups: None,
-            dominance_tests: None,
+            share_rule: None,
             basis: basis.summary,
             part_rules: PartRules::default(),
             own_cases: 0,
@@ -138,9 +137,15 @@ impl SiteModel {
         Self { groups, ..self }
     }
 
-    /// Says whether the model's batches withhold a variant that one site dominates.
-    pub fn with_dominance_tests(self, dominance_tests: Option<DominanceTests>) -> Self {
-        Self { dominance_tests, ..self }
+    /// Says whether the model's batches withhold a variant that one or two sites dominate.
+    pub fn with_share_rule(self, share_rule: Option<ShareRule>) -> Self {
+        Self { share_rule, ..self }
+    }
+
+    /// Says that the last `count` covariates of the model's `columns` are conditioning variants.
+    pub fn with_conditioning(mut self, columns: &Columns, count: usize) -> Self {
+        self.design.conditioning = last_covariates(columns, count);
+        self
     }
 
     /// Returns how many of the design's first columns belong to this site alone: its intercept and
@@ -163,6 +168,7 @@ impl SiteModel {
             dither_key: *dither_key,
             options: self.design.options.clone(),
             cox: self.cox.clone(),
+            conditioning: self.design.conditioning.len(),
         }
     }
 
@@ -174,8 +180,9 @@ impl SiteModel {
     /// Frees the design's outcome, predictor and columns. Only workers read them, so a gateway
     /// calls this once it has serialised the design.
     pub fn drop_design_values(&mut self) {
-        let Design { outcome, predictor, columns, .. } = &mut self.design;
+        let Design { outcome, predictor, columns, conditioning, .. } = &mut self.design;
         (*outcome, *predictor, *columns) = Default::default();
+        conditioning.fill_with(Vec::new);
     }
 
     /// Returns the number of analysed samples at this site.
@@ -193,6 +200,8 @@ pub struct DesignChoices {
     dither_key: Digest,
     options: ScanOptions,
     cox: Option<CoxNull>,
+    /// The number of conditioning variants.
+    conditioning: usize,
 }
 
 impl DesignChoices {
@@ -202,7 +211,8 @@ impl DesignChoices {
     ///
     /// May panic if `columns` has fewer covariates than `null` was fitted to.
     pub fn design(&self, null: &NullModel, columns: &Columns, ancestry: Arc<Ancestry>) -> Design {
-        let Self { basis_columns, ancestry_key, dither_key, options, cox } = self.clone();
+        let Self { basis_columns, ancestry_key, dither_key, options, cox, conditioning } =
+            self.clone();
         let serves = ancestry.key == ancestry_key;
         let ancestry = if serves { ancestry } else { ancestry.without_columns().into() };
         let at_null = NullColumns::new(null, &AnalysedData::of(columns, null.offset));
@@ -211,7 +221,13 @@ impl DesignChoices {
             basis_columns,
             dither_key,
             options,
+            conditioning: last_covariates(columns, conditioning),
             ..at_null.into_design(null, columns, ancestry)
         }
     }
+}
+
+fn last_covariates(columns: &Columns, count: usize) -> Vec<Vec<f64>> {
+    let first = columns.covariates.len().saturating_sub(count);
+    columns.covariates[first..].iter().map(|covariate| covariate.values.clone()).collect()
 }

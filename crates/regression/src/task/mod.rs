@@ -181,6 +181,7 @@ impl Partials {
         let possible = |one: &DosageCounts| {
             one.called as usize <= design.samples
                 && one.away_from_zero.max(one.away_from_two) <= one.called
+                && one.variation.is_possible(one.called)
                 && one.counted_carriers <= one.carriers()
                 && (0.0..=2.0 * f64::from(one.called)).contains(&one.dosage)
         };

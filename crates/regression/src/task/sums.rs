@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Variation;
 use crate::linalg::{PackedTriangle, add_scaled, compensated_total};
 
 /// The counts for one variant, over the analysed samples whose dosage is not missing.
@@ -18,10 +19,13 @@ pub struct DosageCounts {
     /// What the site counts towards the minimum-carrier filter: its [`Self::carriers`], up to the
     /// number that the task calls enough, and within the [`CarrierLimit`](crate::CarrierLimit).
     pub counted_carriers: u32,
+    /// How much the dosages vary.
+    pub variation: Variation,
 }
 
 impl DosageCounts {
-    /// Counts `dosages`, in which NaN marks a missing value, and replaces each NaN by zero.
+    /// Counts `dosages`, in which NaN marks a missing value, and replaces each NaN by zero. The counted
+    /// carriers and the variation are left at zero.
     pub fn of(dosages: &mut [f64]) -> Self {
         let mut counts = Self::default();
         for dosage in dosages.iter_mut() {

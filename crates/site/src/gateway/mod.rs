@@ -105,7 +105,7 @@ pub struct Gateway {
     pub clock_start: Option<tokio::time::Instant>,
     /// Whether the site consents to whatever an approver signs, without asking its operator.
     pub delegates_consent: bool,
-    /// Whether the site consents to rows for which it has nearly all the minor alleles.
+    /// Whether the site consents to the rows of single variants that are nearly its own result.
     pub allows_founder_variants: bool,
     /// The list of participants who have withdrawn their consent. By default it is `withdrawn.txt`
     /// beside the phenotype file, if there is one.

@@ -48,8 +48,8 @@ fn forged_keys_put_one_site_in_an_epoch_alone() {
                 IterationBudget::UntilConverged,
             ),
         );
-        // The first round counts carriers, of which each of six sites has at most four.
-        let zeros = || NarrowSum::new(secret.iter().map(|_| (0, Forecast::AtMost(24))).collect());
+        // The first round counts how many of six sites have enough carriers.
+        let zeros = || NarrowSum::new(secret.iter().map(|_| (0, Forecast::AtMost(6))).collect());
         let (mut uploads, mut last) = (vec![masked], None);
         for (impostor, key) in impostors.into_iter().zip(&shares) {
             let rounds =

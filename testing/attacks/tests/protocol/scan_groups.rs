@@ -181,9 +181,7 @@ fn a_site_with_large_sums_sends_no_known_constant() {
     });
 }
 
-/// This is an open bug: see `journal/bugs/carrier-total-shows-one-site.md`.
 #[test]
-#[should_panic(expected = "the total gives the victim's carriers")]
 fn the_carrier_filter_does_not_show_the_count_of_the_one_site_below_its_cap() {
     let carriers = |variant: VariantIndex| 1 + variant as usize % 3;
     let common = |site: &str, sample, variant| match site == SITES[VICTIM] {

@@ -35,8 +35,8 @@ fn shift_in(round: usize, word: usize, by: u64) -> impl Fn(usize, &[Masked]) -> 
     move |now, all| if now == round { shifted(add(all), word, by) } else { add(all) }
 }
 
-/// The width of a count of carriers, which is at most 4 at each of 6 sites.
-const COUNT_BITS: usize = 5;
+/// The width of a count of the sites that have enough carriers, which are at most 6.
+const COUNT_BITS: usize = 3;
 
 /// The round that follows those of the carriers, the calls and the dosages.
 const FIRST_FIT_ROUND: usize = 3;
@@ -163,7 +163,7 @@ fn an_inflated_count_passes_the_minimum_carrier_filter() {
     needs(Defence::Tag, "fails its tag", async || {
         let (mut attacker, epoch, plan) = MaliciousCoordinator::planned().await;
         let id = attacker.start(epoch, plan.batch(RARE));
-        let row = attacker.relay(&SITES, id, shift_in(0, 0, 9)).await?.row();
+        let row = attacker.relay(&SITES, id, shift_in(0, 0, 3)).await?.row();
         achieved(matches!(row.outcome, Fitted(..)), "it is still withheld")
     });
 }

@@ -130,6 +130,10 @@ pub(super) fn exact(dataset: &Dataset, trace: &Trace) -> CheckResult {
             }
             let is_right = match (row.outcome, pooled) {
                 _ if given == Some(variant) => matches!(row.outcome, Outcome::Collinear(_)),
+                // What one twin leaves of the other is at most two sites' own.
+                _ if given.is_some_and(|it| TWINS.contains(&it)) && TWINS.contains(&variant) => {
+                    matches!(row.outcome, Outcome::Collinear(_))
+                }
                 _ if options.coding != Coding::Additive && !is_common(dataset, variant) => {
                     matches!(row.outcome, Outcome::Withheld(_))
                 }

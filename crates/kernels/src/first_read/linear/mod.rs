@@ -12,22 +12,22 @@ use cofit_regression::linalg::add_scaled;
 
 pub(crate) use self::columns::LinearColumns;
 use self::row::RowSums;
-use super::columns::{BLOCK, Precision};
+use super::columns::BLOCK;
+use super::counted_samples::SetProducts;
 use super::group::{Group, Row};
 use super::product::{MAX_SHORT_WORD, PlaneSlot, Planes, Product};
 use super::records::{DenseRecord, SPAN};
-use super::survey::{CENTRED, Thresholds, UNCALLED, slot};
+use super::survey::{
+    CENTRED, SQUARES, Thresholds, UNCALLED, WORD_REGISTERS, cut_squares, joined_squares,
+};
 use super::task::{FirstReadTask, FirstReply};
 use super::{Buffers, sweeps};
 use crate::simd::register::{Aligned, Register};
 
 /// The largest denominator of a record that is read here. A larger one would cost every digit a bit.
 const MAX_DENOMINATOR: u16 = MAX_SHORT_WORD;
-/// The upper word of a centred code's square, and the lower word less [`LOW_WORD_OFFSET`].
-const SQUARES: [PlaneSlot; 2] = [slot(2, Precision::Word), slot(3, Precision::Word)];
-const LOW_WORD_OFFSET: u32 = 1 << 15;
 /// The number of registers that hold all planes of one register of variants.
-const PLANE_REGISTERS: usize = slot(4, Precision::Word).offset;
+const PLANE_REGISTERS: usize = WORD_REGISTERS;
 
 /// Returns whether the record's codes are its dosages exactly, and are small enough.
 pub(super) fn can_read(record: &DenseRecord) -> bool {
@@ -51,6 +51,11 @@ pub(super) fn read<V: Register>(
     let squares = SQUARES.map(|plane| {
         let columns = scans.iter().map(|scan| (&scan.columns, scan.factor_columns[1]));
         called.product.push(plane, columns.map(|(all, column)| (all, column..column + 1)))
+    });
+    let sets = Vec::from_iter(group.readers.iter().map(|rows| tasks[rows[0].0.request].counted));
+    let bases = [&mut called, &mut uncalled].map(|sums| {
+        sums.product
+            .push(sums.plane, sets.iter().flatten().map(|it| (&it.basis, 0..it.basis.count())))
     });
     called.product = called.product.start(spare);
     uncalled.product = uncalled.product.start(spare);
@@ -82,20 +87,29 @@ pub(super) fn read<V: Register>(
     for (reader, rows) in group.readers.iter().enumerate() {
         called.write(reader, of_called);
         uncalled.write(reader, of_uncalled);
+        let place = sets[..reader].iter().flatten().count();
+        let counted = sets[reader].map(|set| {
+            let of = |sums: usize| {
+                let PlaneSums { product, firsts, .. } = [&called, &uncalled][sums];
+                SetProducts { product, indicator: firsts[reader], basis: bases[sums][place] }
+            };
+            (set, [of(0), of(1)])
+        });
         for &(Row { request, row }, lane) in rows {
-            let [high, low] = squares.each_ref().map(|it| called.product.sums(it[reader])[lane]);
+            let squares = squares.each_ref().map(|it| called.product.sums(it[reader])[lane]);
             let scan = scans[reader];
-            let low = low + f64::from(LOW_WORD_OFFSET) * scan.factor_totals[1];
             let sums = RowSums {
                 called: &of_called[lane..],
                 uncalled: &of_uncalled[lane..],
                 stride: lanes,
-                squares: ((high as i64) << 16) + low as i64,
+                squares: joined_squares(squares, scan.factor_totals[1]),
             };
             let (mean, reply) = (tasks[request].points[row].mean, &mut replies[request].expansions);
             sums.expand(scan, &records[lane], (mean, products), reply.row_mut(row));
             scan.centring.apply(mean, reply.row_mut(row));
-            replies[request].calls[row] = sums.calls(scan, &records[lane]);
+            replies[request].calls[row] = counted.as_ref().map(|(set, products)| {
+                set.counts((lane, records[lane].denominator), products, squares)
+            });
         }
     }
     uncalled.product.finish(spare);
@@ -154,20 +168,4 @@ impl<'a> PlaneSums<'a> {
             add_scaled(to, -1.0, &self.left_out[reader].view()[column * self.lanes..]);
         }
     }
-}
-
-/// Writes [`SQUARES`] from [`CENTRED`].
-fn cut_squares<V: Register>(buffer: &mut [V]) {
-    V::enabled(
-        #[inline(always)]
-        || {
-            let buffer = &mut buffer[..PLANE_REGISTERS];
-            let offset = V::splat(LOW_WORD_OFFSET << 16 | LOW_WORD_OFFSET);
-            for step in 0..BLOCK / 2 {
-                let code = buffer[CENTRED.offset + step];
-                buffer[SQUARES[0].offset + step] = code.mul_high_i16(code);
-                buffer[SQUARES[1].offset + step] = code.mul_low_i16(code).sub_i16(offset);
-            }
-        },
-    );
 }

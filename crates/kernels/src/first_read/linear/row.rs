@@ -5,7 +5,7 @@
 //! dosage by a constant, and nothing cancels in it.
 
 use cofit_regression::linalg::{add_scaled, dot};
-use cofit_regression::{DosageCounts, Expansion, ExpansionVectors};
+use cofit_regression::{Expansion, ExpansionVectors};
 
 use super::columns::{LinearColumns, RoundedColumn};
 use crate::first_read::records::DenseRecord;
@@ -102,14 +102,6 @@ impl RowSums<'_> {
         expansion.gamma_slack[1] = slack;
         expansion.phi_slack[2] = slack * tangent_length + error * error;
         (expansion.phi_degree, expansion.gamma_degree) = (2, [1; 2]);
-    }
-
-    /// Returns the calls and the dosage with the bits that counting gives, unless some dosages are halved.
-    pub(super) fn calls(&self, scan: &LinearColumns, record: &DenseRecord) -> Option<DosageCounts> {
-        let ([sum, lacking], one) = (self.of(FACTORS), f64::from(record.denominator));
-        let called = scan.factor_totals[FACTORS] - lacking;
-        let (called, dosage) = (called as u32, (sum + one * called) / one);
-        (scan.factor_unit == 1.0).then(|| DosageCounts { called, dosage, ..Default::default() })
     }
 
     /// Returns a column's product with the called codes, and its sum over the other samples.

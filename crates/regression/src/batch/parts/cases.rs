@@ -3,13 +3,14 @@
 //! Where one site lacks a variant, the number of called cases would give that site's number of cases.
 //! So would the fraction that its filled dosages leave in an exact sum. Neither is ever opened.
 
+use cofit_core::shares::rounded;
 use cofit_core::sum::Forecast;
 use cofit_core::{Digest, DisclosureThresholds, SecureSum, VariantIndex};
 
 use super::{Divided, PartCounts, keep_widely_carried};
-use crate::batch::MaxOdds;
 use crate::batch::calls::GenotypeColumn;
 use crate::batch::context::{BatchContext, BatchError};
+use crate::shares::{ShareTest, Term};
 use crate::{VariantPart, Workers};
 
 /// A site counts no carriers among fewer called cases, or controls, than this. The other sites could
@@ -23,6 +24,7 @@ pub type CaseFrequencies = std::collections::BTreeMap<VariantIndex, [f64; 2]>;
 pub(in crate::batch) async fn frequencies(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     thresholds: &DisclosureThresholds,
+    shares: Option<&ShareTest<'_>>,
     counts: &PartCounts<'_>,
     columns: &[GenotypeColumn],
 ) -> Result<CaseFrequencies, BatchError> {
@@ -41,6 +43,21 @@ pub(in crate::batch) async fn frequencies(
     let samples = f64::from(model.null.sample_count());
     let people = split(samples, model.null.case_count().unwrap_or(0).into());
     let own_people = split(model.sample_count() as f64, model.own_cases.into());
+    if let Some(shares) = shares {
+        let factors =
+            [0, 1].map(|it| rounded(own_people[it]) / (people[it] * own_people[it]).max(1.0));
+        let mut terms = Vec::new();
+        for (row, (GenotypeColumn { variant, .. }, own)) in kept.iter().enumerate() {
+            for (own, factor) in own.iter().zip(factors) {
+                let weight = if own.called < MIN_COUNTED_CALLS { 0.0 } else { factor };
+                terms.extend(Term::of_alleles(row, *variant, own, weight));
+            }
+        }
+        let mut passes =
+            shares.comparer.are_shared(kept.len(), terms, context.sum).await?.into_iter();
+        kept.retain(|_| passes.next() == Some(true));
+    }
+
     let forecast = Forecast::AtMost(2 * people[0] as u64 + context.sum.site_count() as u64);
     let alleles = |(column, [cases, _]): &Divided<2>| {
         let filled = column.genotype.mean * (own_people[0] - f64::from(cases.called));
@@ -54,22 +71,8 @@ pub(in crate::batch) async fn frequencies(
         let alleles = split(column.genotype.mean * samples, in_cases as f64);
         [0, 1].map(|status| (alleles[status] / people[status]).clamp(0.0, 2.0))
     }));
-
-    let dominates = |((column, own), means): (&Divided<2>, &[f64; 2])| {
-        (0..2).any(|status| {
-            // Filled dosages hide nothing. Their number is estimated from everybody's call rate.
-            let called = people[status] * f64::from(column.calls.samples) / samples;
-            let fill = column.genotype.mean;
-            let mean = fill + (means[status] - fill) * people[status] / called;
-            let max_odds = MaxOdds::new(own_people[status], people[status]);
-            max_odds.is_exceeded_by_alleles(&own[status], called, mean.clamp(0.0, 2.0))
-        })
-    };
-    let objects = |one| Some(!model.dominance_tests?.allows_founder_variants && dominates(one));
-    let mine = kept.iter().zip(&means).filter_map(objects).collect();
-    let mut objections = context.count_sites(mine).await?.into_iter();
-    let spread = kept.iter().zip(means).filter(|_| objections.next().unwrap_or(0) == 0);
-    Ok(spread.map(|((column, _), means)| (column.variant, means.map(|mean| 0.5 * mean))).collect())
+    let means = kept.iter().zip(means);
+    Ok(means.map(|((column, _), means)| (column.variant, means.map(|mean| 0.5 * mean))).collect())
 }
 
 /// Returns a secret number that is uniform in [0, 1). Adding it and rounding down has no bias.

@@ -8,7 +8,7 @@ use cofit_core::{Coding, DisclosureThresholds, Genotype, Row, SecureSum};
 use super::{PartCounts, keep_widely_carried};
 use crate::batch::calls::{self, Called, GenotypeColumn};
 use crate::batch::context::{BatchContext, BatchError};
-use crate::batch::dominance;
+use crate::shares::ShareTest;
 use crate::{DosageCounts, ScanOptions, VariantPart, Workers};
 
 /// Outside the autosomes, a site counts at most this share of the diploid homozygotes that it expects.
@@ -19,6 +19,7 @@ const COUNTED_SHARE_OF_EXPECTED: f64 = 0.5;
 pub(in crate::batch) async fn recode(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     thresholds: &DisclosureThresholds,
+    shares: Option<&ShareTest<'_>>,
     counts: &PartCounts<'_>,
     columns: Vec<GenotypeColumn>,
     rows: &mut Vec<Row>,
@@ -42,19 +43,21 @@ pub(in crate::batch) async fn recode(
     let rare = asked.iter().filter(|v| kept.binary_search_by_key(*v, |it| it.0.variant).is_err());
     rows.extend(rare.map(|&variant| Row::withheld(variant, FewCarriers)));
 
+    if let Some(shares) = shares {
+        let parts = kept.iter().flat_map(|(it, own)| own.map(|own| (it.variant, own)));
+        let are_shared = shares.are_shared(&Vec::from_iter(parts), context.sum).await?;
+        let mut are_shared = are_shared.chunks(Genotype::ALL.len());
+        let failed =
+            kept.extract_if(.., |_| are_shared.next().is_none_or(|it| it.contains(&false)));
+        rows.extend(failed.map(|(column, _)| Row::withheld(column.variant, FounderVariant)));
+    }
+
     let called = Vec::from_iter(kept.iter().flat_map(|(column, own)| {
         own.map(|own| Called { variant: column.variant, own, calls: column.calls.samples })
     }));
     let pooled = calls::pool_dosages(context, thresholds, &called).await?;
-    let are_spread = dominance::are_alleles_spread(context, &pooled, &called).await?;
     let mut recoded = Vec::new();
-    for ((mut column, _), (pooled, are_spread)) in
-        kept.into_iter().zip(pooled.chunks(3).zip(are_spread.chunks(3)))
-    {
-        if are_spread.contains(&false) {
-            rows.push(Row::withheld(column.variant, FounderVariant));
-            continue;
-        }
+    for ((mut column, _), pooled) in kept.into_iter().zip(pooled.chunks(3)) {
         let is_recessive = model.design().options.coding == Coding::Recessive;
         let homozygotes = &pooled[if is_recessive { 2 } else { 0 }];
         let (share, length) = (homozygotes.genotype.mean, homozygotes.length);

@@ -30,16 +30,14 @@ impl PartCounts<'_> {
     }
 }
 
-/// Returns this site's counts of each whole variant and of its parts, from one read of the genotypes.
+/// Returns this site's counts of each whole variant and of its parts.
 pub(super) async fn count<'a>(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     thresholds: &DisclosureThresholds,
     variants: &'a [VariantIndex],
 ) -> Result<(Vec<DosageCounts>, PartCounts<'a>), BatchError> {
     let (options, mut parts) = (&context.model.design().options, Vec::new());
-    let is_coded = options.coding != Coding::Additive;
-    if is_coded {
-        parts.push(VariantPart::Whole);
+    if options.coding != Coding::Additive {
         parts.extend(Genotype::ALL.map(VariantPart::Genotype));
         if variants.iter().any(|it| !context.model.part_rules.autosomes.contains(it)) {
             parts.extend(Genotype::ALL.map(VariantPart::DiploidGenotype));
@@ -57,16 +55,10 @@ pub(super) async fn count<'a>(
         tasks(variants.iter().map(|&variant| (variant, &work)).collect(), |same| same[0].clone())
     };
     let mut asked = tasks_of(Work::CountParts { parts: parts.clone(), enough });
-    if !is_coded {
-        // The ordinary count also prepares the first read of the stored dosages.
-        asked.extend(tasks_of(Work::Count { group: SampleGroup::All, enough }));
-    }
+    asked.extend(tasks_of(Work::Count { group: SampleGroup::All, enough }));
     let unpack = |reply| if let Partials::Counts(all) = reply { Some(all) } else { None };
     let mut counts = context.run(asked, unpack).await?;
-    let whole = match is_coded {
-        true => counts.iter().copied().step_by(parts.len()).collect(),
-        false => counts.split_off(variants.len() * parts.len()),
-    };
+    let whole = counts.split_off(variants.len() * parts.len());
     Ok((whole, PartCounts { variants, parts, counts }))
 }
 

@@ -11,7 +11,8 @@ use cofit_core::sum::Forecast;
 use cofit_core::{CHUNK_VARIANTS, Coding, Columns, Genotype, SecureSum, SiteSet, VariantIndex};
 use cofit_disclosure::MIN_SITES;
 use cofit_disclosure::checks::Voters;
-use cofit_regression::{DominanceTests, DosageCounts, PrivacyGroups};
+use cofit_protocol::PlanDetails;
+use cofit_regression::{DosageCounts, PrivacyGroups, ShareRule};
 
 use super::columns::SiteData;
 use super::{DeclineReason, GatewayState, VerifiedPlan, VerifiedScan, frozen_genotypes, gather};
@@ -22,13 +23,19 @@ use super::{DeclineReason, GatewayState, VerifiedPlan, VerifiedScan, frozen_geno
 /// be asked, so each scan that includes it withholds what its absence would expose. A group with fewer
 /// than three analysing sites is left to the pair check.
 pub(super) fn counted_groups(site: &GatewayState, plan: &VerifiedPlan) -> Option<PrivacyGroups> {
-    let charter = site.charter();
-    let is_counted =
-        |group: &&SiteSet| group.intersection(&plan.admitted.contributing).count() >= MIN_SITES;
-    let groups = charter.groups.iter().filter(is_counted);
-    let census = plan.scan.freeze.record.eligibility.clone();
-    (applies(site) && charter.groups.len() > 1).then(|| PrivacyGroups {
-        is_member: groups.map(|group| group.contains(&site.name)).collect(),
+    let contributing = &plan.admitted.contributing;
+    privacy_groups(site, &plan.scan, |group| group.intersection(contributing).count() >= MIN_SITES)
+}
+
+/// Returns the groups that are wanted, if there are several and the rules apply.
+fn privacy_groups(
+    site: &GatewayState,
+    scan: &VerifiedScan,
+    is_wanted: impl Fn(&&SiteSet) -> bool,
+) -> Option<PrivacyGroups> {
+    let (groups, census) = (&site.charter().groups, scan.freeze.record.eligibility.clone());
+    (applies(site) && groups.len() > 1).then(|| PrivacyGroups {
+        is_member: groups.iter().filter(is_wanted).map(|it| it.contains(&site.name)).collect(),
         is_reducible: Arc::new(move |variant| census.reducible(variant)),
     })
 }
@@ -155,9 +162,22 @@ pub(super) fn applies(site: &GatewayState) -> bool {
     rules.policy.has_checks() && rules.min_carriers > 0 && Defence::VariantEligibility.is_enabled()
 }
 
-/// Returns how this site takes part in the tests for a dominant site, if the policy has them. Its
-/// consent counts only if the scan's plan records it, and only while its settings still give it.
-pub(super) fn dominance_tests(site: &GatewayState, is_recorded: bool) -> Option<DominanceTests> {
-    let allows_founder_variants = is_recorded && site.settings.allows_founder_variants;
-    applies(site).then_some(DominanceTests { allows_founder_variants })
+/// Returns how this site takes part in the test of each variant's shares, if the policy has it. The site
+/// `consents` if it allows rows of this scan that are nearly its own.
+pub(super) fn share_rule(
+    site: &GatewayState,
+    scan: &VerifiedScan,
+    columns: &Columns,
+    consents: bool,
+) -> Option<ShareRule> {
+    let secret = site.identity().keyed_digest("cofit blur of a variant's shares", &[]);
+    let groups = privacy_groups(site, scan, |_| true);
+    applies(site).then(|| ShareRule::new(columns, consents, secret, groups))
+}
+
+/// Returns whether this site allows results of a plan that are nearly its own. A standing consent counts only
+/// if the plan records it, and only while the settings still give it.
+pub(super) fn has_consented(site: &GatewayState, details: &PlanDetails) -> bool {
+    details.dominant_sites.contains(&site.name)
+        || details.founder_variants.contains(&site.name) && site.settings.allows_founder_variants
 }

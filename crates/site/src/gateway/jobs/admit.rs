@@ -320,7 +320,7 @@ fn ruling(
     run: &HistoryRun,
     applicant: &VerifiedCandidate,
     mut checked: CheckedScan,
-    checks::CheckResult { verdict, fingerprints, covered }: checks::CheckResult,
+    checks::CheckResult { verdict, fingerprints, covered, dominant_sites }: checks::CheckResult,
 ) -> Result<Ruling, DeclineReason> {
     if applicant.is_approved && fingerprints != checked.fingerprints {
         return Ok(Ruling::ApprovalLapsed);
@@ -334,6 +334,7 @@ fn ruling(
                 run.sender.audit(&format!("scan {id}: {notice}"));
                 checked.approvals.extend((!checked.approvals.contains(&notice)).then_some(notice));
             }
+            checked.findings.0.dominant_sites = dominant_sites;
             Ruling::Admitted(Box::new(CheckedScan { voters, ..checked }))
         }
         CheckVerdict::Deferred => Ruling::Deferred,

@@ -73,7 +73,7 @@ pub(super) async fn build(
     let ancestry = planes.ancestry(files, samples, &columns)?;
     let (ancestry, ancestry_part) = site.pool.share_ancestry(ancestry);
     let dither_key = planes.dither_key(null)?;
-    let has_consented = plan.admitted.details.0.founder_variants.contains(&site.name);
+    let consents = absent_sites::has_consented(site, &plan.admitted.details.0);
     let part_rules = PartRules {
         autosomes: plan.scan.layout().autosomes.clone(),
         differing_sets: absent_sites::differing_sets(site, plan),
@@ -83,7 +83,8 @@ pub(super) async fn build(
         .with_options(ScanOptions { coding, case_frequencies, diploid }, part_rules)
         .with_cox(cox)
         .with_dither_key(dither_key)
-        .with_dominance_tests(absent_sites::dominance_tests(site, has_consented))
+        .with_conditioning(&columns, plan.scan.request.analysis.conditioning.len())
+        .with_share_rule(absent_sites::share_rule(site, &plan.scan, &columns, consents))
         .with_privacy_groups(counted_groups(site, plan));
 
     let mut parts = Vec::from_iter(

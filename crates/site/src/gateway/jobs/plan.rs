@@ -245,7 +245,7 @@ async fn fit(
                 Ok(earlier.models)
             }
             None => {
-                let fits = fit_nulls(site, analysis, &fitted, sum);
+                let fits = fit_nulls(site, analysis, &fitted, consents(site, &checked), sum);
                 poll_with_permit(&site.planning_permits, fits).await
             }
         };
@@ -298,7 +298,7 @@ async fn fit(
             let conditioning_means = conditioning_means.clone();
             site.null_fits.remember(fit_inputs, &NullFit { id, conditioning_means, models });
         }
-        let CheckedScan { mut recipe, voters, approvals, .. } = checked;
+        let CheckedScan { mut recipe, voters, approvals, findings, .. } = checked;
         notices.extend(approvals);
         recipe.model.add_notices(notices);
         recipe.model.note_empty_sites(sites.difference(&contributing));
@@ -315,10 +315,16 @@ async fn fit(
                 founder_variants,
                 source_scan: None,
                 cox,
+                dominant_sites: findings.0.dominant_sites,
             }),
             planes: cofit_core::Tagged(planes),
         })));
     }
+}
+
+/// Returns whether this site allows results of a scan that are nearly its own.
+fn consents(site: &GatewayState, checked: &CheckedScan) -> bool {
+    site.settings.allows_founder_variants || checked.findings.0.dominant_sites.contains(&site.name)
 }
 
 /// Returns a digest of all that this site puts into a null fit and its tests. The genotypes stand for
@@ -333,7 +339,7 @@ fn null_fit_inputs(
     let public = (site.charter().fingerprint(), sites, checked.recipe.to_stored());
     Digest::of(
         "cofit inputs of a null fit",
-        &(site.history_secret(), public, data.manifest.digest, columns),
+        &(site.history_secret(), public, data.manifest.digest, columns, consents(site, checked)),
     )
 }
 
@@ -365,14 +371,18 @@ async fn pool_means(
     sum: &mut impl SecureSum,
 ) -> Result<Result<Vec<f64>, String>, DeclineReason> {
     let (analysis, freeze) = (&scan.request.analysis, &scan.freeze.record);
+    let consents = consents(site, checked);
+    let has_any = !analysis.conditioning.is_empty();
+    let share_rule =
+        has_any.then(|| absent_sites::share_rule(site, scan, columns, consents)).flatten();
+    let share_rule = share_rule.as_ref();
     let means = in_lockstep(&analysis.conditioning, sum, |named, mut sum| async move {
         let sum = &mut sum;
         let (halved, rules) = (analysis.is_hemizygous(named.variant), &site.charter().rules);
         let mut mean = None;
         if checked.voters.allow(rules.policy, &freeze.eligibility, &freeze.sites, named.variant) {
-            let (dosages, tests) =
-                (data.dosages(named)?, absent_sites::dominance_tests(site, true));
-            mean = mean_if_enough_carriers(dosages, halved, tests, columns, rules, sum).await;
+            let dosages = (named.variant, data.dosages(named)?);
+            mean = mean_if_enough_carriers(dosages, halved, share_rule, columns, rules, sum).await;
         }
         // The variant passed the filter before the separated people were left out.
         if mean.is_none() && !checked.recipe.separations.is_empty() {
@@ -404,6 +414,7 @@ async fn fit_nulls(
     site: &GatewayState,
     analysis: &Analysis,
     columns: &Columns,
+    consents: bool,
     sum: &mut impl SecureSum,
 ) -> Result<(NullModel, Vec<NullModel>), NullFitError> {
     let rules = &site.charter().rules;
@@ -413,7 +424,7 @@ async fn fit_nulls(
     };
     // A source scan runs without the options, so they are applied after it.
     let whole = if analysis.options.polygenic { whole } else { whole.with_options(analysis) };
-    let segments = fit_segments(site, analysis, &whole, columns, sum).await?;
+    let segments = fit_segments(site, analysis, &whole, columns, consents, sum).await?;
     Ok((whole, segments))
 }
 
@@ -423,12 +434,13 @@ pub(super) async fn fit_segments(
     analysis: &Analysis,
     whole: &NullModel,
     columns: &Columns,
+    consents: bool,
     sum: &mut impl SecureSum,
 ) -> Result<Vec<NullModel>, NullFitError> {
     let (rules, mut segments) = (&site.charter().rules, Vec::new());
     for segment in &analysis.segments {
         segments.push(match rules.policy.has_checks() {
-            true => whole.for_segment_if_shared(segment, columns, sum).await?,
+            true => whole.for_segment_if_shared(segment, columns, consents, sum).await?,
             false => whole.for_segment(segment, columns, sum).await?,
         });
     }

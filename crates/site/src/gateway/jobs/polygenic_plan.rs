@@ -114,7 +114,8 @@ async fn add_offsets(
         return Ok(Verdict::Admitted(Box::new(admitted)));
     }
 
-    let fits = fit_segments(site, &scan.request.analysis, null, &columns, sum);
+    let consents = super::absent_sites::has_consented(site, &admitted.details.0);
+    let fits = fit_segments(site, &scan.request.analysis, null, &columns, consents, sum);
     admitted.segment_models = match poll_with_permit(&site.planning_permits, fits).await {
         Ok(models) => models,
         Err(error) if error.is_refusal() => return Ok(Verdict::Refused(error.to_string())),

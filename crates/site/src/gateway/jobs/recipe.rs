@@ -174,8 +174,8 @@ pub(super) fn is_eligible(
 pub(super) fn unusable_for_conditioning(NamedVariant { name, .. }: &NamedVariant) -> String {
     format!(
         "variant {name} has too few carriers, or has them at too few sites, to be a covariate; \
-         condition on a linked one that is common at more sites. If one site has nearly all its \
-         minor alleles, that site can consent with `allow_founder_variants`"
+         condition on a linked one that is common at more sites. If one site has nearly all the \
+         information on it, that site can consent with `allow_founder_variants`"
     )
 }
 
