@@ -31,4 +31,23 @@ So totals are opened in up to three stages, with a blur of ½, of 1/64 and of no
 
 ## Cost
 
-On the demo's consortium, with 14 sites in two groups and 3,000 variants, the rule withheld 5 rows of `height`, 4 of `disease` and 3 of `rare_disease`. The old rules withheld none. No scan was held.
+These are the further rows withheld from scans of `height`, `disease` and `rare_disease`, on synthetic consortia under the default policy. The old rules for a dominant site withheld none, and no scan was held.
+The synthetic data have no founder population, so a real consortium with one will lose more.
+
+| consortium | variants | by this rule | by [the new carrier filter](bugs/carrier-total-shows-one-site.md) |
+|---|---|---|---|
+| the demo's: 14 sites in two groups, 20,000 people | 3,000 | 5, 4, 3 | 0 |
+| `diverse`, 100,000 people | 1,500 | 0 | 0 |
+| six sites, 6,000 people | 3,000 | 0 | 3, 2, 3 |
+| three sites, 6,000 people | 3,000 | 0, 0, 3 | 0 |
+
+`bench/week.py 'week diverse own' --people 200000 --variants 1024 --turns 2 --threads 1` gave this, on a very busy machine:
+
+| | before | after |
+|---|---|---|
+| bytes that a site uploads for a row | 58 | 76 |
+| ns of CPU for a dosage | 12.2 | 11.9 |
+| CPU seconds of the first job | 42 | 46 |
+| the largest worker's memory, in MB | 558 | 597 |
+
+Both programs were built without link-time optimisation, which nearly doubles the time for a dosage. So a rise of some percent in a release build would not show here.
