@@ -1,3 +1,35 @@
 # What the checks cannot compare is held
 
 Several leaks had one cause: where a site could not compare a new column with an earlier one, the pair passed. Each site now keeps the values of all columns, and a comparison that still cannot be made holds the scan.
+
+## Scans held
+
+The `workload` example of `crates/disclosure` ran under `standard`, with 14 sites and the seeds 1 to 5. A week is 30 scans in one job. For a study, we raised that to 90. Each cell adds the five seeds.
+
+| people | scans | before | with stored values, and [consents kept to their holds](bugs/hold-misses-few-people.md) | and with [versions compared by value](bugs/few-people-in-other-differences.md) |
+|---|---|---|---|---|
+| 30,000 | a week, 150 in all | 1 | 1 | 1 |
+| | a study, 450 in all | 10 | 10 | 12 |
+| | the same with `awkward` | 46 | 46 | 48 |
+| 620,000 | a week | 0 | 0 | 0 |
+| | a study | 8 | 8 | 8 |
+| | the same with `awkward` | 18 | 18 | 18 |
+
+After a withdrawal and a rebuild, no repeat of a week's scans was held, with any of the three. Comparing versions added two to four rounds to a job.
+At 620,000 people, the largest site took 2.2 to 3.2 s for a week's scans before, and 2.4 to 4.5 s after. Those are six jobs each, on one thread of a busy machine.
+
+The workload has no lost disk, change of members, chromosome Y, conditioning, Cox model, site covariate or optional analysis, so it says nothing about these rules:
+
+| rule | what it holds |
+|---|---|
+| [a lost set](bugs/lost-set-counts-as-far.md) | new sets that are near earlier ones, until a rebuild |
+| [sites that have left](bugs/sites-that-leave-together.md) | the first repeat of each earlier trait |
+| [Y](bugs/one-mans-y-chromosome.md) | a scan of Y that differs in a few men, or in those of one or two sites |
+| [options](bugs/options-in-overlapping-strata.md) | every second use on a trait in other, overlapping people |
+| [conditioning](bugs/conditioning-in-two-strata.md) | a lead of which one to nine carriers differ from its last use |
+| [risk sets](bugs/case-alone-at-risk.md) | at most 2 of 100 simulated Cox scans |
+
+## Rules that we did not build
+
+- **Holding logistic scans with site intercepts and no continuous covariate,** because [their total weight shows each site's cases](bugs/total-weight-shows-cases.md). That is the plainest scan that a charter allows, and every such trait would need an approval.
+- **Refusing a polygenic repeat until ten people's genotypes have changed.** A site keeps only a digest of its earlier genotypes, so it cannot count them. A refusal would also leave the scan no way to run.

@@ -236,3 +236,13 @@ fn a_verdict_does_not_show_whether_the_oldest_person_has_a_trait() {
     };
     assert_eq!(verdict(170.0), verdict(f64::NAN), "the verdict is an answer about one person");
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the two traits differ in six people")]
+fn a_rescaled_trait_may_not_differ_in_one_person_at_every_site() {
+    let mut network = six_sites(Standard);
+    let corrected = scan_and_correct(&mut network, [1; 6]);
+    (0..6).for_each(|site| network.column(site, "corrected").iter_mut().for_each(|y| *y *= 3.0));
+    assert_ne!(network.check(&corrected), "admitted", "the two traits differ in six people");
+}
