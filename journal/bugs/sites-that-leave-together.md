@@ -14,4 +14,4 @@ themselves, and the new census does not include them.
 
 **Cost.** One approval for each earlier trait that is scanned again. The approved scan still shows a former site's sum at a variant that only it had, as it does after one site has left.
 
-**Test.** `a_repeat_needs_an_approval_after_three_sites_have_left_together` in `crates/disclosure/tests/checks/membership.rs`.
+**Test.** `a_repeat_needs_an_approval_after_three_sites_have_left_together` in `crates/disclosure/tests/checks/membership.rs`. The simulation's approver now approves a hold against a scan that had such sites, as the manual says.

@@ -208,10 +208,10 @@ async fn follow(cluster: &Cluster, name: &str, id: &ScanId, mut rng: Rng) {
             Some(ScanState::Complete) => {
                 drop(cluster.faults_ended.subscribe().wait_for(|&faults_ended| faults_ended).await)
             }
-            // No rebuild hides a new site that is all that tells this scan from an earlier one.
-            Some(ScanState::Held) if has_rebuilt && is_held_for_the_new_site(cluster, id) => {
+            // No rebuild hides the new or former sites that are all that tells this scan from an earlier one.
+            Some(ScanState::Held) if has_rebuilt && is_held_for_other_members(cluster, id) => {
                 lock(&cluster.trace).count("scans approved");
-                cluster.analyst("analyst").approve(id, "a site has joined").await.ok();
+                cluster.analyst("analyst").approve(id, "the members have changed").await.ok();
                 has_rebuilt = false;
             }
             Some(ScanState::Held)
@@ -231,8 +231,10 @@ async fn follow(cluster: &Cluster, name: &str, id: &ScanId, mut rng: Rng) {
     lock(&cluster.trace).scans.entry(id.clone()).and_modify(|scan| scan.finished = true);
 }
 
-/// Returns whether the pair check holds a scan with the new site against an earlier scan without it.
-fn is_held_for_the_new_site(cluster: &Cluster, id: &ScanId) -> bool {
+/// Returns whether the pair check holds a scan with the new site against an earlier scan without it, or
+/// against one with a site that has left.
+fn is_held_for_other_members(cluster: &Cluster, id: &ScanId) -> bool {
+    let members = cluster.newest_charter().site_set();
     let scans = &lock(&cluster.trace).scans;
     let has_new_site = |scan: &ObservedScan| scan.request.sites.contains(&JOINING_SITE.into());
     let reason = scans[id].observations.last().and_then(|last| last.status.reason.as_ref());
@@ -240,8 +242,10 @@ fn is_held_for_the_new_site(cluster: &Cluster, id: &ScanId) -> bool {
         return false;
     };
     let is_named = |earlier: &ScanId| reason.contains(&format!("in scan {earlier}"));
-    has_new_site(&scans[id])
-        && scans.iter().any(|(earlier, scan)| is_named(earlier) && !has_new_site(scan))
+    let has_other_members = |scan: &ObservedScan| {
+        has_new_site(&scans[id]) && !has_new_site(scan) || !scan.request.sites.is_subset(&members)
+    };
+    scans.iter().any(|(earlier, scan)| is_named(earlier) && has_other_members(scan))
 }
 
 /// Returns whether a scan was refused because it conditions on the second of the [`TWINS`] to be asked for.
