@@ -234,6 +234,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A file without rows verified, and the web server sent such files](empty-file-verifies.md)
 - [Copying `ledger.sqlite` back could delete its log](empty-ledger-file-deletes-log.md)
 - [A proxy or an etcd variable in the shell kept a member of the ledger from returning](environment-stops-member.md)
+- [Values that a site had erased stayed in its history](erased-values-stay.md)
 - [A scan waits for the erased values of somebody who has withdrawn](erased-withdrawal-stalls-scan.md)
 - [Terminal escapes in a model rewrote the approver's listing](escapes-rewrite-listing.md)
 - [Every plan of a scan of X waited for the site's workers](every-plan-needs-workers.md)
@@ -506,6 +507,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A reduced scan's metadata gave a sample that no row has](reduced-scan-states-full-size.md)
 - [A reduced scan did not say that it was reduced, or why it refused rows](reduction-not-shown.md)
 - [A replicated ledger that is made afresh never gets a replica](refounded-ledger-keeps-term.md)
+- [After a refresh and a rebuild, no set was compared with the people who had been scanned](refresh-forgets-scanned-people.md)
 - [The approval of a refused covariate released it as the trait](refused-covariate-released-as-trait.md)
 - [A newly registered covariate fails scans](register-fails-scans.md)
 - [A registered site covariate can give one site's own scan of it](registered-site-covariate-shows-site.md)

@@ -8,8 +8,8 @@
 
 **Cause.** A rebuild [cannot recompute that scan's people](rebuild-forgets-people.md). Its entry keeps the first digest, which differs from later scans' at just the site of the withdrawal.
 
-**Fix.** A rebuild computes that scan's other columns without the variant, and takes the withdrawn out of the variant's stored dosages. It need not find the variant in the new list.
+**Fix.** A rebuild computes that scan's other columns without the variant.
 
-**Cost.** Under `standard`, earlier releases stored no dosages. A step that conditions on such a variant again, after a new list and a withdrawal, still needs an approval.
+**Cost.** A step that conditions on such a variant again, after a new list and a withdrawal, still needs an approval.
 
 **Test.** `test_a_rebuild_settles_a_withdrawal_despite_a_conditional_scan_of_an_old_list`.

@@ -10,7 +10,7 @@ Men ran unheld, and the three exports gave 200 of 200 genotypes of that person. 
 **Cause.** If a recipe fails, `Evaluator::recompute` gives nothing for any of its columns, not even for who is analysed. `update_span` then deletes the stored set.
 `SiteData::complete_cases` fails for a missing column, and for a conditional recipe of another list.
 
-**Fix.** Both policies now store the values of every column. Where a rebuild cannot recompute one, it keeps the stored values, takes the withdrawn out, and records their digest.
+**Fix.** Both policies now store the values of every column. Where a rebuild cannot recompute a scan, it keeps its people and [the values that the files still have](erased-values-stay.md), takes the withdrawn out, and records their digest.
 It does the same if the files now give the column for nobody, which is how a renamed covariate shows. Zero then counts as a further version, so that a site can still drop a trait.
 The store lists its people by pseudonym, so it is converted when the samples change, and no longer deleted.
 

@@ -21,6 +21,8 @@ pub(crate) struct Changes {
     has_former_sites: Vec<bool>,
     /// Whether today's everyone differs from an earlier everyone by one or two sites.
     has_other_members: bool,
+    /// Whether some site has edited a set of people since it was scanned.
+    pub(crate) has_edited_sets: bool,
 }
 
 impl Changes {
@@ -45,8 +47,10 @@ impl Changes {
                 && known.current == Some(ColumnDigest::ZERO)
         };
         let is_new = absent.is_empty() && entries.iter().any(lacks_me);
+        let has_edited = entries.iter().any(|known| known.scanned != known.current);
         let totals =
-            count_sites(entries.iter().map(is_rebuilt).chain([is_new]).collect(), sum).await;
+            count_sites(entries.iter().map(is_rebuilt).chain([is_new, has_edited]).collect(), sum)
+                .await;
         let is_few = |sites: usize| (1..MIN_SITES).contains(&sites);
         let has_former_sites = entries
             .iter()
@@ -58,6 +62,7 @@ impl Changes {
             has_other_members: is_few(totals[entries.len()])
                 || entries.iter().zip(&has_former_sites).any(|(k, &has)| has && k.scan().is_none()),
             has_former_sites,
+            has_edited_sets: totals[entries.len() + 1] > 0,
         }
     }
 

@@ -97,6 +97,11 @@ impl ColumnSpec {
         }
     }
 
+    /// Returns whether the column says who is analysed, rather than who is a case or a control.
+    pub(crate) fn is_analysed_people(&self) -> bool {
+        self.role == Role::Analysed && self.name.starts_with(WHO_IS_ANALYSED)
+    }
+
     /// Returns whether the column is the males' part of another.
     pub(crate) fn is_among_males(&self) -> bool {
         self.name.ends_with(AMONG_MALES)

@@ -192,7 +192,7 @@ impl Decider<'_> {
         };
         let confirm = |voters| {
             let further =
-                [(&distances.widened, Closeness::Near), (&distances.on_y, Closeness::NearOnY)];
+                [(&distances.further, Closeness::Near), (&distances.on_y, Closeness::NearOnY)];
             let mut results =
                 further.into_iter().filter_map(|(all, how)| Some((all.get(&column)?, how)));
             let failed = results.find(|(result, _)| self.votes_in(result).is_none());

@@ -4,34 +4,49 @@
 
 use std::collections::BTreeMap;
 
-use super::column::Role;
 use super::column_difference::differing_people;
 use super::digest::ColumnDigest;
 use super::distance::MIN_DIFFERING_PEOPLE;
 use super::evaluate::Evaluator;
 use super::history::{Consent, Edit, Event, Known, View};
 
-/// Returns the digest that a rebuild records for each entry, and how the entry has been edited, given the
-/// digests that were `recomputed`. An entry that the files no longer yield keeps its stored values.
+/// What a rebuild records for each entry.
+#[derive(Default)]
+pub(crate) struct Edits {
+    /// The digest of its values from now on.
+    pub(crate) now: Vec<Option<ColumnDigest>>,
+    /// That of the people who were scanned, less the withdrawn. It is the same for other columns.
+    pub(crate) scanned: Vec<Option<ColumnDigest>>,
+    pub(crate) edits: Vec<Edit>,
+}
+
+/// Compares the entries with the digests that were `recomputed`.
+///
+/// If the files no longer yield a scan, its people are kept. Its other columns are kept only while the
+/// files have their values, since what a site has erased must not stay in its history.
 pub(crate) fn find_edits(
     view: &View,
     evaluator: &Evaluator,
     recomputed: Vec<Option<ColumnDigest>>,
-) -> (Vec<Option<ColumnDigest>>, Vec<Edit>) {
-    let (mut unedited, mut now, mut edits) = (Vec::new(), Vec::new(), Vec::new());
-    let mut without_withdrawn = BTreeMap::new();
+) -> Edits {
+    let (mut unedited, Edits { mut now, mut scanned, mut edits }) = (Vec::new(), Edits::default());
+    let mut found = BTreeMap::new();
     for (known, digest) in view.entries.iter().zip(recomputed) {
-        let kept = match digest == known.current {
+        let spec = &known.entry.spec;
+        let mut without_withdrawn = |earlier: Option<ColumnDigest>| match earlier == digest {
             true => digest,
-            false => *without_withdrawn
-                .entry(known.current)
-                .or_insert_with(|| evaluator.without_withdrawn(known)),
+            false => *found
+                .entry(earlier)
+                .or_insert_with(|| evaluator.without_withdrawn(spec.role, earlier?)),
         };
+        let kept = without_withdrawn(known.current);
+        let may_keep =
+            || kept.is_some_and(|it| spec.is_analysed_people() || evaluator.is_in_files(spec, it));
         let (digest, edit) = match digest {
             _ if kept.is_some() && known.last_edit == Some(Edit::Pinned) => (kept, Edit::Pinned),
             _ if digest == kept => (kept, Edit::None),
-            None => (kept, Edit::None),
-            Some(ColumnDigest::ZERO) if kept.is_some() => (kept, Edit::Emptied),
+            None => (kept.filter(|_| may_keep()), Edit::None),
+            Some(ColumnDigest::ZERO) if may_keep() => (kept, Edit::Emptied),
             Some(_)
                 if is_set_of_earlier_release(view, known)
                     && few_differing(evaluator, digest, kept).is_some() =>
@@ -42,29 +57,33 @@ pub(crate) fn find_edits(
         };
         unedited.push(kept);
         now.push(digest);
+        // A site that has joined agrees by its rebuild to count as a part of the earlier scans.
+        let people =
+            known.scanned.filter(|&it| spec.is_analysed_people() && it != ColumnDigest::ZERO);
+        scanned.push(without_withdrawn(people).or(digest));
         edits.push(edit);
     }
     for &Consent { approved, other } in &view.consents {
-        let differing = |digests: &[Option<ColumnDigest>]| {
-            let other = other.map_or(Some(ColumnDigest::ZERO), |entry| digests[entry]);
-            few_differing(evaluator, digests[approved], other)
+        let differing = |[ours, theirs]: [&Vec<Option<ColumnDigest>>; 2]| {
+            let other = other.map_or(Some(ColumnDigest::ZERO), |entry| theirs[entry]);
+            few_differing(evaluator, ours[approved], other)
         };
-        let are_other_few = |people| differing(&unedited) != Some(people);
+        let are_other_few = |people| differing([&unedited; 2]) != Some(people);
+        let versions = [[&now, &now], [&now, &scanned], [&scanned, &now]];
         let edited = Vec::from_iter(
             other.into_iter().chain([approved]).filter(|&at| unedited[at] != now[at]),
         );
-        if !edited.is_empty() && differing(&now).is_some_and(are_other_few) {
+        if !edited.is_empty() && versions.into_iter().filter_map(differing).any(are_other_few) {
             edited.into_iter().for_each(|entry| edits[entry] = Edit::VoidsConsents);
         }
     }
-    (now, edits)
+    Edits { now, scanned, edits }
 }
 
 /// Returns whether an earlier release admitted this set of people, and no rebuild has run since the upgrade.
 fn is_set_of_earlier_release(view: &View, known: &Known) -> bool {
-    known.entry.spec.role == Role::Analysed
+    known.entry.spec.is_analysed_people()
         && known.body.event == Event::Admission
-        && known.scan().is_some()
         && known.extent.is_none()
         && !view.has_reread_sets
 }

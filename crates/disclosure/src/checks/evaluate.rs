@@ -226,12 +226,22 @@ impl<'a> Evaluator<'a> {
         Some(values.read(digest).ok()?.to_vec(values.people))
     }
 
-    /// Takes everybody who has withdrawn out of an entry's stored values, stores the result, and returns
+    /// Returns whether the files still have each of the stored values with this `digest`, under the name in `spec`.
+    pub(crate) fn is_in_files(&self, spec: &ColumnSpec, digest: ColumnDigest) -> bool {
+        let both = self.stored(digest).zip(self.source.registered(&spec.name, spec.role).ok());
+        both.is_some_and(|(stored, now)| stored.iter().zip(now).all(|(&x, y)| x == 0.0 || x == y))
+    }
+
+    /// Takes everybody who has withdrawn out of a column's stored values, stores the result, and returns
     /// its digest. Returns `None` if the values are not stored.
-    pub(crate) fn without_withdrawn(&self, known: &Known) -> Option<ColumnDigest> {
+    pub(crate) fn without_withdrawn(
+        &self,
+        role: Role,
+        digest: ColumnDigest,
+    ) -> Option<ColumnDigest> {
         let stored = self.values.as_ref()?;
-        let (values, mean) = stored.read_without(known.current?, self.source.withdrawn())?;
-        let digest = self.digester.digest(known.entry.spec.role, &values, &vec![1.0; values.len()]);
+        let (values, mean) = stored.read_without(digest, self.source.withdrawn())?;
+        let digest = self.digester.digest(role, &values, &vec![1.0; values.len()]);
         stored.write(digest, &values, mean);
         Some(digest)
     }

@@ -7,7 +7,7 @@ use cofit_core::{Digest, SecureSum, SiteSet};
 use super::column::{ColumnSource, ScanDefinition};
 use super::coverage::outlasts_withdrawals;
 use super::distance::update_span;
-use super::edits::find_edits;
+use super::edits::{Edits, find_edits};
 use super::evaluate::Evaluator;
 use super::history::{
     Body, Edit, Event, History, HistoryEntry, HistoryError, HistoryRecord, Known, PrivatePart,
@@ -63,7 +63,8 @@ pub async fn rebuild(
     let view = View::of(history);
     let evaluator = Evaluator::new(consortium, history, &view, source)?;
     let entries: Vec<&Known> = view.entries.iter().collect();
-    let (recomputed, edits) = find_edits(&view, &evaluator, evaluator.recompute(&entries, true));
+    let Edits { now: recomputed, scanned, edits } =
+        find_edits(&view, &evaluator, evaluator.recompute(&entries, true));
     evaluator.values.as_ref().map(Values::check_writes).transpose()?;
     let changed =
         entries.iter().zip(recomputed.iter().zip(&edits)).filter(|&(known, (&digest, &edit))| {
@@ -98,6 +99,8 @@ pub async fn rebuild(
     if consent {
         part.stays_approved = stays_approved;
         part.edits = edits;
+        let sets = entries.iter().zip(scanned).filter(|it| it.0.entry.spec.is_analysed_people());
+        part.scanned = sets.map(|(known, digest)| (known.reference(), digest)).collect();
         let mut recomputed = recomputed.into_iter();
         let by_record = entries.chunk_by(|a, b| a.record == b.record);
         part.recomputed =

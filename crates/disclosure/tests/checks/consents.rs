@@ -144,3 +144,14 @@ fn an_earlier_look_up_may_not_grow_once_a_set_close_to_it_is_approved() {
     assert_eq!(network.approve(&Model::of("p")), "admitted");
     assert_eq!(network.check_all(&["p", "z"].map(Model::of)), ["admitted"; 2]);
 }
+
+#[test]
+fn a_consent_ends_once_an_edit_comes_near_the_people_who_were_scanned() {
+    let mut network = near_traits(46);
+    assert_eq!(network.check(&Model::of("p")), "admitted");
+    assert_eq!(network.approve(&Model::of("q")), "admitted");
+    network.column(0, "q")[..45].fill(0.5);
+    network.column(0, "p")[700..800].fill(0.5);
+    network.rebuild(&[]);
+    assert!(network.check(&Model::of("q")).starts_with("pair who is analysed"));
+}

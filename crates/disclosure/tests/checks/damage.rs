@@ -185,7 +185,11 @@ fn a_change_of_policy_keeps_the_history_and_stores_values_only_for_checks() {
     );
     let values = network.sites[0].directory.join("values");
     assert!(values.exists());
+    network.rules.policy = Standard;
     History::delete_values(&network.sites[0].directory, Standard).unwrap();
+    assert!(network.check(&Model::of("near")).starts_with("pair near: Version"));
+    (0..6).for_each(|site| network.flip(site, "near", 1));
+    assert_eq!(network.check(&Model::of("near")), "admitted");
     assert!(values.exists());
     History::delete_values(&network.sites[0].directory, "none".parse().unwrap()).unwrap();
     assert!(!values.exists());

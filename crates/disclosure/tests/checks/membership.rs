@@ -108,3 +108,12 @@ fn a_group_can_be_left_out_once_the_trait_has_been_weighed_in_it() {
     network.assert_admits("abcdefg", "old");
     network.assert_admits("abcd", "old");
 }
+
+#[test]
+fn a_trait_on_a_former_group_and_on_the_other_is_held_on_all_sites() {
+    let mut network = consortium(&["abc", "def"]);
+    network.assert_admits("def", "old");
+    network.regroup(&["abc", "defg"]);
+    network.assert_admits("abc", "old");
+    assert!(network.check_on("abcdefg", &Model::of("old")).starts_with("site sets"));
+}

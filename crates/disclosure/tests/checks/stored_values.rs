@@ -4,6 +4,7 @@ use cofit_core::Policy::{self, Standard, Strict};
 use cofit_disclosure::checks::CheckVerdict;
 
 use crate::cohort::Model;
+use crate::damage::files_under;
 use crate::network::Network;
 use crate::six_sites;
 
@@ -104,5 +105,48 @@ fn a_lost_trait_holds_its_versions_until_a_rebuild() {
         assert_eq!(network.check(&Model::of("z")) == "admitted", losing == 1);
         network.rebuild(&[]);
         assert_eq!(network.check_all(&["y", "z"].map(Model::of)), ["admitted"; 2]);
+    }
+}
+
+#[test]
+fn a_rebuild_erases_the_values_that_a_site_has_taken_out_of_its_files() {
+    for (removed, blanked) in [("height", 0), ("", 3000), ("bmi", 1)] {
+        let (mut network, value) = (six_sites(Standard), 171.234_567_f64);
+        network.add("bmi", |r, _, _| r.normal());
+        network.column(0, "height")[0] = value;
+        assert_eq!(network.check(&Model::of("height").and("bmi")), "admitted");
+        let is_stored = |network: &Network| {
+            let holds =
+                |path| std::fs::read(path).unwrap().windows(8).any(|it| it == value.to_le_bytes());
+            files_under(&network.sites[0].directory).into_iter().any(holds)
+        };
+        assert!(is_stored(&network));
+        network.column(0, "height")[..blanked].fill(f64::NAN);
+        network.sites[0].files.columns.remove(removed);
+        network.rebuild(&[]);
+        assert!(!is_stored(&network), "{removed} {blanked}");
+    }
+}
+
+#[test]
+fn a_new_set_is_compared_with_the_people_who_were_scanned_before_a_refresh() {
+    for policy in [Standard, Strict] {
+        let mut network = six_sites(policy);
+        network.add("p", |r, _, at| if at < 500 { r.normal() } else { f64::NAN });
+        network.add(
+            "z",
+            |r, site, at| if at >= 500 || site < 3 && at == 0 { f64::NAN } else { r.normal() },
+        );
+        assert_eq!(network.check(&Model::of("p")), "admitted");
+        network.add("p", |r, _, at| if at < 700 { r.normal() } else { f64::NAN });
+        for person in 1..3 {
+            network.sites[0].files.withdrawn[person] = true;
+            network.rebuild(&[]);
+        }
+        assert_eq!(
+            network.check_all(&["p", "height", "z"].map(Model::of)),
+            ["admitted", "admitted", HELD]
+        );
+        assert_eq!(network.approve(&Model::of("z")), "admitted");
     }
 }

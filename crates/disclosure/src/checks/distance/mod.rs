@@ -29,6 +29,7 @@ use super::job::{CheckJob, Target};
 use super::messages::gather_within;
 use super::outlier::Spread;
 use super::pair::Pairs;
+use super::site_sets::is_repeat;
 use super::verdict::Voters;
 use crate::MIN_SITES;
 use crate::counts::count_sites;
@@ -111,8 +112,9 @@ pub(crate) struct Distances {
     indices: BTreeMap<usize, usize>,
     /// The results among the people who have calls on Y, for the columns that need one.
     pub(crate) on_y: BTreeMap<usize, Distance>,
-    /// The results of the repeats that have [further variants](widened).
-    pub(crate) widened: BTreeMap<usize, Distance>,
+    /// The results of the repeats that have [further variants](widened), and those of new sets against
+    /// the people who were scanned before an edit.
+    pub(crate) further: BTreeMap<usize, Distance>,
 }
 
 /// The result of the distance check for one column.
@@ -148,11 +150,21 @@ impl Distances {
             Some(y) => y_chromosome::sum(job, pairs, &sets, y, evaluator, values, sum).await?,
             None => BTreeMap::new(),
         };
-        let widened = widened::sum(job, pairs, &sets, evaluator, values, sum).await?;
+        let mut further = widened::sum(job, pairs, &sets, evaluator, values, sum).await?;
+        if pairs.changes.has_edited_sets {
+            let is_new = |&at: &usize| job.columns[at].scan.is_some() && !is_repeat(job, pairs, at);
+            let new = Vec::from_iter(
+                sets.iter().copied().filter(|at| indices.contains_key(at)).filter(is_new),
+            );
+            let comparison =
+                Comparison { scope: Scope::ScannedPeople, ..Comparison::new(&sets, &new) };
+            let results = people::sum(job, pairs, comparison, evaluator, values, sum).await?;
+            further.extend(new.into_iter().zip(results));
+        }
         if !job.is_strict() {
             let results =
                 people::sum(job, pairs, Comparison::new(&sets, &tested), evaluator, values, sum);
-            return Ok(Self { results: results.await?, indices, on_y, widened });
+            return Ok(Self { results: results.await?, indices, on_y, further });
         }
         let mut results = Self::vote(job, pairs, &columns, &tested, evaluator, values, sum).await?;
         let is_changed = |&column: &usize| {
@@ -170,7 +182,7 @@ impl Distances {
                 results[indices[&column]] = counted;
             }
         }
-        Ok(Self { results, indices, on_y, widened })
+        Ok(Self { results, indices, on_y, further })
     }
 
     /// Has the sites vote on the `tested` ones of these `columns`, in at most four rounds.

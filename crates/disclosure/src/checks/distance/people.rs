@@ -59,6 +59,7 @@ pub(super) struct Comparison<'a> {
     pub(super) columns: &'a [usize],
     /// Those of them that get a result.
     pub(super) tested: &'a [usize],
+    pub(super) scope: Scope,
     pub(super) among: Among,
     /// The entries that this site knows to have no rows in common with the columns.
     pub(super) unrelated: BTreeSet<usize>,
@@ -67,7 +68,7 @@ pub(super) struct Comparison<'a> {
 impl<'a> Comparison<'a> {
     /// Compares the `tested` sets with all earlier ones, among everyone.
     pub(super) fn new(columns: &'a [usize], tested: &'a [usize]) -> Self {
-        Self { columns, tested, among: None, unrelated: BTreeSet::new() }
+        Self { columns, tested, scope: Scope::People, among: None, unrelated: BTreeSet::new() }
     }
 }
 
@@ -75,7 +76,7 @@ impl<'a> Comparison<'a> {
 pub(super) async fn sum(
     job: &CheckJob<'_>,
     pairs: &Pairs,
-    Comparison { columns, tested, among, unrelated }: Comparison<'_>,
+    Comparison { columns, tested, scope, among, unrelated }: Comparison<'_>,
     evaluator: &Evaluator<'_>,
     values: &Values<'_>,
     sum: &mut impl SecureSum,
@@ -85,7 +86,7 @@ pub(super) async fn sum(
     }
     let new: Vec<_> = columns.iter().map(|&c| job.columns[c].summary.digests.used).collect();
     let entries = job.view.entries.iter().enumerate().filter(|it| !unrelated.contains(&it.0));
-    let span = update_span(entries.map(|it| it.1), Scope::People, among, &new, evaluator, values)?;
+    let span = update_span(entries.map(|it| it.1), scope, among, &new, evaluator, values)?;
     let sets = Sets::new(job, pairs, columns, unrelated, span, values);
     let mine = Vec::from_iter(tested.iter().map(|&column| sets.propose(column)));
     let proposals = gather_within(mine, usual_bytes(tested.len()), sum).await?;
@@ -195,8 +196,14 @@ impl<'a> Sets<'a> {
     }
 
     fn digest(&self, target: Target) -> Option<ColumnDigest> {
-        let is_unrelated = matches!(target, Target::Entry(at) if self.unrelated.contains(&at));
-        self.job.stored_digest(target).filter(|_| !is_unrelated)
+        let scanned = match target {
+            Target::Entry(at) if self.unrelated.contains(&at) => return None,
+            Target::Entry(at) if self.span.scope == Scope::ScannedPeople => {
+                self.job.view.entries[at].scanned
+            }
+            _ => None,
+        };
+        scanned.filter(|it| self.bits.contains_key(it)).or(self.job.stored_digest(target))
     }
 
     /// Returns the combinations of several earlier sets that are close to a column at this site.

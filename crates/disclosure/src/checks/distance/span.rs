@@ -24,6 +24,8 @@ pub(crate) enum Scope {
     Shared,
     /// Those that say who is analysed.
     People,
+    /// The same, as they were scanned. A set that has been lost since its edit is taken as it is now.
+    ScannedPeople,
 }
 
 impl Scope {
@@ -50,6 +52,7 @@ pub(crate) struct Span {
     /// The history's columns that are missing, since neither the disk nor the site's files give them.
     pub(super) lost: BTreeSet<ColumnDigest>,
     pub(super) among: Among,
+    pub(super) scope: Scope,
 }
 
 impl Span {
@@ -95,7 +98,10 @@ pub(crate) fn update_span<'a>(
     let entries = entries.filter(|known| scope.has(known.entry.spec.role));
     let lost = evaluator.restore(entries.clone());
     values.check_writes()?;
-    let history = entries.filter_map(|known| known.current.filter(|it| !lost.contains(it)));
+    let scanned =
+        |known: &Known| known.scanned.filter(|&it| scope == Scope::ScannedPeople && values.has(it));
+    let history = entries
+        .filter_map(|known| scanned(known).or(known.current).filter(|it| !lost.contains(it)));
 
     let (mut digests, mut positions) = (Vec::new(), BTreeMap::new());
     let [history_length, _] = [&Vec::from_iter(history)[..], new].map(|columns| {
@@ -109,7 +115,7 @@ pub(crate) fn update_span<'a>(
     });
     let is_saved = scope == evaluator.scope() && among.is_none();
     let factor = factor((scope, among.clone()), is_saved, &digests, values)?;
-    Ok(Span { digests, positions, history_length, factor, lost, among })
+    Ok(Span { digests, positions, history_length, factor, lost, among, scope })
 }
 
 /// Returns the factor of these columns. The last one is reused as far as its columns are the same.

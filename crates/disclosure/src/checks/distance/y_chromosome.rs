@@ -49,10 +49,9 @@ pub(super) async fn sum(
     let tested = columns.iter().zip(passed).filter(|it| it.1 == 0).map(|it| *it.0);
     let tested = Vec::from_iter(tested);
     let comparison = Comparison {
-        columns: &columns,
-        tested: &tested,
         among: Some(pack(y.people.iter().copied()).into()),
         unrelated: (0..entries.len()).filter(|&entry| had_y(entry) == Some(false)).collect(),
+        ..Comparison::new(&columns, &tested)
     };
     let results = people::sum(job, pairs, comparison, evaluator, values, sum).await?;
     Ok(tested.into_iter().zip(results).collect())

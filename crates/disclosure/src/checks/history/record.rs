@@ -129,6 +129,8 @@ pub(crate) struct PrivatePart {
     pub(crate) edits: Vec<Edit>,
     /// Whether this is a rebuild since release 0.3.0, after which the site had no change left to accept.
     pub(crate) has_reread_sets: bool,
+    /// The digest of each set of people as it was scanned, less the withdrawn, if the site accepted a rebuild.
+    pub(crate) scanned: Vec<(EntryRef, Option<ColumnDigest>)>,
 }
 
 /// How a column has changed between two rebuilds, apart from withdrawals.
@@ -197,7 +199,8 @@ impl PrivatePart {
         let recomputed: usize = self.recomputed.iter().map(|(_, digests)| 2 + digests.len()).sum();
         let withdrawals = self.withdrawals.as_ref().map_or(0, |people| people.len() + 1);
         let mut text = encode(self);
-        let padded = MAX_ITEM_BYTES * (1 + self.digests.len() + 2 * max_consents)
+        let padded = MAX_ITEM_BYTES
+            * (1 + self.digests.len() + 2 * (max_consents + self.scanned.len()))
             + MAX_ITEM_BYTES / 2 * recomputed
             + self.variants.iter().map(|variants| encode(&variants).len()).sum::<usize>()
             + encode(&self.extents).len()
@@ -258,6 +261,7 @@ mod tests {
             variants: [(0, TestedVariants::new(Digest::default(), (0..9000).step_by(2)))].into(),
             extents: vec![TestedVariants::new(Digest::default(), 0..9000).extent(); 300],
             has_reread_sets: full,
+            scanned: vec![(far, full.then(ColumnDigest::default)); 200],
             edits: vec![Edit::Any; if full { 200 * 200 } else { 0 }],
         };
         let [empty, full] = [false, true].map(|full| part(full).seal(&[1; 32], me, &body(1), 200));

@@ -52,6 +52,8 @@ pub(crate) struct Known<'a> {
     rebuilt: Option<ColumnDigest>,
     /// The digest of the values that the distance check uses, or `None` if a rebuild erased them.
     pub(crate) current: Option<ColumnDigest>,
+    /// For a set of people, the digest of those who were scanned, less the withdrawn. Otherwise `current`.
+    pub(crate) scanned: Option<ColumnDigest>,
     /// The digest that an approval of the entry covers: the one at admission, or what withdrawals
     /// alone have made of it.
     pub(crate) approved: Option<ColumnDigest>,
@@ -142,6 +144,7 @@ impl<'a> View<'a> {
                         rebuilt,
                         current,
                         approved: current,
+                        scanned: current,
                         variants: (opened.part.as_ref())
                             .and_then(|part| part.variants.get(&entry.scan?)),
                         extent: (opened.part.as_ref())
@@ -189,8 +192,15 @@ impl<'a> View<'a> {
                     known.is_edited |= matches!(edit, None | Some(Edit::Any | Edit::VoidsConsents))
                         && digest != known.current;
                     (known.rebuilt, known.current) = (digest.or(known.rebuilt), digest);
+                    known.scanned = digest;
                     known.approved = if stays { digest } else { known.approved };
                 }
+            }
+            for &(reference, digest) in &part.scanned {
+                entry(id, reference)
+                    .flatten()
+                    .into_iter()
+                    .for_each(|at| view.entries[at].scanned = digest);
             }
             view.consents.extend(part.consents.iter().filter_map(|&(approved, other)| {
                 Some(Consent { approved: entry(id, approved)??, other: entry(id, other)? })
@@ -201,7 +211,7 @@ impl<'a> View<'a> {
 
     /// Returns the digests of the columns whose values the site keeps.
     pub(crate) fn stored_digests(&self) -> impl Iterator<Item = ColumnDigest> {
-        self.entries.iter().filter_map(|known| known.current)
+        self.entries.iter().flat_map(|known| [known.current, known.scanned]).flatten()
     }
 
     /// Returns the index of the entry that says who was analysed in the entry at `index`, if its
