@@ -322,6 +322,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A hung gateway was not charged, or another site was lost in its place](hung-gateway-outlasts-restarts.md)
 - [A coordinator whose ledger reads hang keeps its scans for two minutes](hung-reader-keeps-lease.md)
 - [An id that R wrote as `1e+05` drops its person](id-in-scientific-notation.md)
+- [Damage to an idle store or database lay unnoticed](idle-damage-lies-unnoticed.md)
 - [Damage at a running site is never noticed, and then costs its whole log](idle-site-loses-log.md)
 - [An import took a failed read for something that is absent](import-ignores-failed-read.md)
 - [A gateway whose import fails or waits does not serve the ledger](import-keeps-gateway-from-ledger.md)

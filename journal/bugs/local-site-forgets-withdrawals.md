@@ -8,6 +8,6 @@
 
 **Cause.** `local up` took every unknown folder for a new site, with fresh settings.
 
-**Fix.** A returning site keeps its settings. A new name for a former site's samples is refused. That test misses a site that imputes, or whose samples change at the same time.
+**Fix.** A returning site keeps its settings. A new name for a former site's samples is refused. A site that imputes, or whose samples change at the same time, needed [another test](renamed-local-site-with-other-samples.md).
 
 **Test.** `tests/operating/test_local_returns.py`.

@@ -2,6 +2,8 @@
 
 import pytest
 from e2e.cluster import NO_ADMISSION, Cluster, synth
+from e2e.test_array_sites import synth_arrays
+from known_issues.study import Study, write_records
 
 from .test_local_again import refusal
 
@@ -13,8 +15,8 @@ def cluster(tmp_path):
         yield cluster
 
 
-def people(cluster):
-    cluster.wait(scan := cluster.submit("--pheno", "age"))
+def people(cluster, trait="age"):
+    cluster.wait(scan := cluster.submit("--pheno", trait))
     return cluster.scan_status(scan)["people"]
 
 
@@ -40,3 +42,34 @@ def test_a_renamed_folder_is_refused(cluster):
     renamed.rename(folder)
     cluster.up()
     assert people(cluster) == everyone
+
+
+def test_a_renamed_site_with_one_sample_fewer_keeps_its_withdrawals(tmp_path):
+    study = Study(tmp_path, sites=4)
+    data = study.write()
+    study.file("withdrawn.txt").write_text("a5\na6\n")
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        assert people(cluster, "y") == 1198
+        cluster.down()
+        study.file("withdrawn.txt").write_text("a5\n")
+        fewer = {variant: calls[:-1] for variant, calls in study.calls().items()}
+        write_records(study.file("genotypes.vcf.gz"), study.ids()[:-1], fewer)
+        renamed = (data / "sites/a").rename(data / "sites/oslo")
+        assert "1 of the people who withdrew at the former site a" in refusal(
+            cluster, cluster.state
+        )
+        (renamed / "withdrawn.txt").write_text("a5\na6\n")
+        cluster.up()
+        assert people(cluster, "y") == 1197
+
+
+def test_a_renamed_site_that_imputes_keeps_its_withdrawals(tmp_path):
+    data = synth_arrays(tmp_path / "data", sites=4, people=1200, variants=300)
+    folder = data / "sites/site01"
+    (folder / "withdrawn.txt").write_text("s1p1\ns1p2\n")
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        people(cluster)
+        cluster.down()
+        (folder / "withdrawn.txt").write_text("")
+        folder.rename(folder.with_name("oslo"))
+        assert "2 of the people who withdrew" in refusal(cluster, cluster.state)

@@ -27,8 +27,7 @@ pub(crate) fn run(command: PhenotypesCommand, output: &Printer) -> Result<()> {
     let PhenotypesCommand::Confirm { gateway } = command;
     let config = Loaded::<GatewayConfig>::read(&gateway)?;
     let path = config.path(&config.settings.phenotypes);
-    let files = PhenotypeFiles::new(&path, &config.path(&config.settings.history_dir));
-    let people = files.confirm()?.sample_count();
+    let people = files_of(&config).confirm()?.sample_count();
     let text = format!("{} is confirmed, with {people} people", path.display());
     output.print(&text, &json!({ "people": people }))
 }
@@ -53,4 +52,14 @@ pub(crate) async fn traits(profile: &AnalystProfile, output: &Printer) -> Result
     let header = ["NAME", "KIND", "PEOPLE", "CASES", "SITES"].map(String::from);
     let rows = [header].into_iter().chain(list.traits.iter().map(row));
     output.print(&table(rows), &json!({ "traits": list.traits, "absent_sites": absent }))
+}
+
+/// Returns the phenotype files that a gateway with these settings reads.
+pub(crate) fn files_of(config: &Loaded<GatewayConfig>) -> PhenotypeFiles {
+    let GatewayConfig { phenotypes, history_dir, state_dir, .. } = &config.settings;
+    PhenotypeFiles::new(
+        &config.path(phenotypes),
+        &config.path(history_dir),
+        &config.path(state_dir),
+    )
 }

@@ -21,8 +21,11 @@ use crate::ledger_view::LedgerStatus;
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// The longest pause between two attempts to fetch bodies that no site has offered.
 const MAX_RETRY_PAUSE: Duration = Duration::from_secs(60);
-/// How often the whole database is checked, besides at a start and after it has been replaced.
-const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
+/// The pause between two checks of the whole database, for each of its entries. Derived: batches are
+/// then read at about the rate at which a site verifies its copy.
+const SCRUB_PAUSE_PER_ENTRY: Duration = Duration::from_millis(30);
+const MIN_SCRUB_PAUSE: Duration = Duration::from_secs(10);
+const MAX_SCRUB_PAUSE: Duration = Duration::from_secs(24 * 3600);
 /// The most missing bodies that are listed at once.
 const MAX_LISTED_BODIES: usize = 4096;
 /// The most bodies in one fetch, and so in one commit. They take a few megabytes.
@@ -182,7 +185,9 @@ pub(crate) async fn scrub_regularly(coordinator: Arc<Coordinator>) {
         let scrubbed = scrub(&*view.ledger).await;
         let awaits_rows = scrubbed == Ok(true);
         let pause = match scrubbed {
-            Ok(_) => SCRUB_INTERVAL,
+            Ok(_) => SCRUB_PAUSE_PER_ENTRY
+                .mul_f64(view.head.borrow().sequence as f64)
+                .clamp(MIN_SCRUB_PAUSE, MAX_SCRUB_PAUSE),
             Err(damage @ LedgerError::Corrupt(_)) if view.resets() == resets => {
                 view.report_damage(damage);
                 MAX_RETRY_PAUSE

@@ -29,12 +29,16 @@ fn gzipped(text: &str) -> Vec<u8> {
     encoder.finish().unwrap()
 }
 
+fn files_in(folder: &std::path::Path) -> PhenotypeFiles {
+    PhenotypeFiles::new(&folder.join(TABLE), folder, &folder.join("state"))
+}
+
 impl Site {
     /// Makes a site with the samples `a` and `b`, which has not yet read this phenotype file.
     fn new(text: &str) -> Self {
         let folder = tempfile::tempdir().unwrap();
         fs::write(folder.path().join(TABLE), text).unwrap();
-        let files = PhenotypeFiles::new(&folder.path().join(TABLE), folder.path());
+        let files = files_in(folder.path());
         let (samples, withdrawn) = (owned(&["a", "b"]), vec![false; 2]);
         Self { folder, files, samples, families: Vec::new(), withdrawn }
     }
@@ -140,6 +144,25 @@ fn the_record_of_earlier_releases_is_still_obeyed() {
     fs::write(site.folder.path().join("inputs/listed"), bytes).unwrap();
     site.expect(TABLE, "FID IID y\nf a 1\n", "lost rows");
     site.expect(TABLE, "FID IID y\nf a 1\ng b 2", "[1.0, NaN]");
+}
+
+#[test]
+fn a_damaged_record_is_mended_and_never_lets_a_cut_file_pass() {
+    const WHOLE: &str = "IID y\na 1\nb 2\n";
+    let (mut site, copies) = (Site::new(""), ["inputs/listed", "state/inputs/listed"]);
+    let damage = |site: &Site, copy| fs::write(site.folder.path().join(copy), "rot").unwrap();
+    site.expect(TABLE, WHOLE, "[1.0, 2.0]");
+    copies.iter().for_each(|copy| damage(&site, copy));
+    site.files.mend_record().unwrap();
+    for copy in &copies {
+        damage(&site, copy);
+        site.files = files_in(site.folder.path());
+        site.expect(TABLE, "IID y\na 1\n", "lost rows");
+        site.expect(TABLE, WHOLE, "[1.0, 2.0]");
+    }
+    copies.iter().for_each(|copy| damage(&site, copy));
+    site.files = files_in(site.folder.path());
+    site.expect(TABLE, WHOLE, "cannot read its record");
 }
 
 #[test]

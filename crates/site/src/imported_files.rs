@@ -1,13 +1,14 @@
 //! Remembers which genotype files a store was imported from, so that a store is never replaced
 //! unasked while it is the only copy of one of them.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf, absolute};
 
-use cofit_genotypes::{expand_pattern, matches_pattern};
+use cofit_genotypes::{Store, expand_pattern, matches_pattern};
 
-use crate::store_source::{naming, write_record};
+use crate::store_source::{StoreSource, naming, write_record};
 
 /// A genotype file as it was at the last import.
 pub(crate) struct ImportedFile {
@@ -32,13 +33,22 @@ fn size_and_date(file: &Path) -> io::Result<(u64, i64)> {
     file.metadata().map(|metadata| (metadata.len(), metadata.mtime()))
 }
 
-/// Records `files`, unless the record has them already.
-pub(crate) fn write(store: &Path, files: &[PathBuf]) -> io::Result<()> {
+/// Returns the text of a record of `files`.
+pub(crate) fn describe(files: &[PathBuf]) -> io::Result<String> {
     let line = |file: &PathBuf| {
         let (size, date) = size_and_date(file)?;
         Ok(format!("{size}\t{date}\t{}\n", absolute(file)?.display()))
     };
-    let text = files.iter().map(line).collect::<io::Result<String>>()?;
+    files.iter().map(line).collect()
+}
+
+/// Records `files`.
+pub(crate) fn write(store: &Path, files: &[PathBuf]) -> io::Result<()> {
+    write_text(store, &describe(files)?)
+}
+
+/// Makes `text` the record, unless it is that already.
+pub(crate) fn write_text(store: &Path, text: &str) -> io::Result<()> {
     if std::fs::read(path(store)).is_ok_and(|earlier| earlier == text.as_bytes()) {
         return Ok(());
     }
@@ -46,12 +56,17 @@ pub(crate) fn write(store: &Path, files: &[PathBuf]) -> io::Result<()> {
 }
 
 /// Reads the record, which is empty if it does not exist. A damaged line stands for a file that is gone.
+/// The copy in the store's source comes first, since only that has a checksum.
 pub(crate) fn read(store: &Path) -> io::Result<Vec<ImportedFile>> {
     use io::ErrorKind::{NotADirectory, NotFound};
     let bytes = match std::fs::read(path(store)) {
         Err(error) if matches!(error.kind(), NotFound | NotADirectory) => return Ok(Vec::new()),
         bytes => bytes.map_err(naming(&path(store)))?,
     };
+    let source =
+        Store::open(store).ok().and_then(|open| StoreSource::read(store, open.inventory()));
+    let copy = source.and_then(|source| Some(source.inputs()?.imported_files.clone()));
+    let text = copy.unwrap_or_else(|| String::from_utf8_lossy(&bytes).into());
     let parse = |line: &str| {
         let mut fields = line.splitn(3, '\t');
         let size_and_date = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
@@ -61,7 +76,6 @@ pub(crate) fn read(store: &Path) -> io::Result<Vec<ImportedFile>> {
         path: format!("a file that the damaged {} named", path(store).display()).into(),
         size_and_date: (0, 0),
     };
-    let text = String::from_utf8_lossy(&bytes);
     let lines = text.strip_suffix('\n').unwrap_or(&text).split('\n');
     Ok(lines.map(|line| parse(line).unwrap_or_else(unknown)).collect())
 }
@@ -123,19 +137,32 @@ pub(crate) fn is_newer(file: &Path, store: &Path) -> bool {
 }
 
 /// Returns those of the `earlier` files that are gone, and whose place none of the `found` has taken.
-/// Each of those comes with the pattern that found it. Nothing replaces a file that a pattern still names.
+/// Each of those comes with the pattern that found it.
+///
+/// A file of the same name in another folder may be another batch of people. It takes no place while
+/// the old folder is in use, nor, unless it has the old size, while several folders have such names.
 pub(crate) fn absent(earlier: &[ImportedFile], found: &[(&PathBuf, PathBuf)]) -> Vec<PathBuf> {
     let is_new = |file: &Path| !earlier.iter().any(|it| resolved(&it.path) == resolved(file));
     let mut gone =
         Vec::from_iter(earlier.iter().map(|it| it.path.clone()).filter(|it| !it.exists()));
     gone.sort();
     gone.dedup();
-    let is_dropped = |old: &Path| !found.iter().any(|(pattern, _)| is_match(pattern, old));
+    let tails = BTreeSet::from_iter(found.iter().map(|(pattern, file)| tail(file, pattern)));
+    let is_one_batch = tails.len() == BTreeSet::from_iter(found.iter().map(|it| &it.1)).len();
+    let may_have_moved = |old: &PathBuf, new: &Path| {
+        let uses_folder = |(pattern, file): &(&PathBuf, PathBuf)| {
+            is_match(pattern, old) || resolved(file).parent() == resolved(old).parent()
+        };
+        let has_size =
+            |it: &ImportedFile| size_and_date(new).is_ok_and(|now| now.0 == it.size_and_date.0);
+        !found.iter().any(uses_folder)
+            && (is_one_batch || earlier.iter().any(|it| it.path == *old && has_size(it)))
+    };
     let mut successors = Vec::new();
     for (pattern, file) in found.iter().filter(|(_, file)| file.exists()) {
         let place = gone
             .iter()
-            .position(|old| tail(old, pattern) == tail(file, pattern) && is_dropped(old));
+            .position(|old| tail(old, pattern) == tail(file, pattern) && may_have_moved(old, file));
         if let Some(place) = place.filter(|_| !successors.contains(&file) && is_new(file)) {
             gone.remove(place);
             successors.push(file);

@@ -1,6 +1,8 @@
 //! Imports a site's genotype files into its store, and imports again when the store is stale or
 //! damaged.
 
+mod scrub;
+
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};

@@ -53,3 +53,6 @@ pub use store_inputs::StoreState;
 
 /// An error that is only ever logged or turned into a message.
 type BoxError = Box<dyn std::error::Error + Send + Sync>;
+
+/// How often a running node looks for damage to each thing that it keeps on its disk.
+const CHECK_INTERVAL: std::time::Duration = std::time::Duration::from_secs(10);

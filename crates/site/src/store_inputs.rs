@@ -217,6 +217,7 @@ impl StoreInputs<'_> {
             self.with_declarations(contents),
             RecordedInputs {
                 files,
+                imported_files: imported_files::describe(&self.files)?,
                 list,
                 list_inode,
                 excluded,

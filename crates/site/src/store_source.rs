@@ -13,6 +13,7 @@ use cofit_genotypes::{Inventory, Sex};
 use serde::{Deserialize, Serialize};
 
 const FILE_NAME: &str = "imported-from";
+const CHECKSUM_DOMAIN: &str = "cofit store source";
 
 /// The inputs of a store. It is written after the store's index, and names that index, so a crash
 /// between the two leaves a store with no known source.
@@ -43,6 +44,8 @@ pub(crate) enum SourceRecord {
 pub(crate) struct RecordedInputs {
     /// Every input but the variant list.
     pub files: Vec<RecordedFile>,
+    /// A copy of the [record of the genotype files](crate::imported_files), which has no checksum.
+    pub imported_files: String,
     /// The digest of the variant list with its annotations.
     pub list: Digest,
     /// The result of [`inodes`] for the list's file.
@@ -88,12 +91,25 @@ impl StoreSource {
 
     /// Returns the source of the store in `folder`, which has this inventory, if it is known.
     pub(crate) fn read(folder: &Path, held: &Inventory) -> Option<Self> {
-        let source = Self::from_stored(&std::fs::read(folder.join(FILE_NAME)).ok()?).ok()?;
-        (source.store == store_digest(held)).then_some(source)
+        let bytes = std::fs::read(folder.join(FILE_NAME)).ok()?;
+        let source = match bytes.split_last_chunk()? {
+            (body, &sum) if Digest::of_bytes(CHECKSUM_DOMAIN, body).0 == sum => {
+                Self::from_stored(body).ok()
+            }
+            // Release 0.3.0 wrote no checksum.
+            _ => Self::from_stored(&bytes).ok().filter(|source| source.inputs().is_none()),
+        };
+        source.filter(|source| source.describes(held))
+    }
+
+    pub(crate) fn describes(&self, held: &Inventory) -> bool {
+        self.store == store_digest(held)
     }
 
     pub(crate) fn write(&self, folder: &Path) -> io::Result<()> {
-        write_record(&folder.join(FILE_NAME), &self.to_stored())
+        let mut bytes = self.to_stored();
+        bytes.extend(Digest::of_bytes(CHECKSUM_DOMAIN, &bytes).0);
+        write_record(&folder.join(FILE_NAME), &bytes)
     }
 
     /// Returns the description of each input, unless an earlier release wrote the source.

@@ -15,8 +15,7 @@ pub(super) fn check(
     findings: &mut Findings,
 ) {
     let settings = &config.settings;
-    let (path, history_dir) =
-        (config.path(&settings.phenotypes), config.path(&settings.history_dir));
+    let path = config.path(&settings.phenotypes);
     let cohort = GenotypedSamples {
         digest: Digest::default(),
         samples: samples.unwrap_or_default(),
@@ -40,7 +39,7 @@ pub(super) fn check(
     let remedy = "it needs a header with an IID column, and one line for each person";
     let table = PhenotypeFiles::parse(&path, families);
     let Some(table) = findings.require("phenotypes", table, remedy) else { return };
-    let is_whole = PhenotypeFiles::new(&path, &history_dir).inspect(cohort, &withdrawn);
+    let is_whole = crate::phenotypes::files_of(config).inspect(cohort, &withdrawn);
     if findings.require("phenotypes", is_whole, "scans wait until then").is_some() {
         let (people, columns) = (table.sample_count(), table.names().len());
         findings.ok("phenotypes", format!("{people} people, {columns} columns"));

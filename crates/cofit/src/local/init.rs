@@ -258,13 +258,18 @@ impl LocalCluster {
         Ok(samples.len() as u64)
     }
 
-    /// Prints the warnings about how a site's phenotypes and withdrawals match its genotypes.
-    fn check_people(&self, site: &SiteInputs, cohort: GenotypedSamples) -> Result<()> {
+    pub(super) fn withdrawal_list(&self, site: &SiteInputs) -> WithdrawalList {
         let state_dir = self.state_dir(&site.gateway());
-        let list = match Loaded::read(&self.config_path(&site.gateway().name)) {
+        match Loaded::read(&self.config_path(&site.gateway().name)) {
             Ok(own) => crate::withdrawals::list_of(&own),
             Err(_) => WithdrawalList::new(None, &site.phenotypes, &state_dir, &state_dir),
-        };
+        }
+    }
+
+    /// Prints the warnings about how a site's phenotypes and withdrawals match its genotypes.
+    fn check_people(&self, site: &SiteInputs, cohort: GenotypedSamples) -> Result<()> {
+        let list = self.withdrawal_list(site);
+        self.require_former_withdrawals(&site.name, &list, cohort)?;
         let withdrawn = match list.inspect(cohort) {
             // The remedies need a running gateway, which waits until they are applied.
             Err(error) if error.is_doubtful_withdrawal() => {

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use cofit_core::SiteSet;
 use cofit_genotypes::Store;
+use cofit_phenotypes::{GenotypedSamples, WithdrawalList};
 use cofit_protocol::Charter;
 use rayon::prelude::*;
 
@@ -49,7 +50,7 @@ impl LocalCluster {
         }
         let people: Vec<u64> =
             new.par_iter().map(|site| self.import(site, model.as_ref())).collect::<Result<_>>()?;
-        new.iter().try_for_each(|site| self.require_not_renamed(site, present))?;
+        new.iter().try_for_each(|site| self.require_not_renamed(site))?;
 
         let mut ports = PortAllocator::within(args.ports.clone());
         for node in &self.node_list.nodes {
@@ -91,25 +92,58 @@ impl LocalCluster {
         config::write(&self.directory.join("nodes.toml"), &self.node_list)
     }
 
-    /// Fails if `site` has the samples of a site that is no longer `present`. Under a new name it would
+    /// Fails if `site` has the samples of a former site. Under a new name it would
     /// forget who has withdrawn.
-    fn require_not_renamed(&self, site: &SiteInputs, present: &SiteSet) -> Result<()> {
+    fn require_not_renamed(&self, site: &SiteInputs) -> Result<()> {
         let samples = |store: &Path| Some(Store::open(store).ok()?.inventory().sample_ids.clone());
         let Some(own) = samples(&self.store(site)) else { return Ok(()) };
-        for entry in std::fs::read_dir(self.directory.join("config"))? {
-            let path = entry?.path();
-            let name = path.file_name().and_then(|it| it.to_str()?.strip_suffix("-gateway.toml"));
-            let Some(former) = name.filter(|&name| !present.contains(&name.into())) else {
-                continue;
-            };
+        for (former, config) in self.former_sites()? {
             ensure!(
-                samples(&Loaded::<GatewayConfig>::read(&path)?.store()).as_ref() != Some(&own),
+                samples(&config.store()).as_ref() != Some(&own),
                 "site {} has the samples of the former site {former}, and would forget its \
                  withdrawals; name its folder {former} again",
                 site.name
             );
         }
         Ok(())
+    }
+
+    /// Fails if `site` is about to join, and its `list` lacks somebody who withdrew at a former site.
+    pub(super) fn require_former_withdrawals(
+        &self,
+        site: &str,
+        list: &WithdrawalList,
+        cohort: GenotypedSamples,
+    ) -> Result<()> {
+        let mut members =
+            self.node_list.nodes.iter().filter_map(|node| node.site.as_deref()).peekable();
+        if members.peek().is_none() || members.any(|member| member == site) {
+            return Ok(());
+        }
+        for (former, config) in self.former_sites()? {
+            let count = list.count_forgotten(&crate::withdrawals::list_of(&config), cohort)?;
+            ensure!(
+                count == 0,
+                "site {site} has {count} of the people who withdrew at the former site {former}; name \
+                 its folder {former} again, or list them in its withdrawn.txt. If they only have the \
+                 same ids, run `cofit local up` without {site} first, and then delete {}",
+                self.config_path(&format!("{former}-gateway")).display()
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the name and the gateway's settings of each site whose folder has gone.
+    fn former_sites(&self) -> Result<Vec<(String, Loaded<GatewayConfig>)>> {
+        let (folders, mut sites) = (site_folders(&self.node_list.data)?, Vec::new());
+        for entry in std::fs::read_dir(self.directory.join("config"))? {
+            let path = entry?.path();
+            let name = path.file_name().and_then(|it| it.to_str()?.strip_suffix("-gateway.toml"));
+            if let Some(name) = name.filter(|name| !folders.iter().any(|it| it.ends_with(name))) {
+                sites.push((name.into(), Loaded::read(&path)?));
+            }
+        }
+        Ok(sites)
     }
 
     /// Returns the gateways of the sites that have left since the last freeze. The ledger needs

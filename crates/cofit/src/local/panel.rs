@@ -8,6 +8,7 @@ use cofit_imputation::model::Model;
 use cofit_imputation::panel::{Build, DEFAULT_MIN_POOL, ReleaseLog};
 use cofit_imputation::site::{ArrayGenotypes, Imputer};
 use cofit_masking::Identity;
+use cofit_phenotypes::GenotypedSamples;
 use cofit_protocol::Custodian;
 use cofit_site::imputation::SiteArray;
 
@@ -71,7 +72,7 @@ impl LocalCluster {
     /// Checks an array against the model before any node starts. Returns its number of samples.
     pub(super) fn check_array(
         &self,
-        SiteInputs { name: site, declarations, exclude, .. }: &SiteInputs,
+        inputs @ SiteInputs { name: site, declarations, exclude, .. }: &SiteInputs,
         array: &Path,
         model: Option<&Model>,
     ) -> Result<u64> {
@@ -95,6 +96,9 @@ impl LocalCluster {
         for warning in imputer.store_warnings(&list, array).with_context(context)? {
             eprintln!("warning: site {site}: {warning}");
         }
-        Ok(imputer.array().people().len() as u64)
+        let samples = imputer.array().people();
+        let cohort = GenotypedSamples { digest: Default::default(), samples, families: &[] };
+        self.require_former_withdrawals(site, &self.withdrawal_list(inputs), cohort)?;
+        Ok(samples.len() as u64)
     }
 }

@@ -8,6 +8,7 @@ mod copy_status;
 mod digests;
 mod entries;
 mod remembered;
+mod seen_record;
 mod whole;
 mod withdrawal_copy;
 mod withdrawal_record;
@@ -23,6 +24,7 @@ use cofit_core::{Digest, SiteWarning};
 
 pub use self::copy_status::CopyStatus;
 use self::digests::FileDigests;
+use self::seen_record::SeenRecord;
 use self::whole::Seen;
 pub use self::withdrawal_copy::WithdrawalCopy;
 pub use self::withdrawal_record::WithdrawalDoubt;
@@ -99,6 +101,7 @@ fn is_there(path: &Path) -> bool {
 pub struct PhenotypeFiles {
     path: PathBuf,
     memory_dir: PathBuf,
+    record: SeenRecord,
     digests: FileDigests,
     /// The last table, and when it was last used.
     cache: Mutex<Option<(Arc<ParsedFiles>, Instant)>>,
@@ -109,7 +112,7 @@ struct ParsedFiles {
     /// The digests of the files, the dictionary, the cohort and the withdrawals.
     key: [Digest; 4],
     table: Arc<PhenotypeTable>,
-    seen: OnceLock<Seen>,
+    seen: OnceLock<Arc<Seen>>,
 }
 
 /// The hash domain of one file's contents.
@@ -124,11 +127,12 @@ struct InputBytes {
 
 impl PhenotypeFiles {
     /// Describes the phenotype file at `path`. What the site has seen of it is remembered under
-    /// `history_dir`.
-    pub fn new(path: &Path, history_dir: &Path) -> Self {
+    /// `history_dir` and `state_dir`.
+    pub fn new(path: &Path, history_dir: &Path, state_dir: &Path) -> Self {
         Self {
             path: path.into(),
             memory_dir: remembered::folder(history_dir),
+            record: SeenRecord::new(history_dir, state_dir),
             digests: FileDigests::default(),
             cache: Mutex::default(),
         }
@@ -184,11 +188,14 @@ impl PhenotypeFiles {
             // No column can be read, so the scan fails and names the line. Copying never causes this.
             return Ok(table.clone());
         }
-        let seen = seen.get_or_init(|| Seen::new(table));
-        let is_new =
-            whole::check(&self.memory_dir, *digest, table, seen, cohort.samples, withdrawn)?;
-        if is_new && remembers {
-            whole::remember(&self.memory_dir, seen)?;
+        let seen = seen.get_or_init(|| Seen::new(table).into());
+        let memory = (self.memory_dir.as_path(), &self.record);
+        let is_new = whole::check(memory, *digest, table, seen, cohort.samples, withdrawn)?;
+        if remembers {
+            self.record.save(seen)?;
+            if is_new {
+                whole::remove_confirmation(&self.memory_dir);
+            }
         }
         Ok(table.clone())
     }
@@ -228,6 +235,15 @@ impl PhenotypeFiles {
         };
         *cache = Some((parsed.clone(), Instant::now()));
         Ok(parsed)
+    }
+
+    /// Mends the copies of the record of whom the files list.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the one under `history_dir` cannot be written.
+    pub fn mend_record(&self) -> Result<(), TableError> {
+        self.record.mend()
     }
 
     /// Frees a large table that no scan has used for a while. It never waits.

@@ -9,11 +9,11 @@ use cofit_core::format::{self, FormatError, Stored};
 use cofit_core::people::Matches;
 use serde::{Deserialize, Serialize};
 
+use super::seen_record::SeenRecord;
 use super::{ROLES, remembered};
 use crate::table::{Recodings, Replacements, TableErrorKind, TableFile};
 use crate::{PhenotypeTable, TableError};
 
-const SEEN_FILE: &str = "listed";
 const CONFIRMATION_FILE: &str = "confirmed";
 /// The most doubts that one message gives, so that it stays readable in a scan's status.
 const MAX_DOUBTS: usize = 5;
@@ -223,9 +223,9 @@ fn last_cell(file: &TableFile) -> &str {
 }
 
 /// Fails if the files, which have this `digest` and hold `table`, are in doubt and not confirmed.
-/// Otherwise it returns whether `now`, which describes `table`, is new and should be [`remember`]ed.
+/// `now` describes `table`. It returns whether they are new or confirmed, which uses up any confirmation.
 pub(super) fn check(
-    memory_dir: &Path,
+    (memory_dir, record): (&Path, &SeenRecord),
     digest: Digest,
     table: &PhenotypeTable,
     now: &Seen,
@@ -236,11 +236,10 @@ pub(super) fn check(
         return Ok(true);
     }
     let doubtful = |doubt| table.error(TableErrorKind::Doubtful(doubt));
-    let before = remembered::load::<Seen>(&memory_dir.join(SEEN_FILE)).map_err(|_| {
+    let before = record.load().map_err(|_| {
         doubtful("the site cannot read its record of the rows that it had. Check that the files are whole".into())
     })?;
-    let before = before.unwrap_or_default();
-    if before == *now {
+    if *before == *now {
         return Ok(false);
     }
     match &before.doubts(now, table, samples, withdrawn)[..] {
@@ -249,12 +248,9 @@ pub(super) fn check(
     }
 }
 
-/// Makes `seen` the state that later ones are compared with, which uses up any confirmation.
-pub(super) fn remember(memory_dir: &Path, seen: &Seen) -> Result<(), TableError> {
-    remembered::save(&memory_dir.join(SEEN_FILE), seen)?;
-    // A confirmation that cannot be removed can only confirm the same bytes again.
+/// Removes any confirmation. One that cannot be removed can only confirm the same bytes again.
+pub(super) fn remove_confirmation(memory_dir: &Path) {
     let _ = std::fs::remove_file(memory_dir.join(CONFIRMATION_FILE));
-    Ok(())
 }
 
 /// Records that the files with this `digest` are whole.

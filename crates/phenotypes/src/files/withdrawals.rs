@@ -225,6 +225,24 @@ impl WithdrawalList {
         Ok(withdrawn)
     }
 
+    /// Counts the people of `cohort` whom a `former` site remembers as withdrawn, and whom this one
+    /// would analyse. The former list itself may be gone.
+    ///
+    /// # Errors
+    ///
+    /// Fails if this list or either record cannot be read.
+    pub fn count_forgotten(
+        &self,
+        former: &Self,
+        cohort: GenotypedSamples,
+    ) -> Result<usize, TableError> {
+        let (record, decisions) = (Some(former.load()?), former.load_decisions());
+        let mut states = [State { record, decisions, ..State::default() }, State::default()];
+        self.refresh_state(&mut states[1])?;
+        let [before, now] = states.each_mut().map(|state| Withdrawn::new(state, cohort).flags);
+        Ok(before.into_iter().zip(now).filter(|&(before, now)| before && !now).count())
+    }
+
     /// Returns the entries about which the gateway is waiting for a decision, or warning.
     ///
     /// # Errors

@@ -13,11 +13,10 @@ use tokio::time::{sleep, timeout};
 
 use super::audit::AuditedSender;
 use super::{GatewayState, keeper, ledger_log};
+use crate::CHECK_INTERVAL;
 use crate::blocking::run_blocking;
 use crate::ledger_copy::{CopyError, Health};
 
-/// How often a sound store is checked.
-const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// How often a failing store is checked, and reported. A coordinator believes a report for a few
 /// seconds.
 const FAULT_INTERVAL: Duration = Duration::from_secs(1);

@@ -43,7 +43,7 @@ impl InputFiles {
     pub(super) fn new(settings: &Gateway) -> Self {
         let Gateway { phenotypes, withdrawn, history_dir, state_dir, .. } = settings;
         Self {
-            phenotypes: PhenotypeFiles::new(phenotypes, history_dir),
+            phenotypes: PhenotypeFiles::new(phenotypes, history_dir, state_dir),
             withdrawals: WithdrawalList::new(
                 withdrawn.as_deref(),
                 phenotypes,
@@ -236,13 +236,20 @@ pub(super) async fn stamp(site: &Arc<GatewayState>) -> Digest {
 }
 
 /// Reads the phenotypes once the genotypes are known, so that the site knows whom they list before
-/// anybody can cut the file short.
-pub(super) async fn read_at_start(site: Arc<GatewayState>) {
+/// anybody can cut the file short. It then keeps mending that record, and never returns.
+pub(super) async fn keep_record(site: Arc<GatewayState>) {
     let manifest = site.pool.manifest().await;
-    let read = move || site.inputs(&manifest).map(|inputs| inputs.warnings(&manifest));
+    let reader = site.clone();
+    let read = move || reader.inputs(&manifest).map(|inputs| inputs.warnings(&manifest));
     match run_blocking(read).await {
         Ok(warnings) => warnings.iter().for_each(|warning| tracing::warn!("{warning}")),
         Err(reason) => tracing::warn!("scans will wait for this site, because {reason}"),
+    }
+    loop {
+        tokio::time::sleep(crate::CHECK_INTERVAL).await;
+        let site = site.clone();
+        // The check of the ledger's copy reports a failure of this disk.
+        run_blocking(move || site.input_files.phenotypes.mend_record()).await.ok();
     }
 }
 

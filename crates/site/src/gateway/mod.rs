@@ -243,7 +243,7 @@ impl Gateway {
         tasks.spawn(copy_check::run(site.clone()));
         tasks.spawn(store_upkeep::run(site.clone(), scheduler));
         tasks.spawn(site.saved_rounds.clone().keep_sweeping());
-        tasks.spawn(inputs::read_at_start(site.clone()));
+        tasks.spawn(inputs::keep_record(site.clone()));
         tasks.spawn(inputs::watch_withdrawals(site.clone()));
         match membership::serve_coordinators(site, dialer).await {}
     }

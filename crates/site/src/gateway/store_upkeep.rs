@@ -1,5 +1,6 @@
 //! Imports the shared store while the gateway runs: at its start, if the store no longer opens, or if
-//! the charter pins a new panel model. Damage to single chunks is repaired by the worker pool.
+//! the charter pins a new panel model. Damage to single chunks is repaired by the worker pool,
+//! or by the scrub if no scan reads them.
 //!
 //! The gateway serves the ledger meanwhile, since the consortium's results may depend on this site's copy.
 
@@ -47,7 +48,8 @@ pub(super) async fn run(site: Arc<GatewayState>, worker_pool: impl Future<Output
     let Some(importer) = &site.settings.importer else { return worker_pool.await };
     let model = importer.panel_model();
     import_at_start(importer, &failure).await;
-    tokio::join!(biased; worker_pool, keep_store(&site, importer, model));
+    let scrub = importer.clone().keep_scrubbing();
+    tokio::join!(biased; worker_pool, keep_store(&site, importer, model), scrub);
 }
 
 /// Tries again and again to do what [`StoreImporter::import_if_stale`] does.

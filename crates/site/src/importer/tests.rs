@@ -234,6 +234,7 @@ fn a_new_batch_does_not_replace_a_removed_file_of_the_same_name() {
 fn a_damaged_record_does_not_forget_a_removed_file() {
     let site = Site::imported();
     site.remove("chr1.bed");
+    site.remove("store/imported-from");
     let record = fs::read_to_string(site.at("store/imported-files")).unwrap();
     for damaged in [format!("t{}", &record[1..]), String::new()] {
         site.write("store/imported-files", &damaged);
@@ -281,4 +282,69 @@ fn an_earlier_store_that_lacks_a_file_is_current_after_another_was_copied() {
     site.remove("chr1.bed");
     fs::File::open(site.at("chr2.bed")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
     assert_eq!(kept_state(&site.importer()), StoreState::Current, "only a date has changed");
+}
+
+impl Site {
+    fn flip(&self, name: &str, at: usize) {
+        let mut bytes = fs::read(self.at(name)).unwrap();
+        bytes[at] ^= 64;
+        fs::write(self.at(name), bytes).unwrap();
+    }
+
+    fn store_files(&self) -> Vec<(String, Vec<u8>)> {
+        let names = fs::read_dir(self.at("store")).unwrap().map(|entry| entry.unwrap().file_name());
+        let names = names.map(|name| format!("store/{}", name.display()));
+        let files = names.map(|name| (name.clone(), fs::read(self.at(&name)).unwrap()));
+        files.filter(|(_, bytes)| !bytes.is_empty()).collect()
+    }
+}
+
+#[test]
+fn no_flipped_bit_in_a_record_costs_the_only_copy_of_a_file() {
+    let site = Site::imported();
+    site.remove("chr1.bed");
+    for name in ["store/imported-files", "store/imported-from"] {
+        for at in 0..fs::read(site.at(name)).unwrap().len() {
+            site.flip(name, at);
+            assert_eq!(kept_state(&site.importer()), StoreState::Current, "byte {at} of {name}");
+            site.flip(name, at);
+        }
+    }
+    site.flip("store/imported-files", 0);
+    site.flip("store/imported-from", 50);
+    assert_irreplaceable(&site.importer(), "damaged");
+}
+
+#[test]
+fn another_batch_does_not_take_the_place_of_a_removed_file() {
+    for (first, has_moved) in [("chr*.bed", false), ("chr2.bed", false), ("chr*.bed", true)] {
+        let (mut site, batch) = (Site::imported(), Site::imported());
+        site.remove("chr1.bed");
+        batch.write("chr1.bed", "l\x1b\x01\0\0");
+        if has_moved {
+            let moved = Site(tempfile::tempdir().unwrap());
+            fs::rename(site.0.path(), moved.0.path()).unwrap();
+            site = moved;
+        }
+        let patterns = vec![site.at(first), batch.at("chr*.bed")];
+        let importer =
+            StoreImporter::new(patterns, site.at("list"), site.at("store"), Shard::WHOLE);
+        assert_irreplaceable(&importer, "chr1.bed does not exist");
+    }
+}
+
+#[test]
+fn the_scrub_mends_every_file_of_a_store() {
+    let (site, mut scrub) = (Site::imported(), scrub::Scrub::default());
+    let (importer, mut files) = (site.importer(), site.store_files());
+    // Mending the index renames the data file, so the index goes last.
+    files.sort();
+    let identity = importer.identity();
+    for (name, bytes) in files {
+        importer.scrub(&mut scrub).unwrap();
+        site.flip(&name, bytes.len() - 1);
+        importer.scrub(&mut scrub).unwrap();
+        assert!(importer.identity() == identity, "{name}");
+        assert!(name == "store/index" || fs::read(site.at(&name)).unwrap() == bytes, "{name}");
+    }
 }

@@ -128,7 +128,12 @@ impl Worker {
                 designs.lock().drop_spares();
             }
         };
-        tokio::join!(biased; serving, dropping_spares).0
+        let scrubbing = async {
+            if let Some(importer) = self.importer.clone() {
+                importer.keep_scrubbing().await;
+            }
+        };
+        tokio::join!(biased; serving, dropping_spares, scrubbing).0
     }
 
     /// Connects to the gateway, and answers its requests until the link fails. The `idle_tasks` go on
