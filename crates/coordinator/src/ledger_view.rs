@@ -137,8 +137,10 @@ pub(crate) struct ScanRegistry {
     /// The sequence number of the newest entry among `withdrawals`.
     pub last_withdrawal: u64,
     pub generation: LedgerGeneration,
-    /// The number of the term in which this generation was decided on.
-    pub decided_in: u64,
+    /// The sequence number of the entry that began this generation.
+    pub generation_start: u64,
+    /// When this generation was decided on, in milliseconds since 1970.
+    pub decided_ms: u64,
     /// The end of the sites' log, if this generation began by giving that up.
     pub given_up: Option<LedgerPosition>,
     /// A description of each accepted or possible loss, oldest first.

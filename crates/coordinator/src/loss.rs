@@ -39,8 +39,8 @@ pub(crate) struct DecidedLoss {
     pub lost_upto: u64,
     /// The end of the sites' log, if that is what is lost.
     pub given_up: Option<LedgerPosition>,
-    /// The number of the term that recorded this. What later terms publish is not given up.
-    pub term: u64,
+    /// The sites' time, in milliseconds since 1970. What is published later is not given up.
+    pub time_ms: u64,
 }
 
 impl DecidedLoss {
@@ -147,14 +147,14 @@ impl ScanRegistry {
         }
     }
 
-    /// Applies an earlier release's acceptance, which has no term but the approver's date.
+    /// Applies an earlier release's acceptance, which has only the approver's date.
     pub(crate) fn apply_accepted_loss(
         &mut self,
         sequence: u64,
         AcceptedLoss { acceptance, lost_upto }: &AcceptedLoss,
         charter: &CharterChain,
     ) {
-        (self.decided_in, self.given_up) =
+        (self.decided_ms, self.given_up) =
             (acceptance.body.generation.0.saturating_mul(1000), None);
         self.apply_loss(
             [sequence, *lost_upto],
@@ -167,10 +167,10 @@ impl ScanRegistry {
     pub(crate) fn apply_decided_loss(
         &mut self,
         sequence: u64,
-        DecidedLoss { decision, lost_upto, given_up, term }: &DecidedLoss,
+        DecidedLoss { decision, lost_upto, given_up, time_ms }: &DecidedLoss,
         charter: &CharterChain,
     ) {
-        (self.decided_in, self.given_up) = (*term, *given_up);
+        (self.decided_ms, self.given_up) = (*time_ms, *given_up);
         let approver = decision.past_analyst(charter).ok();
         self.apply_loss([sequence, *lost_upto], &decision.body.acceptance, approver);
     }
@@ -186,7 +186,7 @@ impl ScanRegistry {
             Some(_) => format!("another history of the ledger, which had {lost_upto} entries"),
             None => format!("ledger entries {sequence} to {} or later", sequence.max(lost_upto)),
         };
-        self.generation = *generation;
+        (self.generation, self.generation_start) = (*generation, sequence);
         let approver = approver.unwrap_or("an approver");
         self.record_loss(format!("{approver} accepted the loss of {what}: {reason}"));
     }

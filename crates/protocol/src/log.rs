@@ -94,6 +94,8 @@ pub enum Claim<'a> {
     Voters(Term, &'a Voters),
     /// The log is published up to this position.
     Published(WitnessedPosition),
+    /// A leader announced this position at this time, in milliseconds since 1970.
+    PublishedAt(WitnessedPosition, u64),
 }
 
 /// A coordinator's signature on a [`Claim`]. It covers the charter's first edition too, so it means
@@ -117,6 +119,7 @@ impl<'a> Claim<'a> {
             Self::Position(state.head),
             Self::Voters(state.accepted, &state.voters),
             Self::Published(WitnessedPosition::published_in(state)),
+            Self::PublishedAt(WitnessedPosition::published_in(state), state.published_ms),
         ];
         claims.retain(|claim| !claim.is_true_of_empty_log());
         claims
@@ -129,8 +132,8 @@ impl<'a> Claim<'a> {
             let generation = LedgerGeneration(store.term.generation);
             claims.push(Self::Position(end));
             claims.extend(store.voters.as_ref().map(|voters| Self::Voters(store.term, voters)));
-            claims
-                .push(Self::Published(WitnessedPosition { generation, position: store.published }));
+            let published = WitnessedPosition { generation, position: store.published };
+            claims.extend([Self::Published(published), Self::PublishedAt(published, store.now_ms)]);
         }
         claims.retain(|claim| !claim.is_true_of_empty_log());
         claims
@@ -142,6 +145,7 @@ impl<'a> Claim<'a> {
             Self::Position(position) => *position == LedgerPosition::default(),
             Self::Voters(_, voters) => **voters == Voters::default(),
             Self::Published(published) => *published == WitnessedPosition::default(),
+            Self::PublishedAt(_, time) => *time == 0,
         }
     }
 

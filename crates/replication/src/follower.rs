@@ -140,7 +140,7 @@ impl Follower {
         let mut state = SiteState { promised: store.term, ..self.state.clone() };
         if store.term.generation > state.generation {
             (state.generation, state.floor) = (store.term.generation, 0);
-            state.published = LedgerPosition::default();
+            (state.published, state.published_ms) = (LedgerPosition::default(), 0);
         }
         let (shared, end) = (piece[held - 1], piece[piece.len() - 1]);
         let is_whole = end.sequence >= store.required;
@@ -171,7 +171,7 @@ impl Follower {
             }
         }
         if store.published.sequence > published.sequence {
-            state.published = store.published;
+            (state.published, state.published_ms) = (store.published, store.now_ms);
         }
         state.floor = state.floor.max(store.published.sequence.min(end.sequence));
         Some(Write { state, keep })

@@ -43,6 +43,8 @@ pub struct Store {
     pub voters: Option<Voters>,
     /// The newest entry that this leader has published.
     pub published: LedgerPosition,
+    /// The leader's time, in milliseconds since 1970, which dates `published` if the site learns of it now.
+    pub now_ms: u64,
     /// Whether the site has stored the log in a round that counted.
     pub is_steady: bool,
 }

@@ -61,6 +61,9 @@ pub struct SiteState {
     /// The generation of `published` and `floor`. A later one makes both void.
     #[n(6)]
     pub generation: u64,
+    /// When the site was told of `published`, in milliseconds since 1970, or zero if that is not known.
+    #[cbor(n(7), default)]
+    pub published_ms: u64,
 }
 
 impl SiteState {

@@ -65,10 +65,12 @@ impl Replicator<'_> {
     /// Forgets what was read from the database, but not what it must contain.
     async fn reset_view(&self) {
         let (view, evidence) = (&self.coordinator.view, &self.coordinator.replication.evidence);
-        let (term, head) =
+        let (time_ms, head) =
             (self.coordinator.replication.term.load(SeqCst), Some(*view.head.borrow()));
-        evidence
-            .add(Publication { seen: view.reset().await, term, head }, "this coordinator".into());
+        evidence.add(
+            Publication { seen: view.reset().await, time_ms, head },
+            "this coordinator".into(),
+        );
         for state in self.links.states() {
             evidence.add(Publication::known_to(state), "a site".into());
         }
@@ -138,9 +140,12 @@ impl Replicator<'_> {
     /// Looks for a lost position at the sites that have come since the election.
     async fn rescue(&mut self, lost: WitnessedPosition) -> Result<(), LedgerError> {
         let (has_news, sites) = (std::mem::take(&mut self.links.has_news), self.links.alive());
-        // Only entries that nobody has seen may give way to it.
-        let keep =
-            self.coordinator.replication.evidence.known_entries(&self.coordinator.view).await?;
+        // Only entries that nobody has seen may give way to it. The approver has seen an acceptance.
+        let view = &self.coordinator.view;
+        let mut keep = self.coordinator.replication.evidence.known_entries(view).await?;
+        if view.witnessed_form(lost.position) == lost {
+            keep = keep.max(view.registry.borrow().generation_start);
+        }
         if has_news && self.refill(lost.position, &sites, keep).await? == Refill::Done {
             self.restart();
         } else if self.has_rivals() {

@@ -157,18 +157,23 @@ impl Replicator<'_> {
         let known = self.coordinator.replication.evidence.known_entries(view).await?;
         let seen = view.witnessed_form(view.position_at(known).await?);
         // A restored backup has no term, so nothing shows that it is older than any decision.
-        let term = match view.ledger.term().await? {
+        let mut time_ms = match view.ledger.term().await? {
             0 => self.leader.term().unwrap_or_default().number,
             term => term,
         };
-        Ok(Publication { seen, term, head: Some(*view.head.borrow()) })
+        for state in self.links.states().filter(|state| state.generation == seen.generation.0) {
+            if view.has_position(state.published).await? {
+                time_ms = time_ms.max(state.published_ms);
+            }
+        }
+        Ok(Publication { seen, time_ms, head: Some(*view.head.borrow()) })
     }
 
     /// Returns whether a site's log has a decision that can be later than `own`. Only that log says
     /// whether it is, so `own` must be kept as evidence.
     pub(super) fn may_be_given_up(&self, own: Publication) -> bool {
         let mut terms = self.links.states().map(|state| state.accepted);
-        terms.any(|term| term.generation > own.seen.generation.0 && term.number > own.term)
+        terms.any(|term| term.generation > own.seen.generation.0 && term.number > own.time_ms)
     }
 
     /// Stops serving, and leaves the database as it is, until an approver has chosen a history.
@@ -267,8 +272,10 @@ impl Replicator<'_> {
         given_up: Option<LedgerPosition>,
     ) -> Result<(), LedgerError> {
         let elected = self.leader.term().unwrap_or_default().number;
-        let term = self.coordinator.view.ledger.term().await?.max(elected);
-        self.append_loss(DecidedLoss { decision, lost_upto, given_up, term }.entry()).await
+        // Clocks may have been ahead, and what is known now must not pass for later.
+        let known = self.links.states().map(|state| state.published_ms).fold(elected, u64::max);
+        let time_ms = self.coordinator.view.ledger.term().await?.max(known);
+        self.append_loss(DecidedLoss { decision, lost_upto, given_up, time_ms }.entry()).await
     }
 
     async fn append_loss(&self, entry: Entry) -> Result<(), LedgerError> {

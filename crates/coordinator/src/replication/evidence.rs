@@ -5,8 +5,8 @@
 //! site is given the position, so that no other coordinator serves that ledger, nor this one after a
 //! restart.
 //!
-//! An acceptance gives up only what earlier terms published. If every disk goes back to before it, later
-//! terms publish in the old generation again, and only another acceptance can give that up.
+//! An acceptance gives up only what was published before it. Sites that it skipped, or whose disks went
+//! back, can go on publishing in the old generation, and only another acceptance can give that up.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
@@ -32,8 +32,8 @@ type Testimony = (Publication, String, Option<Proof>);
 #[derive(Clone, Copy, Default)]
 pub(super) struct Publication {
     pub seen: WitnessedPosition,
-    /// The number of the last term that led with that log, or zero if it is not known.
-    pub term: u64,
+    /// A time, in milliseconds since 1970, at which a leader still had that log, or zero.
+    pub time_ms: u64,
     /// The end of that log.
     pub head: Option<LedgerPosition>,
 }
@@ -41,10 +41,11 @@ pub(super) struct Publication {
 impl Publication {
     /// Returns the newest one that a site with this state knows.
     pub(super) fn known_to(state: &SiteState) -> Self {
-        // A term of another generation would let a site pass off a void position as a later one.
-        let is_dated = state.accepted.generation == state.generation;
-        let term = if is_dated { state.accepted.number } else { 0 };
-        Self { seen: WitnessedPosition::published_in(state), term, head: Some(state.head) }
+        Self {
+            seen: WitnessedPosition::published_in(state),
+            time_ms: state.published_ms,
+            head: Some(state.head),
+        }
     }
 }
 
@@ -74,7 +75,7 @@ impl Evidence {
     fn insert(&self, known: Publication, witness: String, proof: Option<Proof>) {
         let mut unsettled = lock(&self.unsettled);
         let (kept, ..) = unsettled.entry(key(known.seen)).or_insert((known, witness, proof));
-        if known.term > kept.term {
+        if known.time_ms > kept.time_ms {
             *kept = known;
         }
         if unsettled.len() > MAX_POSITIONS {
@@ -173,7 +174,7 @@ impl LedgerView {
         let registry = self.registry.borrow();
         let is_named = known.head.is_some() && known.head == registry.given_up;
         known.seen.generation < registry.generation
-            && (known.term <= registry.decided_in || is_named)
+            && (known.time_ms <= registry.decided_ms || is_named)
     }
 
     /// Returns whether the ledger has `known`, or gives it up.

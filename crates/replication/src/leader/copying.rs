@@ -250,7 +250,7 @@ impl Copying {
     }
 
     /// Returns the next piece for a site, unless it has everything and there is nothing to tell it.
-    pub(super) fn request(&self, link: &Link, has_news: bool) -> Option<Store> {
+    pub(super) fn request(&self, link: &Link, has_news: bool, now_ms: u64) -> Option<Store> {
         let (progress, sent) = (link.progress.as_ref()?, link.sent.as_ref()?);
         let published = self.published.unwrap_or_default();
         let has_voters = progress.voters_version() == Some(self.voters.version);
@@ -267,6 +267,7 @@ impl Copying {
             required: self.required,
             voters: (!has_voters).then(|| self.voters.clone()),
             published,
+            now_ms,
             is_steady: link.is_steady,
         })
     }

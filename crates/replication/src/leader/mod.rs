@@ -294,7 +294,7 @@ impl Leader {
                     link.sent.as_ref().and_then(|_| promise(copying.term))
                 }
                 Phase::Leading(copying) if is_verified && link.progress.is_some() => {
-                    copying.request(link, has_news).map(RequestBody::Store)
+                    copying.request(link, has_news, self.now_ms).map(RequestBody::Store)
                 }
                 Phase::Leading(copying) => promise(copying.term),
                 Phase::Resigned(_) => has_news.then_some(RequestBody::Probe),

@@ -119,6 +119,7 @@ fn a_made_up_ledger_position_or_term_stops_the_ledger_only_until_its_loss_is_acc
             required: u64::MAX,
             voters: None,
             published: position,
+            now_ms: u64::MAX,
             is_steady: true,
         };
         let last = Term { generation: u64::MAX, number: u64::MAX, nonce: u64::MAX };

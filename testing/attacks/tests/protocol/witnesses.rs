@@ -374,6 +374,37 @@ fn without_most_sites_an_acceptance_is_confirmed_only_once_all_the_others_have_i
 }
 
 #[test]
+fn an_acceptance_gives_up_only_what_the_skipped_sites_published_before_it() {
+    for is_later in [false, true] {
+        run(None, async {
+            let at = |seconds| ScriptedFollower { clock: Some(seconds), ..caught_up() };
+            let mut majority = Witnessing::new();
+            let skipped = majority.connect(&SITES[2..], at(1000), Disk::Saves).await;
+            let publish = async |key: &str| {
+                let entry = Entry::Document { key: key.into(), body: vec![1] };
+                majority.ledger.append(None, vec![entry]).await.unwrap();
+                sleep(SETTLING_TIME).await;
+                assert!(majority.is_witnessed().await);
+            };
+            publish("before").await;
+
+            let mut minority = Witnessing::start(Testbed::without_admission(), &SITES[2..]);
+            minority.connect(&SITES[..2], at(1100), Disk::Saves).await;
+            minority.testbed.analyst("approver").accept_loss(loss_at(1100)).await.unwrap();
+            sleep(Duration::from_secs(200)).await;
+            if is_later {
+                publish("after").await;
+            }
+            let returning = skipped.lock().unwrap().clone();
+            let head = returning.state().head;
+            let returned = minority.connect(&SITES[5..], returning, Disk::Saves).await;
+            assert_eq!(minority.reports_a_rollback().await, is_later);
+            assert_eq!(returned.lock().unwrap().state().head == head, is_later);
+        });
+    }
+}
+
+#[test]
 fn the_history_to_keep_is_signed_with_the_acceptance() {
     run(None, async {
         let mut witnessing = Witnessing::new();
