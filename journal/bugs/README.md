@@ -758,6 +758,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A withdrawal that joined a comment, a header or a note was ignored](withdrawal-joins-comment.md)
 - [A line with two ids withdrew only the second](withdrawal-line-misread.md)
 - [`site init` left the documented withdrawal list unread](withdrawal-list-not-read.md)
+- [Somebody who withdrew was analysed under another spelling of the id](withdrawal-misses-second-sample.md)
 - [A withdrawal does not end a scan that waits for another site](withdrawal-misses-waiting-scan.md)
 - [A withdrawal that matched nobody only warned, or was forgotten](withdrawal-unmatched-only-warns.md)
 - [A withdrawn person's line can fail a scan](withdrawn-line-fails-scan.md)

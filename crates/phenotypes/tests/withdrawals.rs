@@ -157,6 +157,27 @@ fn an_entry_that_stops_matching_needs_a_confirmation() {
 }
 
 #[test]
+fn an_entry_withdraws_a_person_under_each_spelling_of_the_id() {
+    for (entry, samples, families, is_one_person) in [
+        ("p p", ["p_p", "p"], ["", "p"], true),
+        ("f p", ["f_p", "p"], ["", "f"], true),
+        ("p", ["p", "0_p"], ["f", ""], true),
+        ("0_p", ["0_p", "p_p"], ["", ""], true),
+        ("1234", ["1234", "001234"], ["", ""], true),
+        ("001234", ["001234", "1234"], ["", ""], true),
+        ("12", ["12", "0012_0012"], ["", ""], true),
+        ("f p", ["p", "g_p"], ["f", ""], false),
+        ("1 1", ["1_1", "2_1"], ["", ""], false),
+        ("f 7", ["7", "007"], ["f", "g"], false),
+    ] {
+        let expected = if is_one_person { vec![0, 1] } else { vec![0] };
+        let site = Site::new();
+        fs::write(site.path("data/withdrawn.txt"), entry).unwrap();
+        assert_eq!(site.read(&samples, &families), Some((expected, is_one_person)), "{samples:?}");
+    }
+}
+
+#[test]
 fn a_new_sample_does_not_take_an_entry_over() {
     let site = Site::new();
     assert_eq!(site.write("600\n"), Some((vec![4], false)));

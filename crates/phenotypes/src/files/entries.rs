@@ -60,6 +60,35 @@ pub(super) struct Named {
     pub mentioned: BTreeSet<usize>,
 }
 
+/// One way to read a sample's id as an FID and an IID.
+struct IdReading<'a> {
+    family: &'a str,
+    id: &'a str,
+    /// Whether both are parts of the sample's IID.
+    is_joined: bool,
+}
+
+impl IdReading<'_> {
+    /// Returns the FID, unless it only stands for having none.
+    fn real_family(&self) -> Option<&str> {
+        Some(without_zeros(self.family))
+            .filter(|it| !it.is_empty() && *it != without_zeros(self.id))
+    }
+
+    /// Returns whether both can be one person. `1_1` and `2_1` cannot, as pedigrees are numbered so.
+    fn may_be(&self, other: &Self) -> bool {
+        without_zeros(self.id) == without_zeros(other.id)
+            && match (self.real_family(), other.real_family()) {
+                (Some(_), None) | (None, Some(_)) => !(self.is_joined && other.is_joined),
+                (own, theirs) => own == theirs,
+            }
+    }
+}
+
+fn without_zeros(id: &str) -> &str {
+    as_number(id).unwrap_or(id)
+}
+
 /// Finds the samples that an entry names. Where it is in doubt, it errs towards withdrawing.
 pub(super) struct SampleIndex<'a> {
     cohort: GenotypedSamples<'a>,
@@ -78,7 +107,8 @@ impl<'a> SampleIndex<'a> {
             index.by_id.entry(id).or_default().push(sample);
             // A lone 0 is PLINK's FID for no family, and never the IID in `FID_IID`.
             let ends = id.match_indices('_').map(|(at, _)| &id[at + 1..]).filter(|&end| end != "0");
-            for alias in ends.chain(as_number(id)) {
+            let numbers = ends.clone().chain([id]).filter_map(as_number);
+            for alias in BTreeSet::from_iter(ends.chain(numbers)) {
                 index.by_alias.entry(alias).or_default().push(sample);
             }
         }
@@ -160,6 +190,28 @@ impl<'a> SampleIndex<'a> {
         }
         named.mentioned = self.mentioned_in(notes);
         named
+    }
+
+    /// Returns the samples whose id is another spelling of this one's, as a number or as `FID_IID`. Two
+    /// batches can have one person under both, and either sample can get that person's phenotypes.
+    pub(super) fn other_spellings_of(&self, sample: usize) -> BTreeSet<usize> {
+        let own = self.readings_of(sample);
+        let is_same = |other: &usize| {
+            let theirs = self.readings_of(*other);
+            theirs[0].id != own[0].id
+                && theirs.iter().any(|reading| own.iter().any(|it| it.may_be(reading)))
+        };
+        let keys = own.iter().flat_map(|reading| [reading.id, without_zeros(reading.id)]);
+        let candidates = keys.flat_map(|key| [self.by_id.get(key), self.by_alias.get(key)]);
+        candidates.flatten().flatten().copied().filter(is_same).collect()
+    }
+
+    /// Returns a sample's id as it is, and then as `FID_IID` for each of its underscores.
+    fn readings_of(&self, sample: usize) -> Vec<IdReading<'a>> {
+        let (family, id) = split_id(&self.cohort.samples[sample], self.cohort.families.get(sample));
+        let split = |(at, _)| IdReading { family: &id[..at], id: &id[at + 1..], is_joined: true };
+        let whole = IdReading { family, id, is_joined: false };
+        [whole].into_iter().chain(id.match_indices('_').map(split)).collect()
     }
 
     /// Returns the samples that have exactly these IIDs.

@@ -44,6 +44,9 @@ impl Withdrawn {
                 entries.iter().filter(|(t, entry)| !decisions.has_forgotten(t, entry))
             {
                 let mut named = index.named_by(text);
+                for sample in named.samples.clone() {
+                    named.samples.extend(index.other_spellings_of(sample));
+                }
                 let ids = named.samples.iter().map(|&sample| &cohort.samples[sample]);
                 let other_ids =
                     &mut record.entries.get_mut(text).expect("it was just listed").other_ids;
