@@ -121,6 +121,8 @@ def test_an_earlier_acceptance_does_not_give_up_a_later_history(tmp_path, databa
         wait_until_uploaded(cluster := fork.cluster)
         if database == "kept":
             swap_the_disk(fork)
+            # Before the site reports its log, it shows the position whose loss was accepted there.
+            until(lambda: "two histories" in cluster.refusal(), "the site's report")
         else:
             stop_coordinator(cluster)
             shutil.rmtree(cluster.state / "ledger")

@@ -18,6 +18,8 @@ use crate::{LedgerError, LedgerRecord, Location, RecordFilter, Result};
 
 /// The amount of data from which the time limit of a statement that reads a whole table is derived.
 const WHOLE_TABLE_BYTES: usize = 1 << 31;
+/// The amount of data that allows as much time as the look-up of one row. The value is a choice.
+const LOOKUP_BYTES: usize = 100;
 
 /// A read-only connection to the primary or to a replica.
 #[derive(Clone)]
@@ -124,8 +126,9 @@ impl CopyReader for PostgresCopy {
     async fn check_structure(&self) -> Result<()> {
         self.connection.row("SELECT version FROM cofit.watermark", &[], 0).await?;
         for index in INDEXES.iter().filter(|it| self.has_digests || it.table != "body_digests") {
-            let sql = format!("SELECT pg_relation_size('cofit.{}')", index.table);
-            let bytes = count(&self.connection.row(&sql, &[], 0).await?, 0)? as usize;
+            let sql = format!("SELECT count(*) FROM cofit.{}", index.table);
+            let rows = count(&self.connection.row(&sql, &[], WHOLE_TABLE_BYTES).await?, 0)?;
+            let bytes = rows as usize * LOOKUP_BYTES;
             self.connection.script(&index.check(), bytes.max(WHOLE_TABLE_BYTES)).await?;
         }
         Ok(())
