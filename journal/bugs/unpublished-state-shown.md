@@ -14,4 +14,5 @@ A rejection of a submission, a cancel or an approval waits until the events befo
 
 **Cost.** While most sites are away, `scan wait` goes on waiting after the site timeout, and says why. The scans' states take twice the memory, but their requests are shared.
 
-**Test.** `tests/faults/test_unpublished_state.py`, `test_repeated_approval.py`, and the simulation with `--former-primary`.
+**Test.** `tests/faults/test_unpublished_state.py`, `test_repeated_approval.py`, and the simulation with `--former-primary`, of whose first 48 schedules six fail
+if recorded state is shown.
