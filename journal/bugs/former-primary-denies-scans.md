@@ -17,6 +17,7 @@ verdict that the ledger was rolled back. The commits, the timers and the wait at
 **Options that failed.** Requiring heartbeats from half of the sites is not enough: a leader publishes with seven of 14, while a stale coordinator hears the other seven.
 
 **Cost.** With several coordinators, a request takes a round trip to the sites, and adds a line to each audit log. Simultaneous requests share one round, and pages of
-rows need none. Nothing is answered while most sites are away. The only coordinator of a charter asks nobody, so it must be stopped before a replacement starts.
+rows need none. Nothing is answered while most sites are away or, having restarted, do not count yet. `cofit doctor` and `cofit_ledger_ok` show that.
+The only coordinator of a charter asks nobody, so it must be stopped before a replacement starts.
 
 **Test.** `tests/faults/test_former_primary.py`, and the simulation with `--former-primary`. Its first 300 schedules pass, and 24 of the first 48 fail without the round.

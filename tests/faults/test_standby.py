@@ -42,24 +42,6 @@ def test_it_finishes_the_scans_of_a_destroyed_leader_and_serves_the_same_rows(cl
     assert cluster.results(unfinished).read_bytes() == later
 
 
-def has_entries_of(cluster, name, scan):
-    """Whether a coordinator's database lists the scan's batches, with or without their rows."""
-    file = (
-        cluster.config(name).parent / settings_of(cluster.config(name))["ledger"] / "ledger.sqlite"
-    )
-    with suppress(sqlite3.Error), closing(sqlite3.connect(f"file:{file}?mode=ro", uri=True)) as db:
-        return db.execute("SELECT 1 FROM entries WHERE name = ?", [scan]).fetchone()
-
-
-def test_it_follows_the_published_log_before_it_takes_over(cluster):
-    for model in (HEIGHT, DISEASE):
-        scan = cluster.finish(*model)
-        until(lambda scan=scan: has_entries_of(cluster, STANDBY, scan), "the standby to follow")
-    rows = cluster.unseen_rows(scan)
-    cluster.kill(HUB)
-    assert cluster.results(scan).read_bytes() == rows
-
-
 @pytest.mark.parametrize("is_behind", [True, False], ids=["behind", "up to date"])
 def test_with_a_full_disk_it_leaves_the_lead_to_the_other(cluster, tmp_path, is_behind):
     with mounted(tmp_path / "disk", "-t", "tmpfs", "-o", "size=16m", "tmpfs") as disk:
@@ -67,8 +49,10 @@ def test_with_a_full_disk_it_leaves_the_lead_to_the_other(cluster, tmp_path, is_
             cluster.kill(STANDBY)
             scan = cluster.finish(*HEIGHT)
             amend(cluster.config(STANDBY), ledger=disk / "ledger")
+            cluster.ledger("restore", cluster.backup(), at=disk / "ledger", check=True)
+            starts = cluster.log(STANDBY).count("serving the web page")
             cluster.start(STANDBY)
-            until(lambda: has_entries_of(cluster, STANDBY, scan), "the standby to follow")
+            until(lambda: cluster.log(STANDBY).count("serving the web page") > starts, "its start")
             with closing(sqlite3.connect(disk / "ledger/ledger.sqlite", timeout=60)) as db:
                 db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
             with suppress(OSError):
@@ -85,6 +69,16 @@ def test_with_a_full_disk_it_leaves_the_lead_to_the_other(cluster, tmp_path, is_
             cluster.wait(until(submit, "a coordinator with room"))
         finally:
             cluster.kill(STANDBY)
+
+
+def test_the_doctor_fails_while_too_few_sites_count_to_confirm_an_answer(cluster):
+    cluster.finish(*HEIGHT)
+    cluster.stop(STANDBY, "site03-gateway", "site02-gateway")
+    cluster.start("site02-gateway")
+    said = lambda: cluster.run("doctor", check=False).stdout
+    until(lambda: "not ready: site02,site03" in said(), "the doctor to name both sites")
+    cluster.start("site03-gateway")
+    cluster.run("scan", "list")
 
 
 def test_a_backup_of_a_former_leader_fails_until_it_leads_again(cluster, tmp_path):

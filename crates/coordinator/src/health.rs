@@ -84,7 +84,10 @@ impl Coordinator {
 
     fn ledger_error(&self) -> Option<String> {
         match &*self.view.status.borrow() {
-            LedgerStatus::Verified => self.view.write_error(),
+            LedgerStatus::Verified => self
+                .view
+                .write_error()
+                .or_else(|| Some(format!("it {}", self.replication.cut_off()?))),
             LedgerStatus::Unverified => Some(format!("it {}", self.replication.obstacle())),
             LedgerStatus::Invalid(reason) => Some(reason.clone()),
         }

@@ -89,9 +89,6 @@ impl Replicator<'_> {
                 self.adopt_log(self.links.in_newest_generation(head), &holders).await
             }
             (Status::Leading | Status::Behind { .. }, Some(lost)) => self.rescue(lost).await,
-            (Status::Standby { best: Some(_), published }, None) => {
-                self.follow_log(published).await
-            }
             _ => Ok(()),
         }
     }

@@ -141,16 +141,6 @@ impl Links {
         self.names.keys().filter(|site| self.get(site).is_some_and(is_alive)).cloned().collect()
     }
 
-    /// Returns the live sites whose logs had this published entry when they last reported.
-    pub(super) fn holding(&self, published: LedgerPosition) -> SiteSet {
-        let state = |site| self.get(site).and_then(|link| link.state.as_ref());
-        let alive = self.alive();
-        let holders = alive
-            .iter()
-            .filter(|&site| state(site).is_some_and(|it| it.floor >= published.sequence));
-        holders.cloned().collect()
-    }
-
     /// Returns whether any of `sites` has reported on its present link.
     pub(super) fn has_reported(&self, sites: &SiteSet) -> bool {
         sites

@@ -9,7 +9,6 @@
 //! - `reading` asks the sites before each answer whether another coordinator has published more;
 //! - `adoption` takes up the elected log, and sets aside a database that is forked or damaged;
 //! - `refilling` fetches the entries that the database lacks, from the `sources` that have them;
-//! - `following` does so all the time for a standby;
 //! - `yielding` gives up the lead while the database hangs or is full;
 //! - `decision` carries out an approver's decision to give up published entries;
 //! - `sharing` finds the coordinators that use the same database;
@@ -18,7 +17,6 @@
 mod adoption;
 mod decision;
 mod evidence;
-mod following;
 mod links;
 mod reading;
 mod refilling;
@@ -95,6 +93,8 @@ pub(crate) struct Summary {
     pub lagging: SiteSet,
     /// The voters that lack some of the published entries, or do not count yet.
     pub catching_up: SiteSet,
+    /// Since when too few sites have counted to confirm an answer, and those that do not.
+    cut_off: Option<(Instant, SiteSet)>,
 }
 
 impl Replication {
@@ -153,7 +153,6 @@ struct Replicator<'a> {
     sharers: Sharers,
     next_round: Instant,
     next_recheck: Instant,
-    next_follow: Instant,
     next_offer: Instant,
     patience: Patience,
 }
@@ -181,7 +180,6 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
         sharers: Sharers::new(&coordinator),
         next_round: now,
         next_recheck: now,
-        next_follow: now,
         next_offer: now,
         patience: Patience::default(),
     };
@@ -235,6 +233,7 @@ impl Replicator<'_> {
             Err(_) => return self.wait_for_database().await,
         }
         self.summarise();
+        self.note_if_cut_off();
         self.yield_if_full();
         self.coordinator.completions.announce(self.coordinator);
         // This precedes giving up the lead, so the sites tell the next leader before they report.

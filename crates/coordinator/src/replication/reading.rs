@@ -9,9 +9,9 @@ use cofit_ledger::LedgerError;
 use cofit_protocol::analyst::RequestError;
 use cofit_replication::ReadRound;
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
-use super::{Replicator, WAITING};
+use super::{Replication, Replicator, WAITING};
 use crate::ledger_view::LedgerStatus;
 use crate::{Coordinator, lock};
 
@@ -44,12 +44,37 @@ impl Coordinator {
         lock(&replication.readers).push(reader);
         replication.wake.notify_one();
         let outcome = timeout(MAX_READ_WAIT, outcome).await.ok().and_then(Result::ok);
-        let outcome = outcome.unwrap_or_else(|| Err(replication.obstacle()));
+        let outcome = outcome.unwrap_or_else(|| {
+            Err(replication.cut_off().unwrap_or_else(|| replication.obstacle()))
+        });
         outcome.map_err(|obstacle| RequestError::Unavailable(format!("the coordinator {obstacle}")))
     }
 }
 
+impl Replication {
+    /// Says why no answer has been possible for a while, in words that follow "the coordinator".
+    pub(crate) fn cut_off(&self) -> Option<String> {
+        let (_, sites) = self.summary().cut_off.filter(|(at, _)| at.elapsed() > MAX_READ_WAIT)?;
+        Some(format!(
+            "{WAITING}; not ready: {sites}. A restarted site counts only once enough others do"
+        ))
+    }
+}
+
 impl Replicator<'_> {
+    /// Notes whether enough sites count for a round, so that an idle coordinator's health shows it.
+    pub(super) fn note_if_cut_off(&self) {
+        let (leader, alive) = (&self.leader, self.links.alive());
+        let is_steady = |site: &_| alive.contains(site).then(|| leader.is_steady(site));
+        let is_cut_off = self.has_rivals() && !leader.may_read_with(is_steady);
+        let cut_off = &mut lock(&self.coordinator.replication.summary).cut_off;
+        let since = cut_off.as_ref().map_or_else(Instant::now, |&(at, _)| at);
+        *cut_off = is_cut_off.then(|| {
+            let voters = leader.voters().all();
+            (since, voters.iter().filter(|&site| is_steady(site) != Some(true)).cloned().collect())
+        });
+    }
+
     /// Starts one round for all the requests that have arrived since the last.
     pub(super) fn start_reads(&mut self) {
         self.reads.retain(|read| !read.readers.iter().all(Reader::is_closed));
@@ -80,7 +105,9 @@ impl Replicator<'_> {
                 }
                 _ if !is_verified && !has_loss => Err(replication.obstacle()),
                 Some(at) if at.sequence <= published && view.has_position(at).await? => Ok(()),
-                _ if self.leader.may_read_with(&alive) => continue,
+                _ if self.leader.may_read_with(|site| alive.contains(site).then_some(true)) => {
+                    continue;
+                }
                 _ => {
                     let voters = self.leader.voters().all();
                     let away = SiteSet::from_iter(voters.difference(&alive).cloned());

@@ -19,7 +19,7 @@ use crate::ledger_view::LedgerStatus;
 
 /// How long a site may take over one piece: first briefly, and then for long enough to send the
 /// largest entry at 1 Mbit/s.
-pub(super) const FETCH_LIMITS: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(300)];
+const FETCH_LIMITS: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(300)];
 /// The most bytes of fetched entries that wait in memory until the whole log has been checked. The
 /// rest is fetched again afterwards.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
@@ -81,8 +81,7 @@ impl Replicator<'_> {
         Ok(Refill::Failed)
     }
 
-    /// Makes one attempt at what [`Self::refill`] does.
-    pub(super) async fn refill_from(
+    async fn refill_from(
         &mut self,
         sources: &Sources,
         target: LedgerPosition,

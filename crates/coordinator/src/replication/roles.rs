@@ -86,7 +86,8 @@ impl Replicator<'_> {
     /// published, if enough sites have reported to know one.
     async fn act_as_standby(&mut self, best: Option<LedgerPosition>) -> Result<(), LedgerError> {
         let view = &self.coordinator.view;
-        if self.sharers.include_another() && !self.has_leaders_term().await? {
+        let accepted = self.links.states().map(|state| state.accepted).max().unwrap_or_default();
+        if self.sharers.include_another() && view.ledger.term().await? < accepted.number {
             // The leader may have moved to another database.
             self.sharers = Sharers::new(self.coordinator);
         }
@@ -105,7 +106,7 @@ impl Replicator<'_> {
 
     /// Marks a database that lacks a published entry, so that a backup of it fails until somebody leads
     /// with it.
-    pub(super) async fn mark_as_behind(&mut self) -> Result<(), LedgerError> {
+    async fn mark_as_behind(&mut self) -> Result<(), LedgerError> {
         let view = &self.coordinator.view;
         let state = Some((view.resets(), view.ledger.term().await?));
         if self.marked_at != state {

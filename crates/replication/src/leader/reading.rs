@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use cofit_core::{LedgerPosition, SiteName, SiteSet};
+use cofit_core::{LedgerPosition, SiteName};
 
 use super::{Leader, Phase, election};
 use crate::voters::Quorum;
@@ -60,9 +60,8 @@ impl Leader {
             .then(|| election::best_head(states()))
     }
 
-    /// Returns whether the replies of `sites` could complete a [`ReadRound`].
-    pub fn may_read_with(&self, sites: &SiteSet) -> bool {
-        let is_steady = |site: &SiteName| sites.contains(site).then_some(true);
+    /// Returns whether some sites could complete a [`ReadRound`]. `is_steady` gives `None` for the others.
+    pub fn may_read_with(&self, is_steady: impl Fn(&SiteName) -> Option<bool>) -> bool {
         match &self.phase {
             Phase::Leading(copying) => copying.is_followed(is_steady),
             _ => self.voters().reach(Quorum::Promises, is_steady),
