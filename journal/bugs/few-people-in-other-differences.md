@@ -16,6 +16,7 @@ single out because it has fewer people than the history has sets.
 Their difference must then be of ten people, and pass the share check. That includes the cases whom a filter or a covariate leaves out, and [ranks on nearly equal covariates](../review-of-formulas-and-ranks.md#a-leak-through-ranks).
 A person counts only with a tenth of the site's largest difference, or with half of their own value. Somebody who is left out weighs the site's mean square, since the total of real squares could show their value.
 A repeat is exempt only on variants that were scanned before, so an approved look-up releases no others.
+Scans whose people differ in a few, with an approval of that distance, are not held again. At first they were, which a fault test of approvals caught.
 
 Combinations of three traits, rescaled traits and covariates with different names remain open, as do the combinations of sets above.
 

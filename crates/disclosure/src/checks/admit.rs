@@ -112,7 +112,8 @@ pub async fn admit(
             sum,
             |mut sum| async move { find_exposures(job, pairs, weighed.clone(), &mut sum).await },
             |mut sum| async move {
-                versions::isolating(job, pairs, weighed, evaluator, &mut sum).await
+                versions::isolating(job, pairs, weighed, approved_distances, evaluator, &mut sum)
+                    .await
             },
         )
         .await

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cofit_core::SecureSum;
 use rayon::prelude::*;
 
+use super::approval::Check;
 use super::column::Role;
 use super::column_difference::{are_alike, differing_people};
 use super::coverage::repeated_entries;
@@ -50,6 +51,7 @@ pub(crate) async fn isolating(
     job: &CheckJob<'_>,
     pairs: &Pairs,
     columns: &[usize],
+    approved_distances: &BTreeSet<usize>,
     evaluator: &Evaluator<'_>,
     sum: &mut impl SecureSum,
 ) -> IsolatingVersions {
@@ -63,11 +65,15 @@ pub(crate) async fn isolating(
         return found;
     }
     let measured = versions.par_iter().map(|it| measure(job, evaluator, it.pair));
-    let (people, weights): (Vec<i64>, Vec<f64>) = measured.unzip();
+    let (mut people, weights): (Vec<i64>, Vec<f64>) = measured.unzip();
     let (mut weighed, mut mine) = (Vec::new(), Vec::new());
-    for ((version, people), weight) in versions.iter().zip(sum.sum_i64(people).await).zip(weights) {
-        let is_few = (1..MIN_DIFFERING_PEOPLE as i64).contains(&people);
-        if is_few || version.is_evident && version.is_lost {
+    let approved = |it: &Version| approved_people(job, evaluator, approved_distances, it.pair);
+    people.extend(versions.iter().map(approved));
+    let totals = sum.sum_i64(people).await;
+    let are_few = |at: usize| (1..MIN_DIFFERING_PEOPLE as i64).contains(&totals[at]);
+    let unapproved = versions.iter().zip(weights).enumerate();
+    for (at, (version, weight)) in unapproved.filter(|it| !are_few(versions.len() + it.0)) {
+        if are_few(at) || version.is_evident && version.is_lost {
             found.few_people.insert(version.pair);
         } else if version.is_evident && job.columns[version.pair.0].spec.role == Role::Outcome {
             weighed.push(version.pair);
@@ -79,6 +85,33 @@ pub(crate) async fn isolating(
         found.few_sites = dominated.filter(|it| it.1).map(|it| it.0).collect();
     }
     found
+}
+
+/// Counts the people here whom only one scan of a pair analyses, if the distance of either set has been
+/// approved, and otherwise returns enough. If those are few in all, the approver has seen that already.
+fn approved_people(
+    job: &CheckJob,
+    evaluator: &Evaluator,
+    approved_distances: &BTreeSet<usize>,
+    (column, target): Pair,
+) -> i64 {
+    let is_approved = |&set: &Target| match set {
+        Target::Zero => false,
+        Target::Entry(at) => job.view.entries[at].entry.standing.voters.is_none(),
+        Target::Column(at) => {
+            approved_distances.contains(&at)
+                || job
+                    .scan_of(at)
+                    .is_some_and(|it| it.is_exempt_from(Check::Distance, job.spec_of(set)))
+        }
+    };
+    let count = || {
+        let sets = [Target::Column(job.people_of(column)), job.people_in(target)?];
+        let sets = sets.iter().any(is_approved).then_some(sets)?;
+        let [ours, theirs] = sets.map(|set| evaluator.stored(job.stored_digest(set)?));
+        Some(differing_people(&ours?, &theirs?).take(MIN_DIFFERING_PEOPLE).count())
+    };
+    count().unwrap_or(MIN_DIFFERING_PEOPLE) as i64
 }
 
 /// A pair of columns that may be versions of one.

@@ -155,3 +155,11 @@ fn a_consent_ends_once_an_edit_comes_near_the_people_who_were_scanned() {
     network.rebuild(&[]);
     assert!(network.check(&Model::of("q")).starts_with("pair who is analysed"));
 }
+
+#[test]
+fn one_approval_releases_a_trait_without_three_of_its_people() {
+    let mut network = near_traits(0);
+    (0..3).for_each(|site| network.column(site, "q")[0] = f64::NAN);
+    assert_eq!(network.check(&Model::of("p")), "admitted");
+    assert_eq!(network.approve(&Model::of("q")), "admitted");
+}
