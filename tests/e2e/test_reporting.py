@@ -78,11 +78,11 @@ def test_a_pseudoautosomal_name_selects_only_that_part_of_x(cluster):
 
 
 def test_ssf_metadata_states_the_whole_model(cluster, tmp_path):
-    model = "--cat-covar few --site-covar tiny --condition v5 --keep-if disease=1 --chr X"
+    model = "--cat-covar few --site-covar tiny --condition v6 --keep-if disease=1 --chr X"
     scan_id, _ = finish(cluster, "--pheno", "drifted", *model.split())
     cluster.run("scan", "results", scan_id, "--format", "ssf", "--out", tmp_path / "x.tsv.gz")
     metadata = (tmp_path / "x.tsv.gz-meta.yaml").read_text()
-    assert 'covariates: ["few","tiny (within each site)","1:5001:A:G","site"]' in metadata
+    assert 'covariates: ["few","tiny (within each site)","1:6001:A:G","site"]' in metadata
     assert "keep_if: disease=1" in metadata and "state: complete" in metadata
 
 
