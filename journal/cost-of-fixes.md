@@ -13,4 +13,17 @@ The two programs took turns, three times each, on an idle AMD EPYC with 32 cores
 
 The totals' ranges overlap, but the workers took 7% more. The likely cause is that more second reads use float64, to keep `LOG10P` within its bound. That fix was not timed alone.
 
-The cohort is a third of the week's, so these figures are not those of [the manual](../docs/performance.md). Fixes after 4d09dc55 were not timed.
+The cohort is a third of the week's, so these figures are not those of [the manual](../docs/performance.md).
+
+## With the rules on each site's information and on stored values
+
+The same command on the same kind of machine, which was noisier this time:
+
+| median, and range | f9afd1f4 | d0db2e18 |
+|---|---|---|
+| CPU for each dosage, ns | 5.87 (5.02–5.99) | 6.20 (6.09–6.81) |
+| the workers' part, ns | 3.55 (3.18–3.56) | 4.26 (4.19–4.46) |
+| bytes up for each row and site | 41.7 | 59.5 |
+| CPU of admissions and null fits, s | 49.3 (49.3–49.5) | 57.5 (54.1–57.9) |
+
+The workers take 20% more, and uploads are 43% larger. The fixes were not timed one by one here, and the week was not run at full size.

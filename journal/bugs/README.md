@@ -7,16 +7,13 @@ They also list some that have no page.
 ## Open
 
 - [Some amendments of an old copy are not repeated](branch-changes-not-repeated.md)
-- [The carrier filter's total can show one site's number of carriers](carrier-total-shows-one-site.md)
 - [A Cox scan and a few logistic ones showed the case who is alone at risk](case-alone-at-risk.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [Some sets of people that have changed are not compared with all others](changed-sets-not-all-compared.md)
-- [A conditioned row can be nearly one site's own](conditioned-row-is-one-sites.md)
 - [The rules on conditioning ignore earlier lists](conditioning-rules-ignore-earlier-lists.md)
 - [After a rebuild, a consented scan of women can hold the repeat of men](consented-stratum-holds-other.md)
 - [Cox null fits with many site levels exceed a gateway's memory](cox-null-fits-exceed-memory.md)
 - [A Cox variant that reverses a covariate with a huge value can lack its estimate](cox-variant-reverses-extreme.md)
-- [A flipped bit in the record of listed people stops every scan](damaged-record-of-listed-people.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
 - [A group that one site dominates can go unnoticed](dominated-group-unnoticed.md)
 - [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)
@@ -37,12 +34,10 @@ They also list some that have no page.
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
 - [Readers cannot follow some changes of the charter](readers-need-new-charter.md)
 - [The first rebuild takes the present files for those of 0.1.0](rebuild-trusts-present-files.md)
-- [A renamed local site whose samples have changed forgets its withdrawals](renamed-local-site-with-other-samples.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
 - [A restored coordinator refuses sites that have rotated their keys](restored-coordinator-refuses-sites.md)
 - [A replaced key can work for longer than it should](retired-keys-linger.md)
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
-- [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
 - [A study's dry run admits rows that are then held](study-dry-run-misses-holds.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
@@ -105,6 +100,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Backups drop the note of a rollback](backup-drops-rollback-note.md)
 - [A backup can fail for a while after a failover](backup-fails-after-failover.md)
 - [A sector that failed during one backup left that backup damaged](backup-keeps-failed-read.md)
+- [A backup calls a starting leader's database a standby's](backup-meets-passing-mark.md)
 - [A backup fails if root has filled the ledger's disk](backup-on-disk-filled-by-root.md)
 - [A backup of a damaged ledger gave up the only good copy of some rows](backup-sets-aside-only-copy.md)
 - [A damaged list of variants stops every backup](backup-stops-at-damaged-list.md)
@@ -124,6 +120,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Two links could overwrite a site's note of a cancel](cancel-note-overwritten.md)
 - [A confirmed cancel or resume was undone](cancel-or-resume-undone.md)
 - [A cancel under a new key never reached the sites](cancel-under-new-key-lost.md)
+- [The carrier filter's total can show one site's number of carriers](carrier-total-shows-one-site.md)
 - [`ledger check` passed a damaged index of PostgreSQL](check-passes-damaged-index.md)
 - [`ledger check` passes some ledgers that lack their end](check-passes-older-ledger.md)
 - [`ledger check` passes on a rolled-back PostgreSQL whose disk is full](check-passes-on-full-postgres.md)
@@ -137,6 +134,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A command hung if its caller had locked the charter's folder](command-hangs-in-locked-folder.md)
 - [A common word for an unknown sex hid halved males](common-unknown-sex-hides-males.md)
 - [An X that is joined to imputed autosomes has its men halved](concat-halves-men.md)
+- [A conditioned row can be nearly one site's own](conditioned-row-is-one-sites.md)
 - [Conditioning in a stratum and in everyone showed three carriers' genotypes](conditioning-in-two-strata.md)
 - [`--condition` accepts a variant that one site dominates](conditioning-on-withheld-variant.md)
 - [One consent as root blocked every rebuild](consent-as-root-blocks-rebuilds.md)
@@ -188,6 +186,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Recovering a damaged log drops the note of a rollback](damaged-log-drops-note.md)
 - [A damaged hash in the newest entries stops the whole ledger](damaged-newest-entry-stops-ledger.md)
 - [A damaged page on the primary keeps an emptied member from returning](damaged-page-blocks-copy.md)
+- [A flipped bit in the record of listed people stops every scan](damaged-record-of-listed-people.md)
 - [Some damage to a database's own structures stops more than it has hit](damaged-structures-stop-reads.md)
 - [One bit stopped a PostgreSQL ledger with the encoding SQL_ASCII](damaged-text-stops-postgres.md)
 - [A damaged version kept a database from healing](damaged-version-is-refused.md)
@@ -522,6 +521,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A site that is removed takes its position with it](removed-site-takes-position.md)
 - [A running gateway kept its name after the charter had changed it](renamed-gateway-keeps-its-name.md)
 - [A rename ended a gateway whose program had been replaced](renamed-gateway-loses-its-program.md)
+- [A renamed local site whose samples have changed forgets its withdrawals](renamed-local-site-with-other-samples.md)
 - [A renamed site or coordinator never finished a key rotation](renamed-member-never-rotates.md)
 - [A restored site with a new name analysed somebody who had withdrawn](renamed-site-forgets-withdrawal.md)
 - [Renaming a site made its earlier results unreadable](renamed-site-hides-results.md)
@@ -588,6 +588,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Scans that ran together filled missing dosages with a rounded mean](rounded-mean-in-scan-groups.md)
 - [Rounding errors split labels and small differences, and are fitted as a covariate](rounding-errors-become-data.md)
 - [Rounding split equal times, ranks and bounds](rounding-split-ties.md)
+- [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
 - [Rows were published after a confirmed cancel](rows-after-cancel.md)
 - [A reordered `.sample` passes](sample-file-reordered.md)
 - [A declared scale is ignored near the ends of X](scale-ignored-near-ends-of-x.md)
@@ -608,9 +609,9 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A credible set drops a variant that does not converge](set-drops-unconverged-variant.md)
 - [A site that had settled was said to keep reconnecting](settled-site-called-reconnecting.md)
 - [The check of sex goes by a column's name](sex-check-goes-by-name.md)
-- [The share check's total can show each site's rounded weight](share-total-shows-weights.md)
 - [The comparison of the sexes declined a sound X, and missed halved males](sexes-compared-wrongly.md)
 - [Halved males passed where the sexes were labelled `Man` and `Kvinna`](sexes-in-another-language.md)
+- [The share check's total can show each site's rounded weight](share-total-shows-weights.md)
 - [A code that several covariates share makes them count as collinear](shared-code-drops-covariates.md)
 - [The shared pass shows a site more than the pooled sum](shared-pass-shows-more.md)
 - [A compressed VCF that lacks under a tenth of a chromosome gives no notice](short-gap-unnoticed.md)
@@ -625,6 +626,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Two site covariates could together mark one person](site-covariates-mark-one-person.md)
 - [A site of five people failed a logistic scan with `--site-pcs`](site-pc-taken-for-vast.md)
 - [The site timeout never fired, or fired for a sound site](site-timeout-counts-other-work.md)
+- [A revoked approver's earlier approval counts until the sites have read the charter](sites-lag-behind-revocation.md)
 - [Three sites that leave are not counted at each variant](sites-that-leave-together.md)
 - [A skipped event stops the export of a complete reduced scan](skipped-event-hides-reduced-plan.md)
 - [With a skipped event, an export states a false count and has no notice](skipped-event-invents-missing-row.md)

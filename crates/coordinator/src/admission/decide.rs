@@ -246,7 +246,17 @@ impl Applicant<'_> {
             let mut basis = Basis::Request;
             if let Some(approval) = self.valid_approval(&scan) {
                 let hold = coordinator.history_update(&approval.body.hold).await?;
-                basis = Basis::Approval(Box::new(approval), hold);
+                // The sites may not have heard yet that an earlier approver has been revoked.
+                let charter = coordinator.charter();
+                let update = hold.verify_published(&charter).ok();
+                let decision = update.and_then(|it| it.into_decision(scan.request.digest()));
+                let has_lapsed = decision.is_some_and(|decision| {
+                    matches!(decision.ruling, Ruling::Held(_, checked)
+                        if !checked.has_valid_approvals(&scan.request, &charter))
+                });
+                if !has_lapsed {
+                    basis = Basis::Approval(Box::new(approval), hold);
+                }
             }
             candidates.push((scan, basis));
         }

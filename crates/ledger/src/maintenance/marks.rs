@@ -27,7 +27,8 @@ pub async fn mark_as_behind(ledger: &dyn Ledger) -> Result<()> {
 ///
 /// Fails if the database cannot be written.
 pub async fn mark_as_current(ledger: &dyn Ledger) -> Result<()> {
-    match ledger.lease(STANDBY_MARK, "standby", Duration::ZERO).await? {
+    // Under a standby's name, a backup would find the mark until it is released.
+    match ledger.lease(STANDBY_MARK, "leader", Duration::ZERO).await? {
         Some(mark) => ledger.release(&mark).await,
         None => Ok(()),
     }
@@ -39,7 +40,7 @@ pub async fn mark_as_current(ledger: &dyn Ledger) -> Result<()> {
 ///
 /// Returns [`LedgerError::Unsuitable`] if one has.
 pub async fn require_current(copy: &LedgerCopy) -> Result<()> {
-    if copy.0.lease_names().await?.iter().any(|name| name == STANDBY_MARK) {
+    if copy.0.lease_names("standby").await?.iter().any(|name| name == STANDBY_MARK) {
         let reason = "this is a standby's database, which lacks published rows; use the database of \
                       the coordinator that leads";
         return Err(LedgerError::Unsuitable(reason.into()));
@@ -54,7 +55,7 @@ pub(super) async fn mark_restore(ledger: &dyn Ledger, length: u64) -> Result<()>
 
 /// Returns the most entries that any restore was to give `copy`.
 pub(super) async fn restored_length(copy: &LedgerCopy) -> Result<u64> {
-    let names = unless_damaged(copy.0.lease_names().await)?.unwrap_or_default();
+    let names = unless_damaged(copy.0.lease_names("restore").await)?.unwrap_or_default();
     let lengths = names.iter().filter_map(|name| name.strip_prefix(RESTORE_PREFIX)?.parse().ok());
     Ok(lengths.max().unwrap_or(0))
 }

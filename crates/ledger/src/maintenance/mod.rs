@@ -157,7 +157,7 @@ pub(crate) trait CopyReader: Send + Sync {
     }
 
     /// Returns the name of every lease that has not been released, even if it has expired.
-    async fn lease_names(&self) -> Result<Vec<String>>;
+    async fn lease_names(&self, holder: &'static str) -> Result<Vec<String>>;
 
     async fn set_aside_names(&self) -> Result<Vec<String>>;
 

@@ -102,8 +102,8 @@ impl CopyReader for PostgresCopy {
         self.tables().claims(scan, self.head().await?.sequence).await
     }
 
-    async fn lease_names(&self) -> Result<Vec<String>> {
-        let sql = format!("SELECT name FROM {}.leases WHERE holder IS NOT NULL", self.schema);
+    async fn lease_names(&self, holder: &'static str) -> Result<Vec<String>> {
+        let sql = format!("SELECT name FROM {}.leases WHERE holder = '{holder}'", self.schema);
         self.connection.rows(&sql, &[], 0).await?.iter().map(|row| column(row, 0)).collect()
     }
 

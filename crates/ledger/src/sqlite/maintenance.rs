@@ -155,10 +155,10 @@ impl CopyReader for SqliteCopy {
         in_thread(move || files::recorded_head(&directory)).await
     }
 
-    async fn lease_names(&self) -> Result<Vec<String>> {
-        self.read(|db| {
-            let mut query = db.prepare("SELECT name FROM leases WHERE holder IS NOT NULL")?;
-            Ok(query.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?)
+    async fn lease_names(&self, holder: &'static str) -> Result<Vec<String>> {
+        self.read(move |db| {
+            let mut query = db.prepare("SELECT name FROM leases WHERE holder = ?1")?;
+            Ok(query.query_map([holder], |row| row.get(0))?.collect::<Result<_, _>>()?)
         })
         .await
     }
