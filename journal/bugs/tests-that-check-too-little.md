@@ -44,3 +44,14 @@ further gaps. Each of the first seven was seen to fail with its defence removed.
 **Test.** None can exist: this is a fault of the tests themselves.
 
 A review of the tests that changed after 0.3.0 found three that cover less. The fork in `test_disasters.py` is now unpublished, so no test takes a revocation or a running scan through a published one. `test_strands.py` no longer has a wholly flipped site among diverse ancestries. `second_read.rs` shows only that the slack is finite.
+
+Later reviews found these weaker than before:
+
+- No test reaches the search's rule that a lead must not stay associated given its substitute.
+- The test of `HET_Q` no longer has a filter that drops three sites, two of which abstain.
+- `same_bits.rs` compares real-valued sums only as a subset.
+- The simulated approver releases any pair hold against a scan with a site that has left.
+- `test_an_earlier_acceptance_does_not_give_up_a_later_history` passes over a brief first refusal that offers no `--keep`.
+- `test_a_coordinator_is_replaced_without_a_restart_or_a_new_file` passes if the client never reaches the removed coordinator. No test has a synchronous former primary, or a full disk beside a rival that must refuse.
+- The fault tests' client no longer requires a partial export to be an exact prefix of the ledger.
+- The replication model voids a history by its generation alone.

@@ -156,7 +156,7 @@ pub(crate) trait CopyReader: Send + Sync {
         Ok(LedgerPosition::default())
     }
 
-    /// Returns the name of every lease that has not been released, even if it has expired.
+    /// Returns the name of every lease that `holder` has not released, even if it has expired.
     async fn lease_names(&self, holder: &'static str) -> Result<Vec<String>>;
 
     async fn set_aside_names(&self) -> Result<Vec<String>>;
