@@ -73,18 +73,22 @@ def test_a_ledger_without_scans_does_not_empty_a_look_up(tmp_path):
     assert table.read_text() == "lost rows\n"
 
 
+def lose_all_rows(cluster):
+    wait_for_upload(cluster)
+    cluster.down()
+    shutil.rmtree(cluster.state / "ledger")
+    for site in SITES:
+        for path in copy_of(cluster, site).glob("rows.sqlite*"):
+            path.unlink()
+    for node in cluster.nodes():
+        cluster.start(node["name"])
+
+
 def test_another_scans_output_spares_rows_that_no_keeper_has(tmp_path):
     with consortium(tmp_path, 3) as cluster:
         cluster.wait(lost := cluster.submit("--pheno", "height"))
         last_copy = cluster.results(lost, tmp_path / "export.tsv").read_bytes()
-        wait_for_upload(cluster)
-        cluster.down()
-        shutil.rmtree(cluster.state / "ledger")
-        for site in SITES:
-            for path in copy_of(cluster, site).glob("rows.sqlite*"):
-                path.unlink()
-        for node in cluster.nodes():
-            cluster.start(node["name"])
+        lose_all_rows(cluster)
         scans = [cluster.submit("--pheno", "height", "--covar", it) for it in ("age", "sex")]
         for scan in scans:
             cluster.wait(scan)
