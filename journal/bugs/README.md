@@ -223,6 +223,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [The request key of an earlier release's scan accepts options that select more on a new freeze](earlier-request-key-accepts-wider-options.md)
 - [An earlier store's X is published although its males are known to be halved](earlier-store-keeps-halved-males.md)
 - [A store of 0.2.0 whose files are gone was scanned without a notice](earlier-store-scanned-unnoticed.md)
+- [A site whose first message is a disk error still counts as a keeper](early-disk-error-keeps-copies.md)
 - [A few people who left before the first event held a Cox scan](early-leaver-held-cox-scan.md)
 - [One refusal of a key made a later rotation switch too early](early-refusal-spoils-rotation.md)
 - [A gateway with an emptied `state_dir` trusted a coordinator's retired key](emptied-gateway-trusts-retired-key.md)
@@ -291,6 +292,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [The replicated ledger is never founded if the founder's disk is lost before the first copy](founders-disk-lost.md)
 - [A freeze misses the new files of a stopped worker](freeze-misses-stopped-worker.md)
 - [A freeze can be published without one of its documents](freeze-outlives-its-document.md)
+- [A freeze takes the old store's description while the workers reopen a new one](freeze-outruns-reopening-workers.md)
 - [A freeze pins old or mixed genotypes after a site's files change](freeze-pins-old-or-mixed-genotypes.md)
 - [A freeze compares no strands if no node names the list](freeze-skips-strands.md)
 - [A freeze with false parts made its scans unreadable](freeze-with-false-parts.md)

@@ -132,8 +132,12 @@ impl SiteConnections {
         let Link { sender, mut receiver, .. } = link;
         let instance = match receiver.recv().await {
             Ok(FromSite::Instance(instance)) => instance,
-            // A site that cannot write its audit log gets no further than this.
+            // A site that cannot write its audit log gets no further than this, and any other
+            // fault of its disk can overtake its first message.
             Ok(FromSite::DiskError) => {
+                if !self.health(&site).reachable {
+                    self.keepers.connect(site.clone(), sender).receive_disk_error();
+                }
                 let counters = lock(&self.counters).entry(site).or_default().clone();
                 return *lock(&counters.last_disk_error) = Some(Instant::now());
             }

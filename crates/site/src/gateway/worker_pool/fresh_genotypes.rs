@@ -91,6 +91,9 @@ impl WorkerPool {
             return Err(WORKERS_DISAGREE.into());
         } else if has_stand_ins {
             return Err(SHARD_IS_ABSENT.into());
+        } else if *capacity.borrow() == 0 {
+            // The workers of the known manifest left before they could be asked.
+            return Ok(None);
         }
         Ok(self.known_manifest().filter(|now| before.is_some_and(|before| before == *now)))
     }
