@@ -15,6 +15,9 @@ brought back an approver by rotating their key in the copy. Fingerprints are not
 
 **Cost.** A new option, `--allow-old-copy`. The steps that enter a former charter of 0.1.0 need it, because that file cannot be told from an edited copy of the first edition.
 So does a copy that adds a removed analyst again with a new key, which `cofit charter add` does without it.
-An old copy that was amended until it has as many editions can still undo other changes, such as a new member or rule. The command prints those.
+
+**A second fix.** An old copy that was amended until it had as many editions could still undo a rule or a new member. Its contents cannot be told
+from those of a new copy in which somebody went back by hand. So a file now gives, in a comment, the fingerprint with which it was written.
+A copy with another one may undo no change. One that lacks the comment, as when 0.3.0 last wrote it, gets only the checks above.
 
 **Test.** `tests/operating/test_old_copies.py`.

@@ -163,6 +163,24 @@ def test_a_revocation_on_an_old_copy_of_the_charter_takes_effect(tmp_path):
         assert refused.returncode != 0 and "old copy" in refused.stderr
 
 
+def test_a_site_that_is_removed_on_an_old_copy_leaves(tmp_path):
+    with consortium(tmp_path, sites=4) as cluster:
+        hub = separate_charters(cluster)
+        old = shutil.copy(hub, tmp_path / "old.toml")
+        ben = new_analyst(cluster, "ben", hub)
+        until(lambda: is_accepted(ben), "the coordinator to know ben")
+        # A submission is recorded only after the editions before it.
+        cluster.scan("--pheno", "height")
+        charter("remove", old, "--site", "site04")
+        replace(hub, old)
+        until(lambda: charter("check", hub)["edition"] == 3, "the removal to be repeated")
+        staying = ["site01", "site02", "site03"]
+        assert charter("check", hub)["groups"] == [staying]
+        for site in staying:
+            accept(cluster, site, hub)
+        cofit("freeze", "--variants", cluster.state / "variants.tsv", "--profile", ben)
+
+
 def test_simultaneous_amendments_are_all_kept(tmp_path):
     file = tmp_path / "charter.toml"
     keys = [cofit("key", "new", tmp_path / f"{n}.key").stdout.strip() for n in range(25)]

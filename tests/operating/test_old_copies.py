@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 from e2e.cluster import cofit
+from e2e.settings import settings_of
 
 from .test_charter import charter
 
@@ -90,3 +91,14 @@ def test_a_new_copy_may_rotate_add_and_promote_analysts(file, new_key):
         charter("rotate", copy, "--analyst", f"{name},{new_key(f'{name}-next')}")
     charter("add", copy, "--approver", "cy", "--approver", f"dee,{new_key('dee')}")
     charter("amend", file, "--from", copy)
+
+
+def test_an_old_copy_with_as_many_editions_does_not_undo_a_rule(file, new_key):
+    old = shutil.copy(file, file.with_name("old.toml"))
+    charter("amend", file, "--from", edited_copy(file))
+    charter("add", old, "--analyst", f"cy,{new_key('cy')}")
+    assert "would undo (rule min_carriers" in refusal(file, old)
+
+    # A new copy may go back to the former rule.
+    charter("amend", file, "--from", edited_copy(file, "min_carriers = 25", "min_carriers = 20"))
+    assert settings_of(file)["rules"]["min_carriers"] == 20

@@ -21,6 +21,8 @@ use crate::{Charter, CharterError, parse_toml};
 
 /// The largest charter file that is parsed. It has room for a thousand editions of 100 sites.
 const MAX_CHAIN_BYTES: usize = 32 << 20;
+/// The start of the comment in which a file gives its own fingerprint.
+const WRITTEN_AS: &str = "# It was written with the fingerprint ";
 
 /// Every edition of a consortium's charter, oldest first. It dereferences to the newest.
 ///
@@ -174,7 +176,14 @@ impl CharterChain {
             return self.newest().text();
         }
         let heading = "# The charter's history. Change this file only with `cofit charter`.";
-        format!("{}\n{heading}\n\n{appendix}", self.newest().text())
+        let (newest, fingerprint) = (self.newest().text(), self.fingerprint());
+        format!("{newest}\n{heading}\n{WRITTEN_AS}{fingerprint}\n\n{appendix}")
+    }
+
+    /// Returns the fingerprint that a file had when [`Self::to_toml`] wrote its `text`, if it says.
+    /// That tells from which edition a copy was made, whatever has been edited in it since.
+    pub fn fingerprint_when_written(text: &str) -> Option<&str> {
+        text.lines().find_map(|line| line.strip_prefix(WRITTEN_AS))
     }
 
     /// Returns the editions, oldest first. There is at least one.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use cofit_masking::PublicKey;
 
-use crate::{Charter, CharterChain};
+use crate::{Charter, CharterChain, Member};
 
 impl CharterChain {
     /// Returns the number of editions with which both chains start.
@@ -24,12 +24,12 @@ impl CharterChain {
     }
 
     /// Returns this chain with an edition that makes the revocations of a `branch` that diverges
-    /// from it. Those are its changes of keys, and its removals of analysts, approvers and
-    /// coordinators. No edition is added if it would change nothing.
+    /// from it. Those are its changes of keys, and its removals of members and approvers. No
+    /// edition is added if it would change nothing.
     ///
-    /// They follow a member through this chain's own rotations, but do not reach one who was added
-    /// again with another key. So they can be applied after every amendment without undoing it. One
-    /// that would make the charter invalid is left out, and [`Self::keys_revoked_by`] then names it.
+    /// Nothing says which branch was amended later, so a revocation prevails. It follows a member
+    /// through this chain's own rotations, and spares only one who was added again with another key.
+    /// One that would make the charter invalid is left out, and [`Self::keys_revoked_by`] names it.
     pub fn with_revocations_of(&self, branch: &Self) -> Self {
         if !self.diverges_from(branch) {
             return self.clone();
@@ -44,13 +44,27 @@ impl CharterChain {
             let has_member = |edition: &&Charter| key_of(edition, role, name).is_some();
             let is_meant = known.contains(&key) || ours.iter().all(has_member);
             let new = key_of(branch, role, name);
-            if new.is_none() && is_meant && theirs.iter().any(has_member) {
+            let has_left = match role {
+                "site" => has_site_left(&ours, &theirs, key),
+                _ => new.is_none() && is_meant && theirs.iter().any(has_member),
+            };
+            // A member whose key the branch still lists was only renamed.
+            if has_left && branch.holder_of(&key).is_none_or(|(held_as, _)| held_as != role) {
                 change_if_valid(&mut charter, |c| remove(c, role, name, branch, &listed));
+            }
+            if role == "analyst"
+                && is_meant
+                && !branch.is_approver(name)
+                && theirs.iter().any(|edition| edition.is_approver(name))
+            {
+                charter.approvers.retain(|approver| approver != name);
             }
             if let Some(new) = new.filter(|new| is_meant && !listed.contains(new)) {
                 change_if_valid(&mut charter, |c| {
                     if let Some((key, former)) = keys_mut(c, role, name) {
                         former.push(std::mem::replace(key, new));
+                    } else if let ("custodian", Some(custodian)) = (role, &mut c.custodian) {
+                        custodian.key = new;
                     }
                 });
             }
@@ -59,12 +73,6 @@ impl CharterChain {
                 former.retain(|old| kept.contains(old) || !known.contains(old));
             }
         }
-        charter.approvers.retain(|name| {
-            let was_removed = |c: &[&Charter]| c[0].is_approver(name) && !c[1].is_approver(name);
-            branch.is_approver(name)
-                || !theirs.windows(2).any(was_removed)
-                || ours.windows(2).any(was_removed)
-        });
         let amended = (charter != **self).then(|| self.amended(charter).ok());
         amended.flatten().unwrap_or_else(|| self.clone())
     }
@@ -97,10 +105,38 @@ impl CharterChain {
     }
 }
 
-/// Iterates over the current and former keys of the sites, analysts and coordinators.
+/// Returns whether the editions `theirs` have removed the site that has `key` at the end of `ours`.
+/// Both start at the fork, and either may have given the site another name or key.
+fn has_site_left(ours: &[&Charter], theirs: &[&Charter], key: PublicKey) -> bool {
+    let present = ours[ours.len() - 1].sites.iter().find(|site| site.key == key);
+    let Some(present) = present else { return false };
+    let entries = entries_of(present, ours.iter().rev().copied());
+    let is_it = |site: &&Member| entries.iter().any(|entry| entry.key == site.key);
+    let last_listed = |at: usize| Some((theirs[at].sites.iter().find(is_it)?, &theirs[at..]));
+    let Some((site, later)) = (0..theirs.len()).rev().find_map(last_listed) else { return false };
+    entries_of(site, later.iter().copied()).len() < later.len()
+        && entries_of(site, later.last().copied()).is_empty()
+}
+
+/// Returns the entry of `site` in each of `editions`, up to the first that lacks it.
+fn entries_of<'a>(
+    mut site: &'a Member,
+    editions: impl IntoIterator<Item = &'a Charter>,
+) -> Vec<&'a Member> {
+    let follow = |edition: &'a Charter| {
+        let shares_key = |it: &&Member| it.keys().any(|key| site.keys().any(|own| own == key));
+        let sites = || edition.sites.iter();
+        site = sites().find(shares_key).or_else(|| sites().find(|it| it.name == site.name))?;
+        Some(site)
+    };
+    editions.into_iter().map_while(follow).collect()
+}
+
+/// Iterates over the current and former keys of all members.
 fn all_keys(charter: &Charter) -> impl Iterator<Item = PublicKey> {
     let members = charter.sites.iter().chain(&charter.analysts).flat_map(|member| member.keys());
-    members.chain(charter.coordinators.iter().flat_map(|c| c.keys())).copied()
+    let custodian = charter.custodian.iter().map(|custodian| &custodian.key);
+    members.chain(charter.coordinators.iter().flat_map(|c| c.keys())).chain(custodian).copied()
 }
 
 fn key_of(charter: &Charter, role: &str, name: &str) -> Option<PublicKey> {
@@ -125,8 +161,8 @@ fn keys_mut<'a>(
     members.iter_mut().find(|m| m.name == name).map(|m| (&mut m.key, &mut m.former_keys))
 }
 
-/// Removes an analyst or a coordinator. The last of either is replaced by those of `branch` whose
-/// keys this chain has never `listed`, so that nobody returns whom it has removed.
+/// Removes a member. The custodian, and the last analyst or coordinator, is replaced by those of
+/// `branch` whose keys this chain has never `listed`, so that nobody returns whom it has removed.
 fn remove(
     charter: &mut Charter,
     role: &str,
@@ -147,6 +183,10 @@ fn remove(
             let new = branch.coordinators.iter().filter(|c| !listed.contains(&c.key));
             coordinators.extend(new.cloned());
         }
+    } else if role == "site" {
+        charter.change_sites(Vec::new(), &std::iter::once(name.into()).collect());
+    } else {
+        charter.custodian = branch.custodian.clone().filter(|new| !listed.contains(&new.key));
     }
 }
 

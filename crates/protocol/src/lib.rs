@@ -37,6 +37,7 @@ mod control;
 mod following;
 mod forks;
 pub mod format1;
+mod groups;
 mod health;
 mod heterogeneity;
 pub mod history;

@@ -6,7 +6,7 @@ use cofit_core::format::Stored;
 use cofit_core::{DisclosureThresholds, SiteSet};
 use cofit_masking::Identity;
 use cofit_protocol::{
-    Certified, Charter, CharterChain, Coordinator, JobRecord, Member, Signable, Signed,
+    Certified, Charter, CharterChain, Coordinator, Custodian, JobRecord, Member, Signable, Signed,
 };
 use serde::{Deserialize, Serialize};
 
@@ -288,16 +288,60 @@ fn another_branchs_rotation_replaces_a_later_key_but_only_once() {
 }
 
 #[test]
-fn another_branchs_removal_follows_a_rotation_but_spares_whoever_is_added_again() {
+fn another_branchs_removal_follows_a_rotation_but_spares_whoever_returns_with_another_key() {
     let kept = amended(&first(), "", rotate_first_analyst('2'));
     let branch = amended(&first(), "", |c| (c.analysts, c.approvers) = (members("y"), Vec::new()));
     let merged = kept.with_revocations_of(&branch);
     assert!(merged.analysts == members("y") && merged.approvers.is_empty());
     let later = amended(&merged, "", |charter| {
         charter.analysts.push(Member::new("x", key('3').public()));
-        charter.approvers.push("y".into());
+        charter.approvers.push("x".into());
     });
     assert_eq!(later.with_revocations_of(&branch), later);
+}
+
+#[test]
+fn another_branch_removes_an_approver_who_was_appointed_again() {
+    let kept = amended(&first(), "", |c| (c.name, c.approvers) = ("kept".into(), Vec::new()));
+    let kept = amended(&kept, "", |charter| charter.approvers.push("y".into()));
+    let branch = amended(&first(), "", |charter| charter.approvers.clear());
+    assert!(kept.with_revocations_of(&branch).approvers.is_empty());
+}
+
+fn rename_first_site(charter: &mut Charter) {
+    (charter.sites[0].name, charter.groups[0]) = ("p".into(), set("pbc"));
+}
+
+#[test]
+fn another_branch_removes_a_site_under_any_name_or_key_and_none_that_it_renamed() {
+    let removal = amended(&first(), "", |charter| charter.change_sites(Vec::new(), &set("a")));
+    let changed = amended(&first(), "", rename_first_site);
+    let changed = amended(&changed, "", rotate_first_site(&key('A')));
+    let changed = amended(&changed, "", |charter| charter.sites[0].former_keys.clear());
+    let kept = amended(&first(), "", renamed("kept"));
+    for ours in [&kept, &changed] {
+        let merged = ours.with_revocations_of(&removal);
+        assert_eq!(merged.groups, [set("bcdef")]);
+        assert_eq!(merged.with_revocations_of(&removal), merged);
+    }
+    for index in 1..=3 {
+        assert_eq!(kept.with_revocations_of(&changed.up_to(index)).site_set(), set("abcdef"));
+    }
+}
+
+#[test]
+fn another_branch_replaces_or_removes_the_custodian() {
+    let custodian = |name: &str, holder| {
+        let (address, model) = ("panel:1".into(), "0".repeat(64));
+        Some(Custodian { name: name.into(), address, key: key(holder).public(), model })
+    };
+    let fork = amended(&first(), "", |charter| charter.custodian = custodian("k", 'k'));
+    let kept = amended(&fork, "", renamed("kept"));
+    let merged = |new| kept.with_revocations_of(&amended(&fork, "", |c| c.custodian = new));
+    for new in [custodian("k", 'K'), custodian("l", 'l'), None] {
+        assert_eq!(merged(new.clone()).custodian, new);
+    }
+    assert_eq!(merged(custodian("l", 'k')), kept);
 }
 
 #[test]

@@ -7,7 +7,6 @@ use cofit_core::{SiteName, SiteSet};
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::{Charter, CharterChain, Coordinator, Member};
 
-use super::groups::change_sites;
 use super::policy::RuleArgs;
 use super::review::{self, Review};
 use super::{fields, file, public_key};
@@ -245,7 +244,7 @@ pub(crate) fn remove(args: &RemoveArgs, charter: &mut Charter) -> Result<()> {
     charter.analysts.retain(|member| !analyst.contains(&member.name));
     charter.approvers.retain(|name| !analyst.contains(name) && !approver.contains(name));
     charter.coordinators.retain(|member| !coordinator.contains(&member.name));
-    change_sites(charter, Vec::new(), &site_set(site));
+    charter.change_sites(Vec::new(), &site_set(site));
     Ok(())
 }
 
@@ -312,7 +311,7 @@ pub(crate) fn add(args: &AddArgs, charter: &mut Charter) -> Result<()> {
     }
     charter.registered.extend(crate::scan::expand_ranges(&args.register));
     let joining = args.site.iter().map(|option| site(option)).collect::<Result<_>>()?;
-    change_sites(charter, joining, &SiteSet::default());
+    charter.change_sites(joining, &SiteSet::default());
     add_approvers(charter, &args.approver)
 }
 

@@ -2,7 +2,6 @@
 
 mod amend;
 pub(crate) mod file;
-pub(crate) mod groups;
 mod old_copy;
 pub(crate) mod policy;
 mod review;

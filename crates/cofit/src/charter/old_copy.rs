@@ -41,16 +41,16 @@ fn standing(charter: &Charter, name: &str) -> (bool, bool) {
     (charter.analysts.iter().any(|analyst| analyst.name == name), charter.is_approver(name))
 }
 
-/// Fails if `copy` has fewer editions than `charter`, or gives a key or an analyst a right that has
-/// been taken away.
+/// Fails if `copy` has fewer editions than `charter`, gives a key or an analyst a right that has
+/// been taken away, or was made before an amendment that it lacks.
 ///
 /// Fingerprints cannot tell, since an edit such as a new name may also change the copy's earlier
 /// editions. Nor can their number alone, since the copy may have been amended by commands.
-pub(super) fn refuse(path: &Path, copy: &CharterChain, charter: &CharterChain) -> Result<()> {
+pub(super) fn refuse(file: &Path, copy: &CharterChain, charter: &CharterChain) -> Result<()> {
     if **copy == **charter {
         return Ok(());
     }
-    let (path, copied, newest) = (path.display(), copy.editions().len(), charter.editions().len());
+    let (path, copied, newest) = (file.display(), copy.editions().len(), charter.editions().len());
     ensure!(
         copied >= newest,
         "{path} is a copy of edition {copied}, and would undo the amendments up to edition \
@@ -72,5 +72,20 @@ pub(super) fn refuse(path: &Path, copy: &CharterChain, charter: &CharterChain) -
             "{path} would undo the removal of analyst or approver {name}; {REMEDY}"
         );
     }
+    let (text, newest) = (std::fs::read_to_string(file)?, charter.fingerprint().to_string());
+    if CharterChain::fingerprint_when_written(&text).is_some_and(|written| written != newest)
+        && let Some(clause) = undone_clause(copy, charter)
+    {
+        bail!("{path} was made before a change that it would undo ({clause}); {REMEDY}");
+    }
     Ok(())
+}
+
+/// Returns a clause that `charter` has gained or lost since the last edition that it shares with
+/// `copy`, and that `copy` has not.
+fn undone_clause(copy: &CharterChain, charter: &CharterChain) -> Option<String> {
+    let shared = &charter.editions()[charter.common_editions(copy).saturating_sub(1)].charter;
+    let [shared, present, copied] = [shared, charter, copy].map(super::review::clauses);
+    let mut changed = shared.symmetric_difference(&present);
+    changed.find(|&clause| present.contains(clause) != copied.contains(clause)).cloned()
 }

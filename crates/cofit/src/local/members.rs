@@ -14,7 +14,6 @@ use super::init::{SiteInputs, find_sites, site_folders};
 use super::ports::PortAllocator;
 use super::{LocalCluster, LocalNode, NodeRole, UpArgs};
 use crate::charter::file;
-use crate::charter::groups::change_sites;
 use crate::config::{self, GatewayConfig, Loaded, read_charter};
 
 impl LocalCluster {
@@ -65,7 +64,7 @@ impl LocalCluster {
             // An attempt that was killed may have amended the charter already.
             joining.retain(|(site, _)| !chain.sites.iter().any(|listed| listed.name == site.name));
             let mut charter = Charter::clone(chain);
-            change_sites(&mut charter, joining, &leaving);
+            charter.change_sites(joining, &leaving);
             if charter == **chain {
                 return Ok(chain.clone());
             }
