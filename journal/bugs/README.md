@@ -530,6 +530,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Renamed sites forget their history of scans](renamed-sites-forget-history.md)
 - [A repair damaged a sound entry for good](repair-breaks-repeated-key.md)
 - [The check and repair of a site's copy missed three kinds of damage](repair-of-copy-misses-damage.md)
+- [A site's repair put replaced entries in the place of sound ones](repair-revives-replaced-entries.md)
 - [A repair undoes a `withdrawals forget` from the time of the damage](repair-undoes-forget.md)
 - [A repair of the newest hash was taken for a rollback](repaired-hash-called-rollback.md)
 - [A repeat of an earlier release's scan did not note its dominated group](repeat-keeps-old-group-counts.md)
@@ -540,6 +541,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A key that had been replaced still approved scans](replaced-key-approves.md)
 - [Keeping links and owners locked nodes out, and gave records away](replacing-files-locked-nodes-out.md)
 - [The report named another allele than the lead's](report-cuts-alleles.md)
+- [An output replaced a report or a table that was the last copy of its rows](report-replaces-last-copy.md)
 - [One request key was accepted for two traits at once](request-key-accepted-for-two-traits.md)
 - [A request key gave a scan of something else](request-key-gives-another-scan.md)
 - [The key `KEY/TRAIT` hid the scan of `KEY`](request-key-hidden.md)
@@ -716,6 +718,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A worker's replies had no bound, and could block its site](unbounded-worker-replies.md)
 - [A freeze of unchanged files makes the same `study submit` fail](unchanged-freeze-breaks-study.md)
 - [A sound scan is refused for a covariate that goes with a coded one](uncoded-covariate-refuses-scan.md)
+- [An analyst's position raised no alarm after an earlier accepted loss](undated-analysts-position.md)
 - [A `!=` filter whose label nobody has left nobody out](unequal-filter-excludes-nobody.md)
 - [A `!=` filter stopped a reduced scan](unequal-filter-stops-rerun.md)
 - [A member that returns with an unfinished founding never starts](unfinished-log-returns.md)

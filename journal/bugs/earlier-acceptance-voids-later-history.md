@@ -21,7 +21,7 @@ The approver now also signs `--keep`. With most sites skipped, an acceptance use
 Letting those sites publish by themselves was rejected: the skipped majority could do so too.
 
 **Cost.** A new kind of event, and one more signature with each piece of the log. Sites take term numbers up to a thousand times the present, so that clocks which were once wrong do not stop the ledger; a later history can then go unnoticed again.
-An analyst's position has no date, so it raises no alarm if no copy of the later history is left.
+[An analyst's position](undated-analysts-position.md) got its date later.
 
 **Test.** `test_an_earlier_acceptance_does_not_give_up_a_later_history` in `tests/faults/test_two_histories.py`. In `testing/attacks`, `an_acceptance_gives_up_only_what_the_skipped_sites_published_before_it`, `the_history_to_keep_is_signed_with_the_acceptance` and
 `without_most_sites_an_acceptance_is_confirmed_only_once_all_the_others_have_it`.

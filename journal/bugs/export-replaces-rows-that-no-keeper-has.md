@@ -10,6 +10,6 @@
 
 **Fix.** Before any output replaces an export, it fetches and verifies the rows of the scan that the file names. The file stays if some are missing. A scan's status would not do, since it counts the rows that were published, and not those that are left.
 
-**Cost.** Replacing another scan's export downloads that scan too. A report or a table names no scan, and a scan that the ledger does not list may be another consortium's, so those files are still protected only after an accepted loss.
+**Cost.** Replacing another scan's export downloads that scan too. A scan that the ledger does not list may be another consortium's, so its export is protected only after an accepted loss. [Reports and tables](report-replaces-last-copy.md) came later.
 
 **Test.** `test_another_scans_output_spares_rows_that_no_keeper_has` in `tests/faults/test_last_copies.py`.

@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from e2e.cluster import Cluster, synth, until
+from e2e.cluster import Cluster, cofit, synth, until
 
 from .test_keepers import consortium, copy_of, wait_for_upload
 from .test_site_copies import SITES
@@ -98,3 +98,42 @@ def test_another_scans_output_spares_rows_that_no_keeper_has(tmp_path):
             refused = cluster.run(*words, check=False)
             assert refused.returncode and "may be the last copy" in refused.stderr
             assert (tmp_path / "export.tsv").read_bytes() == last_copy
+
+
+def test_a_file_that_names_no_scan_stays_while_the_ledger_lacks_any_rows(tmp_path):
+    commands = {"a.html": "report", "a.png": "report", "loci.tsv": "loci", "bare.tsv": "results"}
+    with consortium(tmp_path, 3) as cluster:
+        cluster.wait(lost := cluster.submit("--pheno", "height"))
+        # Each file is written twice, since a whole ledger lets any be replaced.
+        for name, command in [*commands.items()] * 2:
+            cluster.run("scan", command, lost, "--out", tmp_path / name)
+            (tmp_path / f"{name}.provenance.json").unlink(missing_ok=True)
+        lose_all_rows(cluster)
+        cluster.wait(other := cluster.submit("--pheno", "height", "--covar", "age"))
+        for name, command in commands.items():
+            last_copy = (tmp_path / name).read_bytes()
+            refused = cluster.run("scan", command, other, "--out", tmp_path / name, check=False)
+            assert refused.returncode and "may be the last copy" in refused.stderr, name
+            assert (tmp_path / name).read_bytes() == last_copy
+
+
+def test_a_table_does_not_keep_the_description_of_the_export_that_it_replaces(cluster, tmp_path):
+    for command in "results", "loci":
+        cluster.run("scan", command, "height", "--out", tmp_path / "rows.tsv")
+    assert [path.name for path in tmp_path.iterdir()] == ["rows.tsv"]
+
+
+def test_commands_that_ask_no_ledger_replace_no_results(cluster, tmp_path):
+    export, report, loci = (tmp_path / name for name in ("rows.tsv", "report.html", "loci.tsv"))
+    for command, path in ("results", export), ("report", report), ("loci", loci):
+        cluster.run("scan", command, "height", "--out", path)
+    before = {path: path.read_bytes() for path in tmp_path.iterdir()}
+    for *words, out in [
+        ("qc", "--gateway", cluster.config("site01-gateway"), report),
+        ("demo", export),
+        ("demo", loci),
+        ("demo", report.with_suffix(".tsv")),
+        ("variants", "union", *[cluster.state / "variants.tsv"] * 2, export),
+    ]:
+        assert "it exists and is not" in cofit(*words, "--out", out, check=False).stderr, words
+    assert before == {path: path.read_bytes() for path in tmp_path.iterdir()}

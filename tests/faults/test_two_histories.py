@@ -138,6 +138,19 @@ def test_an_earlier_acceptance_does_not_give_up_a_later_history(tmp_path, databa
         check_that_only(getattr(fork, choice), fork)
 
 
+@pytest.mark.parametrize("options", [{}, {"coordinators": 2}], ids=["one", "two"])
+def test_an_analyst_alone_remembers_a_history_that_is_later_than_the_acceptance(tmp_path, options):
+    with forked(tmp_path, NO_ADMISSION, follows_loss=True, **options) as fork:
+        (cluster := fork.cluster).stop(HUB, *GATEWAYS)
+        shutil.rmtree(tmp_path / "lost")
+        cluster.roll_back(fork.backup)
+        cluster.forget(*GATEWAYS)
+        cluster.launch(HUB, *GATEWAYS)
+        assert re.search("rolled back: analyst .* remembers", cluster.refusal())
+        cluster.accept_loss()
+        check_that_only(fork.first, fork)
+
+
 def test_an_approver_can_keep_the_sites_history_instead(fork):
     restore_the_backup(fork)
     fork.cluster.accept_loss()

@@ -86,6 +86,7 @@ fn is_small(request: &Request) -> bool {
         | Request::UsedKeys(_)
         | Request::Freezes
         | Request::Position
+        | Request::LacksRows
         | Request::Charter
         | Request::WebLogin => true,
         Request::PutListPart(_)

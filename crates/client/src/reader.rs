@@ -68,6 +68,7 @@ pub(crate) async fn ask_with_charter(
         | Reply::Rows(_)
         | Reply::WithKey(None)
         | Reply::UsedKeys(_)
+        | Reply::LacksRows(_)
         | Reply::ControlNumber(_) => false,
     };
     if is_charter_needed {

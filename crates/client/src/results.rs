@@ -5,12 +5,12 @@ use std::sync::Arc;
 use cofit_core::Digest;
 use cofit_genotypes::VariantList;
 use cofit_protocol::ScanId;
-use cofit_protocol::analyst::Snapshot;
+use cofit_protocol::analyst::{Request, Snapshot};
 use cofit_report::Results;
 
 use crate::reader::NewResults;
 use crate::{
-    Analyst, BatchSpool, CheckedBatch, CoordinatorApi, Error, Evidence, ScanReader, frozen,
+    Analyst, BatchSpool, CheckedBatch, CoordinatorApi, Error, Evidence, ScanReader, ask, frozen,
     snapshot,
 };
 
@@ -22,6 +22,15 @@ impl Analyst {
     /// Fails as [`frozen`] does.
     pub async fn variant_list(&mut self, freeze: Digest) -> Result<VariantList, Error> {
         Ok(Arc::unwrap_or_clone(frozen(self, freeze).await?.list))
+    }
+
+    /// Returns whether the coordinator lacks published rows of any scan, and cannot get them at once.
+    ///
+    /// # Errors
+    ///
+    /// Fails if no coordinator answers.
+    pub async fn ledger_lacks_rows(&mut self) -> Result<bool, Error> {
+        Ok(ask!(self, Request::LacksRows, LacksRows))
     }
 
     /// Fetches and verifies the rows published so far. If the scan ended as incomplete, its other

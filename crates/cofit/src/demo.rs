@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
+use cofit_core::durable::require_earlier_output;
 use cofit_protocol::analyst::ScanState;
-use cofit_report::{Format, Report, Results, write_export};
+use cofit_report::{Format, Report, Results, read_provenance, write_export};
 use serde_json::json;
 
 use crate::local::{self, LocalCluster, UpArgs};
@@ -16,11 +17,13 @@ use crate::scan::{SubmitArgs, follow, requests};
 /// The number of strongest associations that the demo prints.
 const TOP_HITS: usize = 8;
 
+const DEFAULT_OUT: &str = "cofit-demo.tsv";
+
 /// The options of `cofit demo`.
 #[derive(clap::Args)]
 pub(crate) struct DemoArgs {
     /// Where to write the results. The report goes beside them, as .html
-    #[arg(long, value_name = "FILE", default_value = "cofit-demo.tsv")]
+    #[arg(long, value_name = "FILE", default_value = DEFAULT_OUT)]
     out: PathBuf,
     /// Start from array genotypes, which each site imputes from a custodian's reference panel
     #[arg(long)]
@@ -32,6 +35,11 @@ pub(crate) struct DemoArgs {
 
 /// Runs the demo. The cluster is stopped afterwards, even if the scan fails or is interrupted.
 pub(crate) async fn run(args: DemoArgs, output: &Printer) -> Result<()> {
+    let report = args.out.with_extension("html");
+    for path in [&args.out, &report] {
+        require_earlier_output(path, "an earlier demo's", |_| is_demo_export(&args.out))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
     let scratch = tempfile::tempdir()?;
     let folder = args.keep.as_deref().unwrap_or(scratch.path());
     let (data, state) = (folder.join("data"), folder.join("cluster"));
@@ -57,7 +65,6 @@ pub(crate) async fn run(args: DemoArgs, output: &Printer) -> Result<()> {
     cluster.stop()?;
 
     let results = results?;
-    let report = args.out.with_extension("html");
     let is_file = args.out.is_file() && !args.out.starts_with("/dev") && report != args.out;
     let plotted = match is_file {
         true => Report::new(&results)
@@ -75,6 +82,16 @@ pub(crate) async fn run(args: DemoArgs, output: &Printer) -> Result<()> {
         ),
         &json!({ "out": args.out.to_string_lossy(), "published": rows }),
     )
+}
+
+/// Returns whether `path` has the demo's own name, or is an export of the demo's model.
+fn is_demo_export(path: &Path) -> bool {
+    let models = [&cofit_synth::COVARIATES[..], &cofit_synth::ARRAY_COVARIATES];
+    path.ends_with(DEFAULT_OUT)
+        || read_provenance(path).is_some_and(|earlier| {
+            earlier.field("phenotype") == Some(cofit_synth::DISEASE)
+                && models.iter().any(|it| earlier.field("covariates") == Some(&it.join(",")))
+        })
 }
 
 /// Runs the demo's scan to completion, and exports its results to `out`.

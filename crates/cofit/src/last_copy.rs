@@ -1,22 +1,27 @@
-//! Asks whether the ledger can still give the rows of an export that an output would replace.
+//! Asks whether the ledger can still give the rows of a file that an output would replace.
 
 use std::path::Path;
 
 use anyhow::Result;
 use cofit_client::{Analyst, Error, snapshot};
 use cofit_protocol::ScanId;
-use cofit_report::{Results, exported_scans};
+use cofit_report::{Results, exported_scans, has_contents};
 
-/// Returns whether `path` is an export with rows that the ledger has published and cannot give.
+/// Returns whether the file at `path` may have rows that the ledger has published and cannot give.
 ///
-/// Only fetching them shows that. The `fetched` rows need not be fetched again, and a scan that the
-/// ledger does not list is left to the rule on accepted losses.
+/// A file that names no scan may have any scan's rows, so the ledger must lack none. Otherwise its scan
+/// is fetched, unless the `fetched` rows cover it. A scan that the ledger does not list is left to the
+/// rule on accepted losses.
 pub(crate) async fn has_lost_rows(
     analyst: &mut Analyst,
     fetched: &Results,
     path: &Path,
 ) -> Result<bool> {
-    for (scan, exported) in exported_scans(path) {
+    let scans = exported_scans(path);
+    if scans.is_empty() {
+        return Ok(has_contents(path) && analyst.ledger_lacks_rows().await?);
+    }
+    for (scan, exported) in scans {
         let is_at_hand = scan == fetched.provenance.scan && exported <= fetched.published();
         let id = ScanId(scan);
         if is_at_hand || !analyst.list().await?.iter().any(|scan| scan.id == id) {

@@ -1,9 +1,7 @@
 //! `cofit qc`, which writes a site's report of quality control from its own files. It connects to
 //! nothing.
 
-use std::fs::File;
-use std::io::Read;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use cofit_core::SiteWarning;
@@ -18,8 +16,6 @@ use serde_json::json;
 use crate::config::{GatewayConfig, Loaded};
 use crate::output::Printer;
 
-/// How every report begins.
-const DOCTYPE: &[u8] = b"<!doctype html>";
 /// The most columns of the phenotype file that get a histogram.
 const MAX_HISTOGRAMS: usize = 90;
 /// The most variants that the report lists.
@@ -64,12 +60,7 @@ pub(crate) fn run(args: QcArgs, output: &Printer) -> Result<()> {
     data.add_sex(&mut page);
     data.add_effects(&mut page);
     data.add_phenotypes(&mut page);
-    let is_page = |path: &Path| {
-        let mut start = [0; DOCTYPE.len()];
-        File::open(path).and_then(|mut file| file.read_exact(&mut start)).is_ok()
-            && start == DOCTYPE
-    };
-    require_earlier_output(&args.out, "a report", is_page)
+    require_earlier_output(&args.out, "a report of `cofit qc`", |old| page.has_same_title(old))
         .and_then(|()| page.write(&args.out))
         .with_context(|| format!("cannot write {}", args.out.display()))?;
 

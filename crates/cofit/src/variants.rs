@@ -1,5 +1,7 @@
 //! `cofit variants`, which makes the consortium's variant list.
 
+use std::fs::File;
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -173,12 +175,14 @@ fn protect(inputs: &[PathBuf], out: &Path) -> Result<()> {
     require_not_input(out, inputs).with_context(|| format!("cannot write {}", out.display()))
 }
 
-/// Returns whether a file is a variant list and no part of anybody's genotypes.
+/// Returns whether a file is a variant list, and neither results nor a part of anybody's genotypes.
 fn is_list(path: &Path) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     let extension = name.rsplit('.').find(|part| !["gz", "bgz", "zst"].contains(part));
+    let first_line = || BufReader::new(File::open(path).ok()?).lines().next()?.ok();
     !matches!(extension, Some("pvar" | "bim" | "vcf" | "bcf"))
         && VariantList::read_tsv(path).is_ok()
+        && first_line().is_none_or(|header| !header.contains("\tLOG10P\t"))
 }
 
 /// Writes `list`, and prints its size followed by the `details`, or with the JSON `fields`.

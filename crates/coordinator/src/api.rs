@@ -15,7 +15,7 @@ use cofit_protocol::analyst::{
 };
 use cofit_protocol::site::Job;
 use cofit_protocol::{
-    Freeze, FreezeRequest, ScanId, Signable, Signed, TraitsRequest, WitnessedPosition, keys,
+    DatedPosition, Freeze, FreezeRequest, ScanId, Signable, Signed, TraitsRequest, keys,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -150,6 +150,9 @@ impl RequestHandler<'_> {
             }
             Request::Freezes => Reply::Freezes(view.published().registry.freezes.clone()),
             Request::Confirm => self.coordinator.confirm_request().await.map(|()| Reply::Done)?,
+            Request::LacksRows => {
+                Reply::LacksRows(self.coordinator.lacks_rows().await.map_err(request_error)?)
+            }
             Request::Position => {
                 let upto = *view.witnessed.borrow();
                 Reply::Position(Box::new(self.signed_position(upto).await?))
@@ -263,6 +266,7 @@ impl RequestHandler<'_> {
             | Request::Freezes
             | Request::Confirm
             | Request::Position
+            | Request::LacksRows
             | Request::Study(_)
             | Request::Rows { .. }
             | Request::BatchesOfRows(_)
@@ -409,10 +413,15 @@ impl RequestHandler<'_> {
     }
 
     /// Signs that the ledger is published up to entry `upto`, for the analyst to remember.
-    async fn signed_position(&self, upto: u64) -> Result<Signed<WitnessedPosition>, RequestError> {
-        let Coordinator { view, identity, .. } = self.coordinator;
+    async fn signed_position(&self, upto: u64) -> Result<DatedPosition, RequestError> {
+        let Coordinator { view, identity, replication, .. } = self.coordinator;
         let position = view.witnessed_form(view.position_at(upto).await.map_err(request_error)?);
-        Ok(Signed::published(position, &identity.get(), &self.coordinator.charter()))
+        Ok(DatedPosition::new(
+            position,
+            replication.confirmed_ms(),
+            &identity.get(),
+            &self.coordinator.charter(),
+        ))
     }
 
     async fn status(&self, scan: RegisteredScan, upto: u64) -> Result<ScanStatus, LedgerError> {

@@ -21,6 +21,9 @@ use crate::ledger_view::LedgerStatus;
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// The longest pause between two attempts to fetch bodies that no site has offered.
 const MAX_RETRY_PAUSE: Duration = Duration::from_secs(60);
+/// How long a question about missing bodies waits for them. Derived: a refill begins within it, and a
+/// client does not yet try another coordinator.
+const MAX_REFILL_WAIT: Duration = Duration::from_secs(3);
 /// The pause between two checks of the whole database, for each of its entries. Derived: batches are
 /// then read at about the rate at which a site verifies its copy.
 const SCRUB_PAUSE_PER_ENTRY: Duration = Duration::from_millis(30);
@@ -92,6 +95,19 @@ impl Coordinator {
             }
         }
         Ok(batches)
+    }
+
+    /// Returns whether the database lacks any body, even after a short wait for the refill.
+    pub(crate) async fn lacks_rows(&self) -> Result<bool, LedgerError> {
+        let deadline = Instant::now() + MAX_REFILL_WAIT;
+        loop {
+            let missing = self.view.ledger.missing_bodies(0, 1).await;
+            let missing = missing.map_err(|error| self.view.invalidate_if_corrupt(error))?;
+            if missing.is_empty() || Instant::now() >= deadline {
+                return Ok(!missing.is_empty());
+            }
+            sleep(MAX_REFILL_WAIT / 10).await;
+        }
     }
 
     /// Looks for bodies, which must all be of one scan.

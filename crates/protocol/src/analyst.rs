@@ -70,7 +70,7 @@ pub enum Request {
     Freezes,
     /// Shows the [`Snapshot::head`] at which this analyst last read rows. A ledger that lacks it was
     /// rolled back.
-    Remembered(Signed<crate::WitnessedPosition>),
+    Remembered(crate::DatedPosition),
     /// Asks how far the ledger is published, which covers all that was confirmed on this link.
     Position,
     /// Asks for the status of a study's scans, in their order.
@@ -89,6 +89,8 @@ pub enum Request {
     /// Waits until all that the coordinator has recorded is published. It completes a command that
     /// finds its work already done.
     Confirm,
+    /// Asks whether the database lacks published rows of any scan.
+    LacksRows,
 }
 
 /// A change to a scan that was already submitted.
@@ -142,11 +144,13 @@ pub enum Reply {
     /// The result of [`Request::Freezes`].
     Freezes(Vec<Digest>),
     /// The result of [`Request::Position`].
-    Position(Box<Signed<crate::WitnessedPosition>>),
+    Position(Box<crate::DatedPosition>),
     /// The result of [`Request::Rows`], for each scan in turn.
     Rows(Vec<Vec<crate::lookup::CopiedRows>>),
     /// The result of [`Request::UsedKeys`].
     UsedKeys(Vec<String>),
+    /// The result of [`Request::LacksRows`].
+    LacksRows(bool),
 }
 
 /// The reason why a coordinator did not carry out a request, with a message for the analyst.
@@ -198,6 +202,7 @@ impl Request {
             | Self::UsedKeys(_)
             | Self::Freezes
             | Self::Position
+            | Self::LacksRows
             | Self::Study(_)
             | Self::Rows { .. }
             | Self::BatchesOfRows(_)
@@ -387,5 +392,5 @@ pub struct Snapshot {
     /// Describes each loss of ledger entries that the consortium has accepted.
     pub accepted_losses: Vec<String>,
     /// That position, signed by the coordinator for the analyst to remember.
-    pub head: Signed<crate::WitnessedPosition>,
+    pub head: crate::DatedPosition,
 }

@@ -88,7 +88,9 @@ pub use signed::{
 pub use site_pcs::SitePcsReady;
 pub use study::StudyRow;
 pub use traits::{TraitKind, TraitList, TraitSummary, TraitsRequest};
-pub use witness::{LedgerGeneration, LossAcceptance, LossDecision, WitnessedPosition};
+pub use witness::{
+    DatedPosition, LedgerGeneration, LossAcceptance, LossDecision, WitnessedPosition,
+};
 
 /// The number of consecutive variants in a batch, which is four chunks of a genotype store.
 pub const BATCH_VARIANTS: u32 = 4 * cofit_core::CHUNK_VARIANTS;

@@ -2,10 +2,11 @@
 
 use cofit_core::LedgerPosition;
 use cofit_core::format::{FormatError, Stored};
-use cofit_masking::PublicKey;
+use cofit_masking::{Identity, PublicKey, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::{Charter, CharterChain, Signable};
+use crate::log::{Claim, Proof};
+use crate::{Charter, CharterChain, Signable, Signed};
 
 /// Identifies the ledger's history since the last accepted loss.
 ///
@@ -43,6 +44,46 @@ impl Stored for WitnessedPosition {
 
 impl Signable for WitnessedPosition {
     const DOMAIN: &'static str = "cofit ledger position";
+}
+
+/// A published position as an analyst keeps it. Its date shows which accepted losses can cover it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DatedPosition {
+    /// The position, with a coordinator's signature.
+    pub signed: Signed<WitnessedPosition>,
+    /// The time of a [`Claim::PublishedAt`], with the same key's signature. Format 2 had none.
+    date: Option<(u64, Signature)>,
+}
+
+impl DatedPosition {
+    /// Signs that the sites had `position` as published at `time_ms`, in milliseconds since 1970.
+    pub fn new(
+        position: WitnessedPosition,
+        time_ms: u64,
+        identity: &Identity,
+        charter: &CharterChain,
+    ) -> Self {
+        let signature = Claim::PublishedAt(position, time_ms).prove(identity, charter).signature;
+        let signed = Signed::published(position, identity, charter);
+        Self { signed, date: Some((time_ms, signature)) }
+    }
+
+    /// Returns the date in milliseconds since 1970, if the position's coordinator has signed one.
+    pub fn time_ms(&self, charter: &CharterChain) -> Option<u64> {
+        let (time_ms, signature) = self.date?;
+        let claim = Claim::PublishedAt(self.signed.body, time_ms);
+        let proof = Proof { claim: claim.digest(), signer: self.signed.signer, signature };
+        claim.proof_in(&[proof], charter).map(|_| time_ms)
+    }
+}
+
+impl Stored for DatedPosition {
+    const NAME: &'static str = "an analyst's ledger position";
+    const FORMAT: u8 = 3;
+
+    fn from_earlier(format: u8, body: &[u8]) -> Result<Self, FormatError> {
+        Ok(Self { signed: Signed::from_format(format, body)?, date: None })
+    }
 }
 
 impl CharterChain {

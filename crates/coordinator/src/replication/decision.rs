@@ -4,6 +4,7 @@
 //! appends the record. The second is in the generation that this record begins. So a coordinator that
 //! is cut off, or whose database is stale, records nothing.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, SystemTime};
 
 use cofit_core::{LedgerPosition, SiteSet};
@@ -274,7 +275,8 @@ impl Replicator<'_> {
         let elected = self.leader.term().unwrap_or_default().number;
         // Clocks may have been ahead, and what is known now must not pass for later.
         let known = self.links.states().map(|state| state.published_ms).fold(elected, u64::max);
-        let time_ms = self.coordinator.view.ledger.term().await?.max(known);
+        let shown = self.coordinator.replication.evidence.latest_shown_ms.load(SeqCst);
+        let time_ms = self.coordinator.view.ledger.term().await?.max(known).max(shown);
         self.append_loss(DecidedLoss { decision, lost_upto, given_up, time_ms }.entry()).await
     }
 

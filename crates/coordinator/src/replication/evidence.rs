@@ -10,11 +10,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 
 use cofit_core::{Digest, LedgerPosition};
 use cofit_ledger::LedgerError;
 use cofit_protocol::log::{Claim, Proof};
-use cofit_protocol::{CharterChain, LedgerGeneration, Signed, WitnessedPosition};
+use cofit_protocol::{CharterChain, DatedPosition, LedgerGeneration, Signed, WitnessedPosition};
 use cofit_replication::SiteState;
 
 use crate::ledger_view::{LedgerStatus, LedgerView};
@@ -61,6 +63,8 @@ pub(crate) struct Evidence {
     unsettled: Mutex<BTreeMap<Key, Testimony>>,
     /// The newest of them, once the sites' best log has been found to lack it too.
     lost: Mutex<Option<WitnessedPosition>>,
+    /// The latest date of any that an analyst has shown, in milliseconds since 1970.
+    pub(super) latest_shown_ms: AtomicU64,
 }
 
 fn key(seen: WitnessedPosition) -> Key {
@@ -211,15 +215,17 @@ impl Coordinator {
     /// until the replication task has settled it.
     pub(crate) async fn hear_position(
         &self,
-        signed: &Signed<WitnessedPosition>,
+        dated: &DatedPosition,
         analyst: &str,
     ) -> Result<(), LedgerError> {
         let (view, charter) = (&self.view, self.charter());
-        let Some(by) = self.proof_of(signed, &charter) else { return Ok(()) };
+        let Some(by) = self.proof_of(&dated.signed, &charter) else { return Ok(()) };
         let is_verified = *view.status.borrow() == LedgerStatus::Verified;
-        let known = Publication::from(signed.body);
+        let time_ms = dated.time_ms(&charter).unwrap_or_default();
+        let known = Publication { seen: dated.signed.body, time_ms, head: None };
         let failed = |error| view.invalidate_if_corrupt(error);
         if !(is_verified && view.settles(known).await.map_err(failed)?) {
+            self.replication.evidence.latest_shown_ms.fetch_max(time_ms, SeqCst);
             self.replication.evidence.add_signed(known, &format!("analyst {analyst}"), by);
             view.suspend();
             self.replication.wake.notify_one();

@@ -26,6 +26,7 @@ mod sources;
 mod yielding;
 
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -67,6 +68,8 @@ pub(crate) struct Replication {
     decision: Mutex<Option<PendingDecision>>,
     /// The term that this process has last begun in its database.
     pub term: AtomicU64,
+    /// The sites' time when they last published or confirmed this log, in milliseconds since 1970.
+    confirmed_ms: AtomicU64,
     summary: Mutex<Summary>,
     /// The requests for which no round has been started yet.
     readers: Mutex<Vec<Reader>>,
@@ -100,6 +103,12 @@ pub(crate) struct Summary {
 impl Replication {
     pub(crate) fn summary(&self) -> Summary {
         lock(&self.summary).clone()
+    }
+
+    /// Returns a time at which the sites still followed this log, in milliseconds since 1970. The
+    /// present would not do, since a coordinator that is cut off may have been given up meanwhile.
+    pub(crate) fn confirmed_ms(&self) -> u64 {
+        self.confirmed_ms.load(SeqCst)
     }
 
     /// Returns the published position that the sites' log lacks, whether or not the database has it.
@@ -136,6 +145,8 @@ struct Replicator<'a> {
     generation: u64,
     /// The length of the log that was adopted in this term.
     adopted: u64,
+    /// What [`Leader::published`] returned last.
+    published: Option<u64>,
     /// The skipped sites that this term does without.
     waived: Option<SiteSet>,
     /// Since when only skipped sites have been missing.
@@ -169,6 +180,7 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
         damage: Damage::default(),
         generation: 0,
         adopted: 0,
+        published: None,
         waived: None,
         only_skipped_since: None,
         restart_at: None,

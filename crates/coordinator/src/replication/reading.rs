@@ -2,6 +2,7 @@
 //!
 //! The database cannot show that. It may be a standby's, or a former primary that still commits.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use cofit_core::{LedgerPosition, SiteSet};
@@ -24,6 +25,8 @@ pub(super) type Reader = oneshot::Sender<Result<(), String>>;
 /// The requests that arrived before one round.
 pub(super) struct PendingRead {
     round: ReadRound,
+    /// The sites' time when the round began, in milliseconds since 1970.
+    began_ms: u64,
     /// What must be published here first, once the round has shown it.
     position: Option<LedgerPosition>,
     readers: Vec<Reader>,
@@ -82,6 +85,7 @@ impl Replicator<'_> {
         if !readers.is_empty() {
             self.reads.push(PendingRead {
                 round: self.leader.start_read(),
+                began_ms: self.links.median_clock_ms().unwrap_or_default(),
                 position: None,
                 readers,
             });
@@ -104,7 +108,10 @@ impl Replicator<'_> {
                     is_same.then_some(()).ok_or_else(|| WAITING.to_owned())
                 }
                 _ if !is_verified && !has_loss => Err(replication.obstacle()),
-                Some(at) if at.sequence <= published && view.has_position(at).await? => Ok(()),
+                Some(at) if at.sequence <= published && view.has_position(at).await? => {
+                    replication.confirmed_ms.fetch_max(read.began_ms, SeqCst);
+                    Ok(())
+                }
                 _ if self.leader.may_read_with(|site| alive.contains(site).then_some(true)) => {
                     continue;
                 }

@@ -1,5 +1,6 @@
 //! Acts on the leader's status, and decides whether the ledger may be served.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use cofit_core::{Digest, LedgerPosition, SiteSet};
@@ -71,7 +72,12 @@ impl Replicator<'_> {
         if self.has_rivals() && self.is_recheck_due() && view.ledger.term().await? < term {
             self.record_term(term).await?;
         }
-        view.publish(self.leader.published().unwrap_or(0)).await?;
+        let published = self.leader.published();
+        if std::mem::replace(&mut self.published, published) != published && published.is_some() {
+            let now_ms = self.links.median_clock_ms().unwrap_or_default();
+            self.coordinator.replication.confirmed_ms.fetch_max(now_ms, SeqCst);
+        }
+        view.publish(published.unwrap_or(0)).await?;
         // Any entry of the adopted log may have been served before.
         if *view.witnessed.borrow() >= self.adopted || self.waived.is_some() {
             self.start_serving();

@@ -51,7 +51,8 @@ pub fn exported_scans(path: &Path) -> BTreeSet<(String, u64)> {
     described.into_iter().map(|file| (file.scan, file.published)).collect()
 }
 
-fn has_contents(path: &Path) -> bool {
+/// Returns whether writing to `path` would destroy anything.
+pub fn has_contents(path: &Path) -> bool {
     !is_stream(path) && path.metadata().is_ok_and(|file| file.len() > 0)
 }
 

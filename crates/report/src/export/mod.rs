@@ -26,7 +26,7 @@ use std::path::Path;
 
 use cofit_core::Digest;
 pub use compare::{Checked, Mismatch, compare, has_column};
-pub use last_copy::{exported_scans, require_replaceable, safe_destination};
+pub use last_copy::{exported_scans, has_contents, require_replaceable, safe_destination};
 pub(crate) use layout::method_name;
 use layout::{InfoLayout, Layout, NativeLayout};
 use output::OutputFiles;

@@ -27,6 +27,10 @@ pub(crate) fn write_atomically(
 ) -> io::Result<()> {
     let mut files = OutputFiles::new(path);
     files.write(write)?;
+    // An earlier export's sidecar would pass for the description of this file.
+    if !is_stream(path) && files.places(SIDECAR_SUFFIX)?.iter().any(|old| old.is_file()) {
+        return files.commit();
+    }
     let Some(Draft { file, path }) = files.drafts.pop() else { return Ok(()) };
     let placed = file.persist(&path).map_err(|failure| failure.error);
     placed.and_then(|_| sync_folder_of(&path)).map_err(cannot_write(&path))

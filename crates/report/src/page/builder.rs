@@ -1,6 +1,7 @@
 //! Builds a self-contained HTML page from headings, text, tables and figures.
 
-use std::io::{self, Write};
+use std::fs::File;
+use std::io::{self, Read, Write};
 use std::path::Path;
 
 use super::html;
@@ -47,6 +48,14 @@ impl Page {
     pub fn figures(&mut self, figures: impl IntoIterator<Item = Figure>) {
         let figures: String = figures.into_iter().map(|figure| figure.svg).collect();
         self.body += &format!("<div class=\"charts\">{figures}</div>\n");
+    }
+
+    /// Returns whether the file at `path` is a page with the same title.
+    pub fn has_same_title(&self, path: &Path) -> bool {
+        const MAX_HEAD_BYTES: u64 = 1024;
+        let mut head = Vec::new();
+        File::open(path).and_then(|file| file.take(MAX_HEAD_BYTES).read_to_end(&mut head)).is_ok()
+            && String::from_utf8_lossy(&head).contains(&format!("<title>{} ·", self.title))
     }
 
     /// Writes the page to `path` atomically.

@@ -16,6 +16,9 @@ const STATE_TABLES: [&str; 2] = ["state", "spare_state"];
 
 /// A state's table has one row. Its checksum covers the head, so that a lost tail is noticed. A new
 /// table goes last, so that the others have the same root pages in every file.
+///
+/// A salvage reads free pages too, which can hold entries that were set aside. So it copies `set_aside`
+/// first, and lets those entries fill only the places up to the head that no other has taken.
 const SCHEMA: Schema = Schema {
     statements: "
     CREATE TABLE IF NOT EXISTS state (id INTEGER PRIMARY KEY CHECK (id = 1),
@@ -28,12 +31,18 @@ const SCHEMA: Schema = Schema {
         sequence INTEGER NOT NULL, hash BLOB NOT NULL, content BLOB NOT NULL, checksum BLOB NOT NULL);",
     tables: &[
         Table { name: "state", is_numbered: false, is_sound: |row| checked(row, 1).is_some() },
-        Table { name: "entries", is_numbered: true, is_sound: |row| checked(row, 0).is_some() },
         Table { name: "set_aside", is_numbered: false, is_sound: |row| checked(row, 0).is_some() },
+        Table { name: "entries", is_numbered: true, is_sound: |row| checked(row, 0).is_some() },
         Table { name: "spare_state", is_numbered: false, is_sound: |row| checked(row, 1).is_some() },
     ],
-    before_salvage: "CREATE UNIQUE INDEX salvaged ON set_aside (hash)",
-    after_salvage: "DROP INDEX salvaged",
+    before_salvage: "CREATE UNIQUE INDEX salvaged ON set_aside (hash);
+    CREATE TEMP TABLE deferred (hash BLOB UNIQUE);
+    CREATE TEMP TRIGGER defer BEFORE INSERT ON entries WHEN NEW.hash IN (SELECT hash FROM set_aside)
+    BEGIN INSERT OR IGNORE INTO deferred VALUES (NEW.hash); SELECT RAISE(IGNORE); END",
+    after_salvage: "INSERT OR IGNORE INTO entries SELECT set_aside.* FROM deferred JOIN set_aside USING (hash)
+    WHERE sequence <= (SELECT sequence FROM state UNION ALL SELECT sequence FROM spare_state)
+    ORDER BY deferred.rowid;
+    DROP INDEX salvaged",
 };
 
 /// The log as a site stores it, with the site's replication state, which is bytes to this type.

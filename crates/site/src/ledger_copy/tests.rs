@@ -166,6 +166,27 @@ fn a_bad_page_costs_only_its_own_rows() {
 }
 
 #[test]
+fn a_repair_does_not_bring_back_a_replaced_tail_from_free_pages() {
+    let texts = |name, count| Vec::from_iter((0..count).map(|it| format!("{name} {it:0900}")));
+    for (old_count, new_count) in [(40, 40), (200, 20), (200, 100)] {
+        let (folder, new_texts) = (tempfile::tempdir().unwrap(), texts("new", new_count));
+        let (old, new) = (chain(&texts("old", old_count)), chain(&new_texts));
+        write(&open(&folder).log, None, &old, old[old_count - 1].0).unwrap();
+        write(&open(&folder).log, Some(0), &new, new[new_count - 1].0).unwrap();
+        let path = folder.path().join(FILE_NAMES[0]);
+        let mut bytes = fs::read(&path).unwrap();
+        // The third page is the root of `entries`, which has no row itself.
+        bytes[2 * 4096..][..4096].fill(0);
+        fs::write(path, bytes).unwrap();
+
+        let copy = open(&folder);
+        heal(&copy);
+        assert_eq!(count_held(&copy, &new_texts)[0], new_count);
+        assert_eq!(copy.log.position_at(new_count as u64 + 1), Ok(None));
+    }
+}
+
+#[test]
 fn a_copy_works_again_after_any_byte_of_its_header_or_schema_is_damaged() {
     let original = tempfile::tempdir().unwrap();
     fill(&open(&original), &["first"]);
