@@ -1,6 +1,6 @@
 # A scan of one ancestry says that a sound site's alleles are reversed
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the analyses.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `frequency_pairs` subtracts the frequency among all of the site's people from the pooled one among the analysed.
 
-**Fix.** None yet. The site must count among the analysed. Abstaining when a scan leaves out most of its people was tried and undone: the largest site's truly reversed alleles then got no notice in a scan of men.
+**Fix.** A site whose frequencies seem reversed counts them again among the analysed people, and judges by that. Only such a site reads the surveyed chunks again. Abstaining when a scan leaves out most of its people was tried and undone: the largest site's truly reversed alleles then got no notice in a scan of men.
 
-**Test.** `test_a_scan_of_one_ancestry_does_not_accuse_a_sound_site` is expected to fail.
+**Test.** `test_a_scan_of_one_ancestry_does_not_accuse_a_sound_site`.

@@ -46,3 +46,13 @@ def test_a_covariate_that_only_mentions_sex_is_compared_between_sites(tmp_path):
     study, is_male = with_chromosome_x(tmp_path)
     study.table["sex_visit1"] = np.where(study.at("c"), 1 - is_male, is_male)
     assert "sex_visit1" in notices(study, "--covar", "sex_visit1")
+
+
+def test_a_scan_of_one_ancestry_does_not_accuse_a_sound_site(tmp_path):
+    study = Study(tmp_path, snps(400), people=[3400, *[330] * 4])
+    place = study.table.groupby(study.home).cumcount().to_numpy()
+    is_african = place < np.where(study.at("a"), 680, 30)
+    study.table["ancestry"] = np.where(is_african, "AFR", "EUR")
+    for marker in snps(400)[::10]:
+        study.dosages[marker] = 1.0 * study.random.binomial(2, np.where(is_african, 0.3, 0.15))
+    assert "wrong sign" not in notices(study, "--stratum", "ancestry=AFR")

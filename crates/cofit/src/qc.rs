@@ -252,7 +252,7 @@ fn survey(store: &Store, list: &VariantList) -> Result<Survey> {
     let chunks = surveyed_chunks(&layout).into_par_iter();
     let read = |chunk| store.read(chunk, &Vec::from_iter(store.inventory().variants_of(chunk)));
     let parts: Result<Vec<_>, _> =
-        chunks.map(|chunk| Survey::of_chunk(&read(chunk)?, &layout)).collect();
+        chunks.map(|chunk| Survey::of_chunk(&read(chunk)?, &layout, None)).collect();
     let mut whole = Survey::default();
     parts?.into_iter().for_each(|part| whole.add(part));
     Ok(whole)

@@ -28,7 +28,7 @@ const MIN_EXCESS_Z_WITH_DRIFT: f64 = 4.0;
 pub struct FrequencyPair {
     /// The variant's index in the consortium's list.
     pub variant: VariantIndex,
-    /// The frequency among all of this site's people.
+    /// The frequency among this site's surveyed people.
     pub own: f64,
     /// The published frequency, with this site's part taken out.
     pub others: f64,
@@ -89,6 +89,11 @@ pub fn frequency_pairs(
     pairs.collect()
 }
 
+/// Returns whether more of the `pairs` are reversed than ancestry explains.
+pub fn frequencies_disagree(pairs: &[FrequencyPair]) -> bool {
+    BANDS.iter().any(|bands| bands.show_an_error(pairs))
+}
+
 /// Returns a warning if this site counts the wrong allele at many variants. `share` is its share of
 /// the analysed people.
 ///
@@ -100,7 +105,7 @@ pub async fn compare_frequencies(
     share: f64,
     sum: &mut impl SecureSum,
 ) -> Option<SiteWarning> {
-    let disagrees = BANDS.iter().any(|bands| bands.show_an_error(pairs));
+    let disagrees = frequencies_disagree(pairs);
     let reversed = pairs.iter().filter(|pair| pair.is_reversed()).count();
     // An error at a site that has most of the people makes the other sites disagree too.
     let [dominant_disagrees] = votes::count([disagrees && share > 0.5], sum).await;

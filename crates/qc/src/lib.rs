@@ -35,7 +35,7 @@ mod votes;
 
 pub use effects::{HitScore, OwnEffect, compare_effects};
 pub use findings::{QualityFindings, TraitFindings};
-pub use frequencies::{FrequencyPair, compare_frequencies, frequency_pairs};
+pub use frequencies::{FrequencyPair, compare_frequencies, frequencies_disagree, frequency_pairs};
 pub use scan_digest::{ScanDigest, ScanObserver};
 pub use sex::{SexColumn, compare_sex_codes, is_sex_column, mentions_sex};
 pub use strand::{MIN_STRAND_CALLS, StrandVariant, StrandVerdict, compare_strands};

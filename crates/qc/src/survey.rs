@@ -29,7 +29,7 @@ const MAX_DISEQUILIBRIUM_SHARE: f64 = 0.1;
 /// The chi-square that such a variant must also reach, so that small sites are not warned by chance.
 const MIN_DISEQUILIBRIUM_CHISQ: f64 = 20.0;
 
-/// One variant's counts over all of a site's people.
+/// One variant's counts over the surveyed people.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct GenotypeCounts {
     /// The variant's index in the consortium's list.
@@ -107,16 +107,24 @@ fn is_call(dosage: f64, copies: f64) -> bool {
 }
 
 impl Survey {
-    /// Surveys one chunk, of which all `records` must have been read.
+    /// Surveys one chunk, of which all `records` must have been read. It counts everybody, or only
+    /// the people who are flagged in `among`.
     ///
     /// # Errors
     ///
     /// Fails if a record is absent or cannot be decoded.
-    pub fn of_chunk(records: &Chunk, layout: &ChromosomeLayout) -> Result<Self, StoreError> {
+    pub fn of_chunk(
+        records: &Chunk,
+        layout: &ChromosomeLayout,
+        among: Option<&[bool]>,
+    ) -> Result<Self, StoreError> {
         let (mut survey, mut decoded, mut dosages) = (Self::default(), Dosages::default(), vec![]);
         for variant in records.variants() {
             records.decode(variant, &mut decoded)?;
             decoded.to_f64(&mut dosages);
+            if let Some(mut flags) = among.map(<[_]>::iter) {
+                dosages.retain(|_| flags.next() == Some(&true));
+            }
             let counts = GenotypeCounts::of(variant, &dosages);
             if layout.autosomes.contains(&variant) && counts.called > 0 {
                 survey.variants.push(counts);

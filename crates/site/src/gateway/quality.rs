@@ -104,7 +104,7 @@ impl GatewayState {
             Some(kept) => kept,
             None => QualityFindings {
                 genotypes,
-                survey: self.pool.survey(manifest, layout).await,
+                survey: self.pool.survey(manifest, layout, None).await,
                 ..QualityFindings::default()
             },
         };

@@ -173,8 +173,8 @@ pub enum ChunkQuery {
     },
     /// Asks for every sample's dosage of this variant.
     Dosages(VariantIndex),
-    /// Asks for the counts that quality control examines.
-    Survey(ChromosomeLayout),
+    /// Asks for the counts that quality control examines, in everybody or among the flagged people.
+    Survey(ChromosomeLayout, Option<Vec<bool>>),
     /// Asks for the whole chunk, so that it can be lent to another worker.
     Copy,
     /// Asks for the rough frequency of every variant in the chunk.

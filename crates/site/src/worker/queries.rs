@@ -13,7 +13,7 @@ use crate::BoxError;
 impl ChunkQuery {
     /// Returns whether the query decodes a whole chunk, and so takes one of the worker's threads.
     pub(super) fn computes(&self) -> bool {
-        matches!(self, Self::Summary { .. } | Self::Survey(_) | Self::Matrix(_))
+        matches!(self, Self::Summary { .. } | Self::Survey(..) | Self::Matrix(_))
     }
 
     /// Answers the query. This blocks the thread.
@@ -33,9 +33,9 @@ impl ChunkQuery {
             Self::Palindromes(list) => TaskOutput::Palindromes(
                 source.importer.as_ref().map(|it| it.palindromes(list).unwrap_or_default()),
             ),
-            Self::Survey(layout) => {
+            Self::Survey(layout, among) => {
                 let records = source.read(chunk, &source.variants_of(chunk))?;
-                TaskOutput::Survey(Survey::of_chunk(&records, &layout)?)
+                TaskOutput::Survey(Survey::of_chunk(&records, &layout, among.as_deref())?)
             }
             Self::Matrix(query) => TaskOutput::Matrix(query.answer(source)?),
             Self::Dosages(variant) => {

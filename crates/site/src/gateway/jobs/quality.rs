@@ -72,7 +72,12 @@ pub(super) async fn check(
     let digest = agree_on_digest(site, scan, &sites, sum).await;
     if let Some(digest) = &digest {
         let analysed = columns.analysed_count();
-        let pairs = cofit_qc::frequency_pairs(&survey, digest, analysed);
+        let mut pairs = cofit_qc::frequency_pairs(&survey, digest, analysed);
+        // The kept survey counts everybody, and the analysed may be of another ancestry than the rest.
+        if cofit_qc::frequencies_disagree(&pairs) {
+            let survey = site.pool.survey(&manifest, scan.layout(), Some(&columns.analysed)).await;
+            pairs = cofit_qc::frequency_pairs(&survey, digest, analysed);
+        }
         let share = analysed as f64 / f64::from(null.sample_count());
         let warning = cofit_qc::compare_frequencies(&pairs, share, sum).await;
         effect = own_effect(site, plan, &manifest, &columns, digest).await;

@@ -347,16 +347,17 @@ impl WorkerPool {
         }
     }
 
-    /// Returns the counts of the genotypes that quality control examines.
+    /// Returns the counts of the genotypes that quality control examines, in everybody or `among` some.
     pub(super) async fn survey(
         &self,
         manifest: &SiteManifest,
         layout: &ChromosomeLayout,
+        among: Option<&[bool]>,
     ) -> Survey {
         let chunks = surveyed_chunks(layout).into_iter();
         let chunks = chunks.filter_map(|number| manifest.chunks().get(number as usize));
-        let tasks =
-            chunks.map(|&chunk| (chunk, TaskKind::Describe(ChunkQuery::Survey(layout.clone()))));
+        let query = ChunkQuery::Survey(layout.clone(), among.map(Vec::from));
+        let tasks = chunks.map(|&chunk| (chunk, TaskKind::Describe(query.clone())));
         let mut survey = Survey::default();
         for output in self.submit(self.next_serial(), tasks.collect()).await {
             if let TaskOutput::Survey(part) = output {

@@ -90,7 +90,7 @@ impl TaskKind {
     /// Returns whether `output` has the kind and the size that this task asks for.
     pub(super) fn accepts(&self, output: &TaskOutput, manifest: Option<&SiteManifest>) -> bool {
         match (self, output) {
-            (Self::Describe(ChunkQuery::Survey(_)), TaskOutput::Survey(_))
+            (Self::Describe(ChunkQuery::Survey(..)), TaskOutput::Survey(_))
             | (Self::Describe(ChunkQuery::Frequencies), TaskOutput::Frequencies(_))
             | (Self::Describe(ChunkQuery::Palindromes(_)), TaskOutput::Palindromes(_))
             | (Self::Describe(ChunkQuery::Copy), TaskOutput::Copy(_))
