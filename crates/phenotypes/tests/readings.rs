@@ -198,9 +198,7 @@ fn a_bad_value_is_blamed_on_its_own_file() {
     assert!(family(&table, "z").unwrap_err().contains("covariates.tsv"));
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "a list is no number")]
 fn a_list_of_answers_casts_no_doubt_on_another_column() {
     let table = read("IID\tx\tz\n0\t2.150\t1,2\n1\t3.000\t1,2,3\n", &[]).unwrap();
     assert_eq!(problem(&table), "", "a list is no number");
