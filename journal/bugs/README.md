@@ -372,6 +372,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [An indel that was said to be left out was filled with zeros](left-out-indel-filled.md)
 - [The variant list dropped a whole file's variants](list-drops-a-file.md)
 - [One site's file of XY renamed all of X](list-names-x-as-xy.md)
+- [A list of answers has a sound column with three decimals refused](list-of-answers-doubts-column.md)
 - [A SNP in both orders became two rows](list-splits-swapped-snp.md)
 - [A SNP that a hand-written list has in both orders gives two rows](list-with-both-orders.md)
 - [A test failed by chance while it listed processes](listing-processes-failed-by-chance.md)

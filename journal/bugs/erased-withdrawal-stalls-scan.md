@@ -1,6 +1,6 @@
 # A scan waits for the erased values of somebody who has withdrawn
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of withdrawals.
 
@@ -8,6 +8,6 @@
 
 **Cause.** A site tells a withdrawal from an edit by computing the columns again with the earlier withdrawals, which needs the erased values.
 
-**Fix.** None yet. The plan could also pin a keyed digest of who had withdrawn. A scan would then end if its columns cannot be made again and that set has grown.
+**Fix.** The plan pins a keyed digest of who had withdrawn. A scan ends if its columns cannot be made again and that digest has changed. This replaces two loops that tried up to eight earlier lists. It costs eight bytes a site in each plan. A scan now also ends, and no longer waits, if an edit coincides with the withdrawal of somebody whom it did not analyse.
 
-**Test.** `test_a_scan_ends_for_a_withdrawn_person_whose_line_and_columns_are_gone` is expected to fail.
+**Test.** `test_a_scan_ends_for_a_withdrawn_person_whose_line_and_columns_are_gone`.

@@ -119,6 +119,9 @@ pub struct PlanDetails {
     /// The sites that have nearly all of the scan's people or trait. Their consent to that covers its rows.
     #[cbor(n(3), default)]
     pub dominant_sites: SiteSet,
+    /// Each site's pin of who had withdrawn, in site order.
+    #[cbor(n(4), default)]
+    pub withdrawals: Vec<InputPin>,
 }
 
 /// The sites whose settings give up a protection for every scan.

@@ -19,14 +19,12 @@ pub struct Withdrawn {
     pub last_edit: u32,
     /// Why somebody who is not flagged may have withdrawn, or the reverse.
     pub(super) doubt: Option<String>,
-    /// The number of the edit in which each sample withdrew, if it has.
-    edits: Vec<Option<u32>>,
 }
 
 impl Withdrawn {
     /// Finds whom the record names, and notes that in the record.
     pub(super) fn new(state: &mut State, cohort: GenotypedSamples) -> Self {
-        let mut edits: Vec<Option<u32>> = vec![None; cohort.samples.len()];
+        let mut flags = vec![false; cohort.samples.len()];
         let (mut doubts, mut ambiguous) = (Vec::new(), Vec::new());
         let State { record, decisions, last_read, saved, .. } = state;
         let no_lines = BTreeMap::new();
@@ -40,8 +38,7 @@ impl Withdrawn {
                 record.enter(remark, edit, decisions);
             }
             let (entries, mut readings) = (record.entries.clone(), Vec::new());
-            for (text, entry) in
-                entries.iter().filter(|(t, entry)| !decisions.has_forgotten(t, entry))
+            for (text, _) in entries.iter().filter(|(t, entry)| !decisions.has_forgotten(t, entry))
             {
                 let mut named = index.named_by(text);
                 for sample in named.samples.clone() {
@@ -53,12 +50,12 @@ impl Withdrawn {
                 other_ids.extend(ids.filter(|id| *id != text && !id.contains('\t')).cloned());
                 named.samples.extend(index.with_exact_ids(other_ids));
                 for &sample in &named.samples {
-                    edits[sample] = Some(edits[sample].map_or(entry.edit, |e| e.min(entry.edit)));
+                    flags[sample] = true;
                 }
                 readings.push((text, named));
             }
             for (text, mut named) in readings {
-                named.mentioned.retain(|&sample| edits[sample].is_none());
+                named.mentioned.retain(|&sample| !flags[sample]);
                 let line = lines.get(text).copied();
                 match decisions.open(text, record.compare(text, &named, line.is_some())) {
                     Some(WithdrawalDoubt::Ambiguous) => ambiguous.push(line),
@@ -80,19 +77,11 @@ impl Withdrawn {
             SiteWarning::new("withdrawals", verdict, detail)
         });
         Self {
-            flags: edits.iter().map(Option::is_some).collect(),
+            flags,
             warning,
             last_edit: record.as_ref().map_or(0, RememberedWithdrawals::last_edit),
             doubt: doubts.first().map(|(line, doubt)| format!("{} {doubt}", describe(*line))),
-            edits,
         }
-    }
-
-    /// Returns the flags as they were before each edit that withdrew somebody, the latest first.
-    pub fn earlier_flags(&self) -> impl Iterator<Item = Vec<bool>> {
-        let before =
-            |edit: u32| self.edits.iter().map(|own| own.is_some_and(|own| own < edit)).collect();
-        self.edits.iter().flatten().copied().collect::<BTreeSet<_>>().into_iter().rev().map(before)
     }
 
     /// Returns `samples` with the ids of those who have withdrawn replaced by ids that match no line,

@@ -5,13 +5,11 @@ use std::sync::Arc;
 use cofit_core::{Columns, Digest};
 
 use super::columns::SiteData;
+use super::earlier_plans::final_after_withdrawal;
 use super::plan::columns_digest;
 use super::{DeclineReason, GatewayState, VerifiedPlan};
 use crate::gateway::worker_pool::SiteManifest;
 use crate::gateway::{kept_columns, polygenic, withdrawn_scans};
-
-/// The most earlier states of the withdrawal list on which a scan's columns are tried.
-pub(super) const MAX_EARLIER_WITHDRAWALS: usize = 8;
 
 /// Returns the columns that `plan` pins. They come from the site's kept copy, or else from its files
 /// if those still give the same.
@@ -80,28 +78,22 @@ async fn kept_or_read(
     data.fetch_genotypes(site, &admitted.recipe).await?;
     let index = plan.sites.index_of(&site.name).ok_or("the plan lacks this site")?;
     super::planes::check_site_pcs(site, &plan.scan, &data, admitted, index)?;
-    let inputs = &data.inputs;
-    let changed = |reason: &str| site.final_if_cancelled(plan.scan.digest, reason.into());
-    // Trying earlier withdrawals tells a withdrawal, which ends the scan, from an edit, which can be
-    // undone.
-    let earlier: Vec<_> = inputs.withdrawn.earlier_flags().take(MAX_EARLIER_WITHDRAWALS).collect();
-    for withdrawn in [&inputs.withdrawn.flags].into_iter().chain(&earlier) {
-        let columns = data.columns_without(&admitted.recipe, withdrawn);
-        data.failed_read.check()?;
-        let mut columns = columns.map_err(|error| changed(&error))?;
-        data.add_conditioning(
-            &plan.scan.request.analysis,
-            &admitted.conditioning_means,
-            &mut columns,
-        )?;
-        if columns_digest(site, &plan.scan, &columns) == pinned {
-            site.check_consent(manifest, &columns.analysed)?;
-            data.keep(site, &plan.scan, pinned, &columns)?;
-            return Ok(columns);
-        }
+    let changed = |reason: &str| {
+        let reason =
+            final_after_withdrawal(site, plan.scan.digest, &data, (admitted, index), reason);
+        site.final_if_cancelled(plan.scan.digest, reason)
+    };
+    let columns = data.columns_without(&admitted.recipe, &data.inputs.withdrawn.flags);
+    data.failed_read.check()?;
+    let mut columns = columns.map_err(|error| changed(&error))?;
+    data.add_conditioning(&plan.scan.request.analysis, &admitted.conditioning_means, &mut columns)?;
+    if columns_digest(site, &plan.scan, &columns) != pinned {
+        return Err(changed(
+            "its phenotypes or offsets have changed since the scan was admitted, and it has lost its \
+             copy of the scan's columns; put the old files back, or submit the scan again",
+        ));
     }
-    Err(changed(
-        "its phenotypes or offsets have changed since the scan was admitted, and it has lost its \
-         copy of the scan's columns; put the old files back, or submit the scan again",
-    ))
+    site.check_consent(manifest, &columns.analysed)?;
+    data.keep(site, &plan.scan, pinned, &columns)?;
+    Ok(columns)
 }

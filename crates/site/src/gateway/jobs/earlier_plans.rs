@@ -8,9 +8,9 @@ use std::sync::Arc;
 use cofit_core::{Columns, Digest, Family, SiteSet};
 use cofit_disclosure::checks::ColumnSource;
 use cofit_protocol::history::Recipe;
+use cofit_protocol::site::StoppedScans;
 use cofit_protocol::{Admitted, Certified, InputPin, Plan, SourceInputs, Verdict};
 
-use super::admitted_columns::MAX_EARLIER_WITHDRAWALS;
 use super::columns::SiteData;
 use super::{DeclineReason, GatewayState, VerifiedScan};
 use crate::gateway::worker_pool::SiteManifest;
@@ -143,24 +143,42 @@ fn check_plan(
     index: usize,
     if_changed: &str,
 ) -> Result<InputPin, DeclineReason> {
-    let analysed_if_pinned = |left_out: &[bool]| -> Result<_, String> {
-        let inputs = data.complete_cases(&admitted.recipe, left_out)?;
-        let pin = input_pin(site, scan.digest, data, &admitted.recipe, &inputs)?;
-        Ok((admitted.inputs.get(index) == Some(&pin)).then_some((pin, inputs.analysed)))
+    let inputs = data.complete_cases(&admitted.recipe, data.withdrawn());
+    let pin = inputs.and_then(|it| input_pin(site, scan.digest, data, &admitted.recipe, &it));
+    let reason = match pin {
+        Ok(pin) if admitted.inputs.get(index) == Some(&pin) => return Ok(pin),
+        Ok(_) => if_changed.into(),
+        Err(error) => format!("{error}; {if_changed}"),
     };
-    match analysed_if_pinned(data.withdrawn()) {
-        Ok(Some((pin, _))) => return Ok(pin),
-        Ok(None) => {}
-        Err(error) => return Err(format!("{error}; {if_changed}").into()),
+    data.failed_read.check()?;
+    Err(final_after_withdrawal(site, scan.digest, data, (admitted, index), &reason))
+}
+
+/// Takes the `reason` why `data` are not those of the site at `index` of a plan, and ends the scan if
+/// anybody has withdrawn since. A site is never asked for old files that may have such a person's values.
+pub(super) fn final_after_withdrawal(
+    site: &GatewayState,
+    scan: Digest,
+    data: &SiteData,
+    (admitted, index): (&Admitted, usize),
+    reason: &str,
+) -> DeclineReason {
+    let has_withdrawn = match admitted.details.0.withdrawals.get(index) {
+        Some(&pin) => pin != withdrawal_pin(site, scan, data),
+        // A plan of 0.3.0 has no such pins.
+        None => data.withdrawn().contains(&true),
+    };
+    if has_withdrawn {
+        DeclineReason::Permanent(StoppedScans::REASON.into())
+    } else {
+        reason.into()
     }
-    // Trying earlier withdrawals tells a withdrawal, which ends the scan, from an edit, which can be
-    // undone.
-    for left_out in data.inputs.withdrawn.earlier_flags().take(MAX_EARLIER_WITHDRAWALS) {
-        if let Some((_, analysed)) = analysed_if_pinned(&left_out)? {
-            site.check_consent(&data.manifest, &analysed)?;
-        }
-    }
-    Err(if_changed.into())
+}
+
+/// Returns the pin of who has withdrawn. It is specific to the scan, like an [`input_pin`].
+pub(super) fn withdrawal_pin(site: &GatewayState, scan: Digest, data: &SiteData) -> InputPin {
+    let unkeyed = Digest::of("cofit withdrawals of a scan", &(scan, data.withdrawn()));
+    InputPin::of(site.identity().keyed_digest("cofit withdrawal pin", &unkeyed.0))
 }
 
 /// Returns whether `data` give `recipe` the inputs that this one of `sites` had in the `source` scan.

@@ -17,7 +17,9 @@ use cofit_regression::{
 
 use super::absent_sites::{self, first_withheld_conditioning};
 use super::columns::SiteData;
-use super::earlier_plans::{EarlierPlans, INPUTS_CHANGED, has_inputs_of, input_pin};
+use super::earlier_plans::{
+    EarlierPlans, INPUTS_CHANGED, has_inputs_of, input_pin, withdrawal_pin,
+};
 use super::recipe::{self, ColumnPermission, Rejection};
 use super::site_job::{SiteJob, has_columns_from};
 use super::{DeclineReason, GatewayState, VerifiedScan, frozen_genotypes, gather, notices, planes};
@@ -274,8 +276,9 @@ async fn fit(
         }
         let permit = site.planning_permits.acquire().await;
         let digest = columns_digest(site, scan, &fitted);
+        let pins = (pin, withdrawal_pin(site, scan.digest, data));
         let mine =
-            ((digest, pin), [fitted.analysed_count() > 0, site.settings.allows_founder_variants]);
+            ((digest, pins), [fitted.analysed_count() > 0, site.settings.allows_founder_variants]);
         if pinned.is_none() {
             kept_tables::discard(site, scan.digest)?;
         }
@@ -288,7 +291,8 @@ async fn fit(
             |mut sum| async move { planes::pin(scan, plane_inputs, &mut sum).await },
         )
         .await;
-        let ((digests, inputs), flags): ((Vec<_>, Vec<_>), Vec<_>) = all.into_iter().unzip();
+        let ((digests, pins), flags): ((Vec<_>, Vec<_>), Vec<_>) = all.into_iter().unzip();
+        let (inputs, withdrawals) = pins.into_iter().unzip();
         let [contributing, founder_variants]: [SiteSet; 2] = [0, 1].map(|flag| {
             sites.iter().zip(&flags).filter(|it| it.1[flag]).map(|it| it.0.clone()).collect()
         });
@@ -316,6 +320,7 @@ async fn fit(
                 source_scan: None,
                 cox,
                 dominant_sites: findings.0.dominant_sites,
+                withdrawals,
             }),
             planes: cofit_core::Tagged(planes),
         })));

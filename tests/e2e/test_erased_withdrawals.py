@@ -1,15 +1,12 @@
-"""Known issues with people whose phenotypes are erased when they withdraw."""
+"""No site is asked to put back the phenotypes of somebody who has withdrawn."""
 
 import shutil
 
-from e2e.cluster import until
-from e2e.genetic_cohort import GeneticCohort
-from e2e.test_polygenic import before_any_batch, planned
-
-from .marker import known_issue, require
+from .cluster import until
+from .genetic_cohort import GeneticCohort
+from .test_polygenic import before_any_batch, planned
 
 
-@known_issue("without the erased values, a site cannot tell a withdrawal from an edit")
 def test_a_scan_ends_for_a_withdrawn_person_whose_line_and_columns_are_gone(tmp_path):
     with GeneticCohort(tmp_path, **dict.fromkeys("abcde", 600)).start() as cluster:
         with before_any_batch(cluster):
@@ -22,4 +19,5 @@ def test_a_scan_ends_for_a_withdrawn_person_whose_line_and_columns_are_gone(tmp_
             cluster.start("a-gateway")
         reason = lambda: cluster.scan_status(scan)["reason"] or ""
         until(lambda: "since the scan was admitted" in reason(), "the site's answer")
-        require("put the old files back" not in reason(), "it asks for a withdrawn person's values")
+        assert "somebody has withdrawn" in reason()
+        assert cluster.outcome(scan)["state"] == "failed"
