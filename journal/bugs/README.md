@@ -34,6 +34,7 @@ They also list some that have no page.
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
 - [Readers cannot follow some changes of the charter](readers-need-new-charter.md)
 - [The first rebuild takes the present files for those of 0.1.0](rebuild-trusts-present-files.md)
+- [A restart ends sign-in links](restart-ends-links.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
 - [A restored coordinator refuses sites that have rotated their keys](restored-coordinator-refuses-sites.md)
 - [A replaced key can work for longer than it should](retired-keys-linger.md)
@@ -233,6 +234,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [An empty DS from plink2's BCF becomes 0 in bcftools](empty-ds-becomes-zero.md)
 - [A file without rows verified, and the web server sent such files](empty-file-verifies.md)
 - [Copying `ledger.sqlite` back could delete its log](empty-ledger-file-deletes-log.md)
+- [Python's `region=[]` scans every variant](empty-region-scans-everything.md)
 - [A proxy or an etcd variable in the shell kept a member of the ledger from returning](environment-stops-member.md)
 - [Values that a site had erased stayed in its history](erased-values-stay.md)
 - [A scan waits for the erased values of somebody who has withdrawn](erased-withdrawal-stalls-scan.md)
@@ -243,6 +245,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A nameless variant in an `exclude` table cost the site all of X](exclude-table-drops-x.md)
 - [An export's files were replaced one by one](export-files-replaced-one-by-one.md)
 - [The first fix for exports missed links, and could hang](export-guard-gaps.md)
+- [A GWAS-SSF export's name of an MT variant matches nothing](export-name-of-mt-unknown.md)
 - [An export reads the whole ledger](export-reads-whole-ledger.md)
 - [An export with fewer rows replaced the last copy of the others](export-replaces-last-copy.md)
 - [Another scan's export replaces the last copy of rows that no keeper has](export-replaces-rows-that-no-keeper-has.md)
@@ -379,6 +382,8 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [`--traits` and `--extract` failed on a pipe](lists-from-a-pipe.md)
 - [Three kinds of variant list were misread after the fix for quotes](lists-of-names-misread.md)
 - [A copy of a local cluster writes to the original](local-copy-writes-original.md)
+- [`local up` ignores genes that are added later](local-ignores-later-genes.md)
+- [`local up` ignores a replaced panel](local-ignores-new-panel.md)
 - [`local up` cannot remove a site once another has deleted its imported files](local-removal-needs-all-files.md)
 - [A local site that returns or is renamed forgets its withdrawals](local-site-forgets-withdrawals.md)
 - [`local up` hangs after the folder of a refused site is removed](local-up-hangs-after-removal.md)
@@ -460,6 +465,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Padding inside quotes makes another label](padded-quoted-labels.md)
 - [The web page freezes when a scan's first viewer is revoked](page-follows-first-viewer.md)
 - [The web page does not say that a locus was conditioned in other people](page-lacks-caveat-on-people.md)
+- [The web page loses a search, hides signals and lists steps as traits](page-loses-its-place.md)
 - [A/T and C/G SNPs on the other strand are used](palindromic-snps-flipped.md)
 - [A site that imputes counts the panel's third allele with REF](panel-third-allele.md)
 - [`verify` accepted a Parquet footer with false encodings](parquet-encodings-unchecked.md)

@@ -279,6 +279,7 @@ def test_a_dry_run_gives_its_notices_and_is_no_complete_study(analyst, tmp_path)
         consortium.check_study("sound.csv", name="tried", covar=["age", "sex"])
         check.assertRaisesRegex(cofit.StudyNotComplete, "dry run", consortium.study("tried").wait)
         check.assertRaisesRegex(ValueError, "is empty", consortium.submit, "height", extract=[])
+        check.assertRaisesRegex(ValueError, "is empty", consortium.submit, "height", region=[])
     """
     analyst.run("python", "-c", PRELUDE + textwrap.dedent(script))
 

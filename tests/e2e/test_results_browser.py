@@ -115,6 +115,13 @@ def test_the_table_of_traits_has_each_scans_top_hit_and_can_be_filtered_and_sort
     assert list(cells(page, "#trait-table")) == ["one arm", "tall"]
 
 
+def test_the_table_of_traits_fits_a_desktop(page):
+    script = (
+        "const it = document.getElementById('trait-table'); return it.scrollWidth - it.clientWidth"
+    )
+    assert page.driver.execute_script(script) == 0
+
+
 def test_one_variant_is_shown_in_every_scan_that_has_it(page, rows):
     variant = strongest(rows["one arm"])
     search_all(page, variant.ID)

@@ -270,6 +270,21 @@ def test_the_page_shows_the_chosen_locus_once_its_scans_have_run(cluster, tmp_pa
         assert page.complaints() == []
 
 
+def test_the_page_shows_a_regions_signals_as_they_arrive_and_lists_no_step(tmp_path):
+    with Cluster(draw(tmp_path).write(), tmp_path / "state") as cluster, Browser(tmp_path) as page:
+        cluster.wait(scan := cluster.submit("--pheno", "y"))
+        page.driver.get(login_link(cluster, scan))
+        page.wait_for_plot()
+        page.search("2")
+        page.wait_for("#place", "2:")
+        table, _ = stepwise(cluster, scan, tmp_path)
+        page.wait_for("#signals", table.ID.iloc[-1])
+        until(lambda: "locus" not in page.text("#scans"), "the steps to leave the list")
+        page.driver.get(login_link(cluster) + "&traits")
+        assert page.wait_for("#trait-note", "with results").startswith("1 of 1 scans")
+        assert page.complaints() == []
+
+
 def test_a_held_step_stops_the_search_until_it_is_approved(cluster, tmp_path):
     whole = cluster.submit("--pheno", "y", "--region", "2")
     cluster.wait(whole)

@@ -115,6 +115,29 @@ def test_search(page, rows):
     assert page.text("#chosen") == ""
 
 
+def test_a_reload_returns_to_the_last_search(page, rows):
+    page.driver.get(f"{page.driver.current_url}&at={rows.ID.iloc[0]}")
+    page.wait_for("#chosen", f"{rows.POS.iloc[0]:,}")
+    page.search(rows.ID.iloc[-1])
+    page.wait_for("#chosen", rows.ID.iloc[-1])
+    page.driver.refresh()
+    assert rows.ID.iloc[-1] in page.wait_for("#chosen", "Position")
+
+
+def test_a_region_in_megabases_is_told_how_to_write_it(page):
+    page.search("6:25Mb-35Mb")
+    assert "without a unit" in until(lambda: page.text("#miss"), "an answer")
+
+
+def test_unnamed_scans_of_one_trait_can_be_told_apart(page, cluster):
+    entries = set()
+    for options in ([], ["--firth", "all"], ["--coding", "recessive"]):
+        cluster.wait(scan := cluster.submit("--pheno", "disease", "--chr", "2", *options))
+        entry = page.wait_for(f"#scans a[href$='{scan}']:has(.complete)", scan)
+        entries.add(entry.replace(scan, ""))
+    assert len(entries) == 3
+
+
 def test_an_unknown_id_opens_no_other_scan(page, finished):
     page.driver.execute_script("location.hash = arguments[0]", f"scan={finished[:-1]}")
     page.wait_for("#unknown", finished[:-1])

@@ -4,7 +4,8 @@ import shutil
 from contextlib import closing
 
 import pytest
-from e2e.cluster import NO_ADMISSION, Cluster, synth
+from e2e.browser import fetch, sign_in
+from e2e.cluster import NO_ADMISSION, Cluster, synth, until
 from e2e.cohorts import declare, plink2
 from e2e.settings import amend
 from oracle import Data, Scan, compare
@@ -147,3 +148,11 @@ def test_synthetic_genotypes_do_not_replace_imported_ones(cluster):
     store = cluster.state / "state/site01-gateway/store"
     done = cluster.run("synth", "--site", "site01", "--store", store, check=False)
     assert done.returncode != 0 and "holds imported genotypes" in done.stderr
+
+
+def test_genes_that_are_added_later_reach_the_page(cluster):
+    (cluster.data / "genes.gtf").write_text('1\tx\tgene\t5\t9\t.\t+\t.\tgene_name "LATE";\n')
+    cluster.up()
+    address, token = sign_in(cluster)
+    url = f"{address}/api/genes?chromosome=1&first=1&last=20"
+    assert until(lambda: b"LATE" in fetch(url, token)[1], "the genes")

@@ -7,7 +7,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from e2e.cluster import NO_ADMISSION, Cluster, cofit, synth, until
+from e2e.cluster import NO_ADMISSION, Cluster, Failed, cofit, synth, until
 from e2e.same_fit import assert_same_fit
 from e2e.settings import amend, settings_of
 from faults.shards import WatchedSite
@@ -173,6 +173,16 @@ class TestArrays:
         with pytest.raises(AssertionError):
             assert_same_fit(before, rows(cluster))
         check_against_a_new_cluster(cluster)
+
+    def test_a_replaced_panel_stops_the_start_and_a_recompressed_one_does_not(self, start):
+        cluster = start("--arrays", variants=1500)
+        panel = cluster.data / "panel/haplotypes.vcf.gz"
+        text = gzip.decompress(panel.read_bytes())
+        panel.unlink()
+        (plain := panel.with_suffix("")).write_bytes(text.replace(b"0|1", b"1|1"))
+        assert "is not the one from which" in str(pytest.raises(Failed, cluster.up).value)
+        plain.write_bytes(text)
+        cluster.up()
 
     def test_an_array_that_is_replaced_while_it_is_imputed_is_imputed_again(self, start):
         cluster = start("--arrays", variants=1500)

@@ -38,6 +38,16 @@ pub fn scan_name(source: &ScanId, locus: usize) -> String {
     format!("locus {locus} of {source}")
 }
 
+/// Returns whether `name` is one that [`scan_name`] gives.
+pub fn is_scan_name(name: &str) -> bool {
+    let parts = name.strip_prefix("locus ").and_then(|rest| rest.split_once(" of "));
+    parts.is_some_and(|(locus, source)| {
+        let is_id =
+            source.len() == ScanId::DIGITS && source.bytes().all(|it| it.is_ascii_hexdigit());
+        is_id && locus.parse::<usize>().is_ok()
+    })
+}
+
 /// Names a conditioning variant. One that a coordinator's refusal proposes may be beyond the list.
 pub fn variant_name(list: &VariantList, variant: VariantIndex) -> String {
     match variant < list.len() {

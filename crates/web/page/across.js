@@ -2,7 +2,7 @@
 
 import * as api from "./api.js";
 import { GENOME_WIDE_LOG10P } from "./drawing.js";
-import { acrossLink, briefModel, geneLinks, placeOf, scanLink, variantName } from "./links.js";
+import { acrossLink, briefModel, geneLinks, placeOf, scanLink, variantName, whyNotFound } from "./links.js";
 import { count, element, fill, pValue, real, table } from "./text.js";
 
 /** How long an answer is kept while only running scans can have changed it. */
@@ -26,9 +26,8 @@ export async function showAcross(query, scans, whyNoGenes) {
   }
   shown.unindexed = matches.unindexed;
   if (!matches.is_found) {
-    if (matches.gene_region) return show(query, `The scans have no variant in ${matches.gene_region}.`);
     const genes = whyNoGenes ? ` Genes cannot be searched: ${whyNoGenes}.` : "";
-    return show(query, `No such variant or gene, or no variant there.${genes}`);
+    return show(query, whyNotFound(query, matches.gene_region) + genes);
   }
   const byId = new Map(scans.map((scan) => [scan.id, scan]));
   const rows = matches.rows.map((row) => ({ ...row, scan: byId.get(row.scan) })).filter((row) => row.scan);

@@ -1,5 +1,6 @@
 // Shows the queue of scans and the table of sites.
 
+import { briefModel } from "./links.js";
 import { badge, bytes, count, duration, element, fill, table } from "./text.js";
 
 /** The number of recent refreshes over which rates and shares are computed. */
@@ -34,6 +35,7 @@ function entry(scan, isChosen) {
     "a",
     { href: `#scan=${scan.id}`, className: isChosen ? "current" : "" },
     element("div", { className: "row" }, element("b", {}, scan.name ?? scan.phenotype), badge(scan.state)),
+    !scan.name && element("div", {}, element("small", {}, briefModel(scan))),
     element("small", {}, facts.filter(Boolean).join(" · ")),
     scan.state === "running" && element("progress", { max: scan.variants, value: scan.published }),
   );

@@ -2,6 +2,7 @@
 
 import { element } from "./text.js";
 
+export const fragment = () => new URLSearchParams(location.hash.slice(1));
 export const fragmentOf = (parts) => `#${new URLSearchParams(parts)}`;
 
 /** Returns the query that finds exactly this variant, since an ID may be shared. */
@@ -21,3 +22,10 @@ export const acrossLink = (row, text = variantName(row)) => element("a", { href:
 
 export const geneLink = (name) => element("a", { href: fragmentOf({ find: name }) }, name);
 export const geneLinks = (row) => (row.gene?.split(",") ?? []).flatMap((name, index) => [index > 0 && ", ", geneLink(name)]);
+
+/** Says why a search found nothing. `geneRegion` is the region that was searched, if the query is a gene. */
+export function whyNotFound(query, geneRegion) {
+  if (geneRegion) return `There is no variant in this gene or its flanks, ${geneRegion}.`;
+  if (/:.*\d\s*([km]b?|bp)\b/i.test(query)) return "Write positions in bases and without a unit, as in 6:25000000-35000000.";
+  return "No such variant or gene, or no variant there.";
+}

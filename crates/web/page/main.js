@@ -4,14 +4,13 @@ import { showAcross } from "./across.js";
 import * as api from "./api.js";
 import { inQueueOrder, isOpen, showScans, showSites } from "./consortium.js";
 import { setWhyNoGenes } from "./genes.js";
-import { fragmentOf } from "./links.js";
+import { fragment, fragmentOf } from "./links.js";
 import { hideScan, showScan } from "./scan.js";
 import { byId, fill } from "./text.js";
 import { showTraits } from "./traits.js";
 
 const REFRESH_MS = 1000;
 
-const fragment = () => new URLSearchParams(location.hash.slice(1));
 const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 async function redeemToken() {
@@ -30,13 +29,17 @@ function showAccess(isGranted) {
 }
 
 /** Shows what the URL's fragment asks for: `traits`, `find=QUERY`, or `scan=ID` with an optional `at=QUERY`. */
-function showView(scans, whyNoGenes) {
+function showView({ scans: all, steps, why_no_genes: whyNoGenes }) {
+  const scans = inQueueOrder(all);
+  const stepIds = new Set(steps);
+  const traits = scans.filter((scan) => !stepIds.has(scan.id));
   const given = fragment();
   const [id, query, isTraits] = [given.get("scan"), given.get("find"), given.has("traits")];
   const isScan = !query && !isTraits;
-  // An ended dry run has nothing to show, and a study can have dozens.
-  const listed = scans.filter((scan) => scan.variants || isOpen(scan) || scan.id === id);
-  const chosen = isScan && (id ? scans.find((scan) => scan.id === id) : listed[0]);
+  // There can be dozens of dry runs and of steps towards signals, which are of no interest once they end.
+  const isLasting = (scan) => scan.variants && (!stepIds.has(scan.id) || scan.state === "held");
+  const listed = scans.filter((scan) => isLasting(scan) || isOpen(scan) || scan.id === id);
+  const chosen = isScan && (id ? scans.find((scan) => scan.id === id) : listed.find((scan) => !stepIds.has(scan.id)));
   if (!chosen) hideScan();
   else if (!id) history.replaceState(null, "", fragmentOf({ scan: chosen.id }));
   byId("empty").hidden = Boolean(!isScan || chosen || id);
@@ -46,9 +49,9 @@ function showView(scans, whyNoGenes) {
   byId("site-card").hidden = !isScan;
   fill("unknown-id", id);
   showScans(listed, chosen);
-  if (isTraits) return showTraits(scans);
-  if (query) return showAcross(query, scans, whyNoGenes);
-  return chosen && showScan(chosen, given.get("at"));
+  if (isTraits) return showTraits(traits);
+  if (query) return showAcross(query, traits, whyNoGenes);
+  return chosen && showScan(chosen, all.filter((scan) => stepIds.has(scan.id)).map((scan) => scan.state).join());
 }
 
 async function refresh() {
@@ -62,7 +65,7 @@ async function refresh() {
     showSites(consortium.sites);
     setWhyNoGenes(consortium.why_no_genes);
     // A new link may have been pasted meanwhile. Showing a scan would overwrite its token.
-    if (!fragment().has("ticket")) await showView(inQueueOrder(consortium.scans), consortium.why_no_genes);
+    if (!fragment().has("ticket")) await showView(consortium);
   } catch (error) {
     if (error instanceof api.Unauthorised) showAccess(false);
     else outage = `Not up to date: ${api.explain(error)}. Still trying.`;

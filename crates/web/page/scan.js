@@ -3,7 +3,7 @@
 import * as api from "./api.js";
 import { bottleneck, isOpen } from "./consortium.js";
 import { showGenes } from "./genes.js";
-import { acrossLink, geneLinks } from "./links.js";
+import { acrossLink, fragment, fragmentOf, geneLinks, placeOf, whyNotFound } from "./links.js";
 import { Plot } from "./plot.js";
 import { hideSignals, showSignals } from "./signals.js";
 import { badge, byId, count, duration, element, fill, pValue, real, table } from "./text.js";
@@ -13,7 +13,7 @@ const STATUSES = { UNASKED: "Not part of this scan" };
 /** How much to show on either side of a variant, in bases. */
 const FLANK_BASES = 500_000;
 
-/** The displayed scan: its `id`, its `results` once they have begun to load, and the `chosen` row. */
+/** The displayed scan: its `id`, its `results` once they have begun to load, the `chosen` row and the `focus` whose signals are shown. */
 let shown = {};
 
 const plot = new Plot(byId("plot"), {
@@ -23,7 +23,7 @@ const plot = new Plot(byId("plot"), {
     showGenes(plot);
   },
   onHover: showTip,
-  onPick: (number) => lookUp(number, choose),
+  onPick: (number) => lookUp(number, pick),
 });
 
 export function hideScan() {
@@ -33,8 +33,8 @@ export function hideScan() {
   byId("scan").hidden = byId("leads").hidden = true;
 }
 
-/** Shows a scan, and zooms in on the query `at` when that is new. */
-export async function showScan(status, at) {
+/** Shows a scan, and zooms in on the address's query when that is new. `stepStates` changes whenever its signals can. */
+export async function showScan(status, stepStates) {
   if (status.id !== shown.id) {
     shown = { id: status.id, at: null };
     plot.clear();
@@ -49,6 +49,11 @@ export async function showScan(status, at) {
   showStatus(status);
   if (scan.hasFailure) showMiss();
   if (scan.results) showResults(status, scan.results);
+  if (stepStates !== scan.stepStates) {
+    scan.stepStates = stepStates;
+    focusOn(scan.focus);
+  }
+  const at = fragment().get("at");
   if (scan.results && at !== scan.at) {
     scan.at = at;
     byId("query").value = at ?? "";
@@ -146,17 +151,33 @@ function showResults(status, results) {
   fill("lead-note", `${cut}${count(loci)} ${loci === 1 ? "locus" : "loci"} with p < 5×10`, element("sup", {}, "−8"));
   const opens = (lead) => ({
     tabIndex: 0,
-    onclick: () => goTo(lead),
-    onkeydown: (event) => event.key === "Enter" && goTo(lead),
+    onclick: () => pick(lead, goTo),
+    onkeydown: (event) => event.key === "Enter" && pick(lead, goTo),
   });
   const columns = leads.some((lead) => "heterogeneity_log10p" in lead) ? [...VARIANT, HETEROGENEITY] : VARIANT;
   fill("loci", leads.length ? table(withGenes(withCases(columns, leads), leads), leads, opens) : element("p", { className: "muted" }, "None."));
 }
 
+/** Puts a query in the address, so that a reload or a copied link returns to it. */
+function remember(at) {
+  shown.at = at;
+  history.replaceState(null, "", fragmentOf({ scan: shown.id, at }));
+}
+
+function pick(row, show = choose) {
+  remember(placeOf(row));
+  show(row);
+}
+
+function focusOn(row) {
+  shown.focus = row;
+  showSignals(shown, row, (number) => lookUp(number, pick));
+}
+
 function choose(row) {
   shown.chosen = row;
   plot.mark(row);
-  showSignals(shown, row, (number) => lookUp(number, choose));
+  focusOn(row);
   fill("chosen", row && table(withGenes(withCases(WHOLE_ROW, [row]), [row]), [row]));
 }
 
@@ -199,18 +220,22 @@ function showMiss(message, hasFailure = false) {
 
 async function find(query) {
   const scan = shown;
-  const { variant, region, error } = await api.search(scan.id, query).catch((error) => ({ error }));
+  const { variant, region, gene_region: geneRegion, error } = await api.search(scan.id, query).catch((error) => ({ error }));
   if (scan !== shown || !scan.results) return;
   if (error) return showMiss(`Cannot search: ${api.explain(error)}`, true);
-  showMiss(!variant && !region && "No such variant or gene, or no variant there");
+  showMiss(!variant && !region && whyNotFound(query, geneRegion));
   if (variant) goTo(variant);
   else choose(null);
-  if (region) plot.moveTo(...region);
+  if (!region) return;
+  plot.moveTo(...region);
+  const leads = scan.results.loci.map((locus) => locus.lead);
+  focusOn(leads.find((lead) => region[0] <= plot.placeOf(lead) && plot.placeOf(lead) <= region[1]));
 }
 
 byId("search").onsubmit = (event) => {
   event.preventDefault();
-  find(byId("query").value);
+  remember(byId("query").value);
+  find(shown.at);
 };
 byId("zoom-in").onclick = () => plot.zoom(1 / 3);
 byId("zoom-out").onclick = () => plot.zoom(3);

@@ -11,6 +11,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, header};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use cofit_client::stepwise;
 use cofit_core::VariantIndex;
 use cofit_protocol::ScanId;
 use serde::Deserialize;
@@ -86,11 +87,14 @@ async fn download_token(State(state): State<Arc<AppState>>, client: LocalClient)
 
 async fn consortium(State(state): State<Arc<AppState>>, mut client: LocalClient) -> ApiResult {
     let (overview, scans) = (client.overview().await?, client.list().await?);
+    let steps =
+        scans.iter().filter(|scan| scan.name.as_deref().is_some_and(stepwise::is_scan_name));
     Ok(Json(json!({
         "name": client.charter.name,
         "analyst": client.charter.analyst_with_key(&client.analyst()).map(|analyst| &analyst.name),
         "sites": overview.sites,
         "scans": scans,
+        "steps": Vec::from_iter(steps.map(|scan| &scan.id)),
         "why_no_genes": state.genes.get().err(),
     })))
 }
@@ -173,13 +177,14 @@ struct SearchQuery {
 }
 
 async fn search_one(scan: ScanView, Query(SearchQuery { query }): Query<SearchQuery>) -> ApiResult {
-    let (list, query) = (scan.list().await?, scan.state.genes.region_of(&query).unwrap_or(query));
+    let (list, gene_region) = (scan.list().await?, scan.state.genes.region_of(&query));
+    let query = gene_region.clone().unwrap_or(query);
     Ok(Json(match scan.state.compute(move || search(&list, &lay_out(&list), &query)).await? {
         Some(SearchResult::Variant(number)) => {
             json!({ "variant": annotated_row(&scan, number).await? })
         }
         Some(SearchResult::Region { from, to }) => json!({ "region": [from, to] }),
-        None => json!({}),
+        None => json!({ "gene_region": gene_region }),
     }))
 }
 

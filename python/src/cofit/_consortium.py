@@ -49,7 +49,7 @@ class Consortium:
         site_intercepts: bool = False,
         keep_if: Names = (),
         condition: Names = (),
-        region: Names = (),
+        region: Names | None = None,
         sites: Names = (),
         model: Literal["logistic", "linear", "cox"] | None = None,
         test: Literal["lrt", "wald"] | None = None,
@@ -124,7 +124,7 @@ def _words(**options: Option) -> list[str]:
             words.append(option)
         elif isinstance(value, Iterable) and not isinstance(value, str):
             items = [f"{option}={item}" for item in value]
-            if not items and name in ("extract", "chr"):
+            if not items and name in ("extract", "chr", "region"):
                 raise ValueError(f"{name} is empty; leave it out to scan every variant")
             words += items
         elif value is not None and value is not False and (value != "" or name in _TEXTS):

@@ -17,7 +17,7 @@ use super::init::{
 };
 use super::panel::find_haplotypes;
 use super::{LocalCluster, LocalNode, NodeRole};
-use crate::config::{self, GatewayConfig, Loaded};
+use crate::config::{self, CoordinatorConfig, GatewayConfig, Loaded};
 
 /// A freeze that `cofit local up` made, with the digest of each gateway's store at that time.
 #[derive(Serialize, Deserialize)]
@@ -73,6 +73,30 @@ impl LocalCluster {
 
     fn is_running(&self, node: &LocalNode) -> bool {
         self.pid_file(node).pid().is_some()
+    }
+
+    fn gene_files(&self) -> [PathBuf; 2] {
+        ["genes.gtf", "genes.gtf.gz"].map(|file| self.node_list.data.join(file))
+    }
+
+    pub(super) fn find_genes(&self) -> Option<PathBuf> {
+        self.gene_files().into_iter().find(|file| file.exists())
+    }
+
+    /// Points the coordinators at the data's genes, unless somebody has named another file. It stops the
+    /// cluster if that is a change.
+    pub(super) fn follow_genes(&self) -> Result<()> {
+        let Some(found) = self.find_genes() else { return Ok(()) };
+        for node in self.node_list.nodes.iter().filter(|node| node.role == NodeRole::Coordinator) {
+            let path = self.config_path(&node.name);
+            let mut settings = Loaded::<CoordinatorConfig>::read(&path)?.settings;
+            let named = settings.web_genes.replace(found.clone());
+            if named.is_none_or(|named| named != found && self.gene_files().contains(&named)) {
+                self.stop()?;
+                config::write(&path, &settings)?;
+            }
+        }
+        Ok(())
     }
 
     /// Stops the cluster and imports again if a site's genotype files or the given variant list have

@@ -299,7 +299,6 @@ impl LocalCluster {
         let folder = if number == 1 { "ledger".into() } else { format!("ledger/{name}") };
         let embedded = || self.directory.join(&folder).display().to_string();
         let node = LocalNode { name: name.clone(), role: NodeRole::Coordinator, site: None };
-        let genes = ["genes.gtf", "genes.gtf.gz"].map(|file| self.node_list.data.join(file));
         let settings = CoordinatorConfig {
             charter: self.charter_path(),
             key: self.key_path(&name),
@@ -313,7 +312,7 @@ impl LocalCluster {
             web_url: None,
             web_certificate: None,
             web_key: None,
-            web_genes: genes.into_iter().find(|file| file.exists()),
+            web_genes: self.find_genes(),
             web_index: Some(self.state_dir(&node).join("web-index")),
         };
         config::write(&self.config_path(&name), &settings)?;

@@ -200,7 +200,9 @@ pub(crate) async fn up(args: &UpArgs) -> Result<LocalCluster> {
         eprintln!("starting the cluster in {state} again, with the settings that it has");
         cluster.upgrade_files()?;
         cluster.warn_of_unused_rules(args)?;
+        cluster.require_same_panel()?;
         cluster.update_sites(args)?;
+        cluster.follow_genes()?;
         cluster.follow_genotypes()?;
         cluster
     } else {

@@ -2,7 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use cofit_core::{Digest, durable};
 use cofit_genotypes::{Exclusions, VariantList};
 use cofit_imputation::model::Model;
 use cofit_imputation::panel::{Build, DEFAULT_MIN_POOL, ReleaseLog};
@@ -14,7 +15,7 @@ use cofit_site::imputation::SiteArray;
 
 use super::init::SiteInputs;
 use super::{LocalCluster, LocalNode, NodeRole};
-use crate::config::{self, CustodianConfig};
+use crate::config::{self, CustodianConfig, Loaded};
 
 const NAME: &str = "custodian";
 
@@ -25,7 +26,58 @@ pub(crate) fn find_haplotypes(folder: &Path, stem: &str) -> Option<PathBuf> {
     candidates.into_iter().find(|path| path.exists())
 }
 
+/// Returns a digest of the files from which a model is built.
+fn digest_files(panel: &Path, map: &Path) -> Result<Digest> {
+    let digest = |path: &Path| {
+        let digest =
+            std::fs::File::open(path).and_then(|it| Digest::of_reader("cofit panel file", it));
+        digest.with_context(|| format!("cannot read {}", path.display()))
+    };
+    Ok(Digest::of("cofit panel files", &(digest(panel)?, digest(map)?)))
+}
+
 impl LocalCluster {
+    /// Returns the path of the note of which files are known to give the custodian's model.
+    fn panel_note_path(&self) -> PathBuf {
+        self.directory.join("panel-files")
+    }
+
+    /// Fails if the data's panel gives another model than the one that the charter pins.
+    pub(super) fn require_same_panel(&self) -> Result<()> {
+        let folder = self.node_list.data.join("panel");
+        // The custodian makes the same comparison when it replaces a lost model.
+        let (Some(panel), Ok(Some(model))) =
+            (find_haplotypes(&folder, "haplotypes"), self.panel_model())
+        else {
+            return Ok(());
+        };
+        let settings = Loaded::<CustodianConfig>::read(&self.config_path(NAME))?.settings;
+        if !settings.panel.starts_with(&folder) || !settings.map.exists() {
+            return Ok(());
+        }
+        let files = digest_files(&panel, &settings.map)?;
+        if std::fs::read(self.panel_note_path()).is_ok_and(|noted| noted == files.0) {
+            return Ok(());
+        }
+        let scratch = tempfile::tempdir_in(&self.directory)?;
+        let build = Build {
+            panel: &panel,
+            map: &settings.map,
+            out: &scratch.path().join("model"),
+            min_pool: settings.min_pool,
+            identity: &Identity::generate(),
+            release_log: &ReleaseLog::open(&scratch.path().join("custody"))?,
+            allow_second_release: false,
+        };
+        ensure!(
+            cofit_imputation::with_threads(0, || build.run())?.digest == model.manifest().digest(),
+            "the panel in {} is not the one from which this cluster's sites impute; put the earlier \
+             one back, or choose another --state",
+            folder.display()
+        );
+        Ok(durable::write(&self.panel_note_path(), &files.0)?)
+    }
+
     /// Adds a custodian if the data include a reference panel. It builds the panel's model now,
     /// because the charter pins the model's digest.
     pub(super) fn add_custodian(&mut self, address: String) -> Result<Option<(Custodian, Model)>> {
@@ -57,11 +109,13 @@ impl LocalCluster {
             // An earlier attempt here never started its custodian, so its model reached nobody.
             allow_second_release: true,
         };
+        let files = digest_files(build.panel, build.map)?;
         let built = cofit_imputation::with_threads(0, || build.run())?;
         eprintln!(
             "panel: model {:.12} pools {} people at {} variants",
             built.digest, built.people, built.variants
         );
+        durable::write(&self.panel_note_path(), &files.0)?;
         config::write(&self.config_path(NAME), &settings)?;
         self.node_list.nodes.push(node);
         let custodian =

@@ -26,6 +26,14 @@ impl<'a> Variant<'a> {
     }
 }
 
+/// Iterates over the places that `name` can mean. Chromosome 25 is part of X to PLINK, but MT in the
+/// names of a GWAS-SSF export.
+fn places_of(name: &str) -> impl Iterator<Item = Variant<'_>> {
+    let place = Variant::from_name(name);
+    let in_export = place.filter(|_| name.starts_with("25_"));
+    place.into_iter().chain(in_export.map(|place| Variant { chromosome: "MT", ..place }))
+}
+
 type PlaceKey = (ChromosomeKey, u32, [String; 2]);
 
 fn place_key(variant: &Variant) -> PlaceKey {
@@ -77,7 +85,7 @@ impl VariantNames {
 
     /// Returns a query for all listed variants that the names can mean.
     pub fn query(&self) -> VariantQuery {
-        let places = self.ids.keys().filter_map(|name| Variant::from_name(name));
+        let places = self.ids.keys().flat_map(|name| places_of(name));
         let span = |place: Variant| {
             let key = chromosome_key(place.chromosome);
             ((key.clone(), place.position), (key, place.trimmed().position))
@@ -93,7 +101,7 @@ impl<'a> FromIterator<&'a str> for VariantNames {
         let Self { mut ids, mut places } = Self::new();
         for name in names {
             if name != "." && !ids.contains_key(name) {
-                if let Some(place) = Variant::from_name(name) {
+                for place in places_of(name) {
                     places.entry(place_key(&place)).or_default().push(ids.len());
                 }
                 ids.insert(name.into(), ids.len());
@@ -120,6 +128,12 @@ mod tests {
             assert!(means(name, "X:5:A:G"), "{name}");
         }
         assert!(means("chr1_KI1v1_random_5_A_<DEL:SVLEN=9>", "1_KI1v1_random:5:A:<DEL:SVLEN=9>"));
+    }
+
+    #[test]
+    fn the_name_that_an_export_gives_a_mitochondrial_variant_means_it() {
+        assert!(means("25_100_A_G", "MT:100:A:G") && means("25_70000_A_G", "XY:70000:A:G"));
+        assert!(!means("25:100:A:G", "MT:100:A:G"));
     }
 
     #[test]
