@@ -227,6 +227,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A site whose first message is a disk error still counts as a keeper](early-disk-error-keeps-copies.md)
 - [A few people who left before the first event held a Cox scan](early-leaver-held-cox-scan.md)
 - [One refusal of a key made a later rotation switch too early](early-refusal-spoils-rotation.md)
+- [An edit of a site's offsets stops a scan that then has to be reduced](edited-offsets-stop-rerun.md)
 - [A gateway with an emptied `state_dir` trusted a coordinator's retired key](emptied-gateway-trusts-retired-key.md)
 - [An emptied `recode.txt` is obeyed](emptied-recode-file.md)
 - [Emptying `state_dir` expires a held scan](emptied-state-expires-scan.md)

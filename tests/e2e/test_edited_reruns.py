@@ -6,10 +6,11 @@ from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
 import pytest
-from oracle import Data, Scan, compare
+from oracle import Data, Model, Scan, compare, read_results
 
 from .cluster import SMALL_GROUPS, Cluster, synth, until
 from .cohorts import edit_phenotypes, read_phenotypes, write_phenotypes
+from .test_models import write_predictions
 
 REDUCE = ["--on-site-loss", "reduce", "--site-timeout", "10s"]
 
@@ -67,6 +68,22 @@ def test_an_edited_formula_does_not_reach_a_rerun(cluster, tmp_path):
     results = cluster.results(id_)
     report = compare(Data(original), scan, results, site_sets=[cluster.kept], partial=True, jobs=1)
     assert report.require().kinds["OLS"] > 100
+
+
+def test_edited_offsets_do_not_reach_a_rerun(cluster, tmp_path):
+    for site in (cluster.data / "sites").iterdir():
+        write_predictions(site, "step1")
+    model = Model("height", ["age"], offsets="step1")
+    listed = (path := cluster.folder / "step1_pred.list").read_text()
+    with planned_and_then_reduced(cluster, model) as (id_,):
+        path.write_text("height step1_1.loco\n")
+    path.write_text(listed)
+    reduced = [row for row in read_results(cluster.results(id_)) if row["STATUS"] == "OK"]
+    fresh = read_results(cluster.scan(*model.arguments(), "--sites", ",".join(cluster.kept)))
+    expected = {row["ID"]: row["BETA"] for row in fresh}
+    assert len(reduced) > 100
+    for row in reduced:
+        assert float(row["BETA"]) == pytest.approx(float(expected[row["ID"]]), abs=1e-6)
 
 
 def test_a_withdrawal_stops_a_rerun(cluster):

@@ -58,6 +58,7 @@ pub use input_digest::input_digest;
 pub use model::{
     ResolvedModel, columns, columns_with_site_pcs, count_left_out, has_level, levels, values,
 };
+pub use offsets::OffsetsCopy;
 pub use resolve::{resolve_model, resolve_model_again, resolve_model_counting_sites};
 pub use table::{PhenotypeTable, TableCopy, TableError, ValueProblem};
 pub use text::decode as decode_text;

@@ -43,7 +43,7 @@ fn people_with(table: &PhenotypeTable, label: &str) -> Vec<usize> {
             has_level(table, &samples(table), "x", label).unwrap().iter().map(|&is| is == 1.0),
         )
     };
-    let copy = TableCopy::of(table).into_table().unwrap();
+    let copy = TableCopy::of(table).into_table(None).unwrap();
     assert_eq!(flags(table), flags(&copy));
     (0..).zip(flags(table)).filter(|it| it.1).map(|it| it.0).collect()
 }

@@ -283,7 +283,7 @@ fn a_range_is_not_used_in_place_of_a_column_of_its_name() {
 #[test]
 fn the_kept_copy_of_a_scan_that_has_begun_needs_no_declaration() {
     let present = table("IID y c;p 1 a;q 0 NONE;r 1 b").unwrap();
-    let kept = cofit_phenotypes::TableCopy::of(&present).into_table().unwrap();
+    let kept = cofit_phenotypes::TableCopy::of(&present).into_table(None).unwrap();
     let resolves = |table| {
         let (site, mut sum, analysis) = ("s".into(), local_sums(1).remove(0), with_filter("c!=a"));
         block_on(cofit_phenotypes::resolve_model_again(

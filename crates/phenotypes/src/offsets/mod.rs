@@ -4,6 +4,7 @@
 //! The file at that path has a header of `FID_IID` and one such name per sample, and then one line
 //! per chromosome.
 
+mod copy;
 mod list;
 
 use std::collections::{BTreeMap, HashSet};
@@ -14,7 +15,9 @@ use cofit_core::people::Matches;
 use cofit_core::people::ids::{self, PersonId};
 use cofit_core::{Analysis, Digest, Expression, lines_within};
 use flate2::read::MultiGzDecoder;
+use serde::{Deserialize, Serialize};
 
+pub use self::copy::OffsetsCopy;
 use self::list::PredictionList;
 use crate::table::{TableErrorKind, number};
 use crate::{PhenotypeTable, TableError, text};
@@ -27,7 +30,7 @@ const LIST_SUFFIX: &str = "_pred.list";
 const MAX_LACKING_PERCENT: usize = 5;
 
 /// A trait's offsets at one site.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Offsets {
     /// The offsets of each chromosome on which the analysis has a segment, in the samples' order.
     pub by_chromosome: BTreeMap<u8, Vec<f64>>,
@@ -63,6 +66,9 @@ pub(crate) fn read(
     let missing = analysis.segments.iter().map(|s| (s.chromosome, vec![f64::NAN; samples.len()]));
     let mut offsets = Offsets { by_chromosome: missing.collect(), notices: Vec::new() };
     if needed {
+        if let Some(copy) = table.kept_offsets() {
+            return Ok(copy.for_samples(samples));
+        }
         let list = PredictionList::read(&table.folder().join(format!("{run}{LIST_SUFFIX}")))?;
         let mut name = analysis.phenotype.as_str();
         if let Some(column) = ranked_column(name).filter(|_| !list.traits().any(|it| it == name)) {

@@ -6,6 +6,7 @@ use cofit_core::format::Stored;
 use serde::{Deserialize, Serialize};
 
 use super::{DICTIONARY_NAME, FileContents, PhenotypeTable, TableError};
+use crate::OffsetsCopy;
 
 /// All that a [`PhenotypeTable`] is made from. It holds participant records, so it must not leave
 /// the site.
@@ -36,18 +37,27 @@ impl TableCopy {
         }
     }
 
-    /// Makes the table again.
+    /// Makes the table again. It takes any `kept_offsets` in place of their file.
     ///
     /// # Errors
     ///
     /// Fails only if the copy is damaged.
-    pub fn into_table(self) -> Result<PhenotypeTable, TableError> {
+    pub fn into_table(
+        self,
+        kept_offsets: Option<OffsetsCopy>,
+    ) -> Result<PhenotypeTable, TableError> {
         let files = self.files.into_iter().map(|(path, text)| (path.into(), text.into_bytes()));
         let recode = self.recode.map(|(path, bytes)| (path.into(), bytes));
         let mut files: Vec<FileContents> = files.collect();
         let dictionary = files.extract_if(1.., |(path, _)| path.ends_with(DICTIONARY_NAME)).next();
         let table =
             PhenotypeTable::new(files, recode, self.families)?.with_dictionary(dictionary)?;
-        Ok(PhenotypeTable { is_copy: true, ..table })
+        Ok(PhenotypeTable { is_copy: true, kept_offsets, ..table })
+    }
+}
+
+impl PhenotypeTable {
+    pub(crate) fn kept_offsets(&self) -> Option<&OffsetsCopy> {
+        self.kept_offsets.as_ref()
     }
 }

@@ -115,7 +115,7 @@ mod tests {
             let table = table(formula).unwrap();
             assert_eq!(values(&table).unwrap(), wanted, "{formula}");
             assert_eq!(table.has("y"), !formula.contains("absent"));
-            assert_eq!(values(&TableCopy::of(&table).into_table().unwrap()).unwrap(), wanted);
+            assert_eq!(values(&TableCopy::of(&table).into_table(None).unwrap()).unwrap(), wanted);
         }
     }
 

@@ -64,6 +64,8 @@ pub struct PhenotypeTable {
     is_needed: Vec<Vec<bool>>,
     /// Whether it was made from the [`TableCopy`] that is kept for a scan that has begun.
     is_copy: bool,
+    /// The offsets that were kept with that copy.
+    kept_offsets: Option<crate::OffsetsCopy>,
     parsed: numbers::ParsedColumns,
     last_matches: Mutex<Option<Arc<SampleMatches>>>,
 }
@@ -105,6 +107,7 @@ impl PhenotypeTable {
             recodings: Recodings::default(),
             is_needed: Vec::new(),
             is_copy: false,
+            kept_offsets: None,
             recode,
             families,
             ids_are_sound: files.iter().try_for_each(TableFile::check_ids),

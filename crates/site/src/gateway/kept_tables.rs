@@ -1,4 +1,4 @@
-//! Keeps the phenotypes with which a scan was first planned, if it may be rerun on other sites.
+//! Keeps the phenotypes and offsets with which a scan was first planned, if it may be rerun on other sites.
 //!
 //! A rerun is admitted and planned anew. Its levels, and the people whom separation leaves out, depend
 //! on its sites, so the first plan's columns are not enough to make its own.
@@ -8,13 +8,13 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, PoisonError};
 use std::time::SystemTime;
 
 use cofit_core::format::Stored;
-use cofit_core::{Digest, durable};
-use cofit_phenotypes::{PhenotypeTable, TableCopy};
+use cofit_core::{Analysis, Digest, durable};
+use cofit_phenotypes::{OffsetsCopy, PhenotypeTable, TableCopy};
 
 use super::GatewayState;
 use super::decline::DeclineReason;
@@ -30,14 +30,28 @@ fn ends_with(path: &Path, suffix: &str) -> bool {
     path.to_string_lossy().ends_with(suffix)
 }
 
-/// Saves `table` for `scan`, unless the scan has one already. This blocks the thread.
+/// Returns where the offsets of `scan` are kept. The plan's pin shows any damage to them, and the site
+/// then reads its files.
+fn offsets_path(site: &GatewayState, scan: Digest) -> PathBuf {
+    folder(site).join(format!("{scan:.32}-kept.predictions"))
+}
+
+/// Saves `table` and the offsets of `samples` for `scan`, unless the scan has one already. This blocks the thread.
 pub(super) fn keep(
     site: &GatewayState,
     scan: Digest,
     table: &PhenotypeTable,
+    samples: &[String],
+    analysis: &Analysis,
 ) -> Result<(), DeclineReason> {
     if files_of(site, scan).any(|path| ends_with(&path, EXTENSION)) {
         return Ok(());
+    }
+    // A site without the trait needs no offsets.
+    if analysis.offsets.is_some()
+        && let Ok(offsets) = OffsetsCopy::of(table, samples, analysis)
+    {
+        durable::write(&offsets_path(site, scan), &offsets.to_stored()).map_err(cannot_save)?;
     }
     // Scans that are planned together take turns, so that only the first writes the bytes.
     let _one_at_a_time = site.table_copy_lock.lock().unwrap_or_else(PoisonError::into_inner);
@@ -102,6 +116,8 @@ pub(super) fn load(
         let _one_at_a_time = site.table_copy_lock.lock().unwrap_or_else(PoisonError::into_inner);
         durable::write(&path, &bytes).map_err(cannot_save)?;
     }
-    let table = TableCopy::from_stored(&bytes).ok().and_then(|copy| copy.into_table().ok());
+    let offsets = fs::read(offsets_path(site, scan)).ok();
+    let offsets = offsets.and_then(|bytes| OffsetsCopy::from_stored(&bytes).ok());
+    let table = TableCopy::from_stored(&bytes).ok().and_then(|copy| copy.into_table(offsets).ok());
     table.map(Some).ok_or_else(damaged)
 }

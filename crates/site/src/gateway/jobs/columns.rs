@@ -89,7 +89,13 @@ impl SiteData {
         columns: &Columns,
     ) -> Result<(), DeclineReason> {
         if scan.request.on_site_loss == OnSiteLoss::Reduce {
-            kept_tables::keep(site, scan.digest, &self.inputs.table)?;
+            kept_tables::keep(
+                site,
+                scan.digest,
+                &self.inputs.table,
+                self.people(),
+                &scan.request.analysis,
+            )?;
         }
         kept_columns::keep(site, scan.digest, pinned, columns, &self.manifest.samples)
     }
