@@ -203,6 +203,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A coordinator's `doctor` hangs while the ledger's primary has a hung disk](doctor-hangs-with-primary.md)
 - [`doctor` passes PostgreSQL's settings when it cannot read them](doctor-ignores-unread-settings.md)
 - [`doctor` checks settings that the running node has not read](doctor-misses-edited-settings.md)
+- [`doctor` calls a store sound that its gateway cannot repair](doctor-misses-known-damage.md)
 - [`doctor` passes a node that cannot work](doctor-passes-dead-node.md)
 - [`doctor` passed a node whose files root had put back](doctor-passes-files-of-another-user.md)
 - [`doctor` advised a promotion that loses published rows](doctor-says-promote.md)
@@ -303,6 +304,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A freeze skipped the comparison of strands if no site could read the variant list](freeze-without-list-skips-strands.md)
 - [A site's full disk is named for only a few seconds](full-disk-called-unreachable.md)
 - [A scan was refused for a full disk, but was recorded and ran](full-disk-refuses-recorded-scan.md)
+- [After a full disk, the audit log can lose its end unnoticed](full-disk-unprotects-audit-log.md)
 - [A coordinator on a full disk could show the sites a commit that was not durable](full-ledger-read-unsynchronised.md)
 - [A standby with a full disk took the lead and kept it](full-standby-keeps-lead.md)
 - [A merge or an array hides a lost stretch](gap-hidden-by-merge-or-array.md)
@@ -714,6 +716,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [`cofit traits` hangs on one site's hung file system](traits-hangs.md)
 - [`cofit traits` always fails for a site with a wide phenotype file](traits-of-wide-file.md)
 - [A true label that both files have is dropped as a code](true-label-dropped-as-code.md)
+- [After `--trust-earlier`, corrected ids are ignored](trusted-store-ignores-corrections.md)
 - [Two Cox scans whose times rank a few people differently show one person's genotypes](two-cox-times-show-one-person.md)
 - [Two tests of input files checked too little](two-input-tests-too-weak.md)
 - [A scan of two sites was lost once a third had joined under 0.1.0](two-site-scan-dropped-after-join.md)

@@ -115,7 +115,10 @@ def test_the_table_of_traits_has_each_scans_top_hit_and_can_be_filtered_and_sort
     assert list(cells(page, "#trait-table")) == ["one arm", "tall"]
 
 
-def test_the_table_of_traits_fits_a_desktop(page):
+def test_the_table_of_traits_fits_a_desktop(page, request):
+    size = page.driver.get_window_size()
+    request.addfinalizer(lambda: page.driver.set_window_size(**size))
+    page.driver.set_window_size(1280, 800)
     script = (
         "const it = document.getElementById('trait-table'); return it.scrollWidth - it.clientWidth"
     )

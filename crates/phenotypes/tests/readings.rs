@@ -200,7 +200,7 @@ fn a_bad_value_is_blamed_on_its_own_file() {
 
 #[test]
 fn a_list_of_answers_casts_no_doubt_on_another_column() {
-    let table = read("IID\tx\tz\n0\t2.150\t1,2\n1\t3.000\t1,2,3\n", &[]).unwrap();
+    let table = read("IID\tx\tz\n0\t2.153\t1,2\n1\t3.001\t1,2,3\n", &[]).unwrap();
     assert_eq!(problem(&table), "", "a list is no number");
 }
 

@@ -14,6 +14,7 @@ use cofit_genotypes::{
     Inventory, Shard, Store, StoreError, Strand, VariantList, other_model_warning,
 };
 
+pub use self::scrub::last_unrepaired_chunk;
 use crate::blocking::run_blocking;
 use crate::imputation::{ImputationScheduler, SiteArray};
 use crate::store_inputs::{StoreInputs, StoreSettings};
@@ -509,6 +510,10 @@ impl StoreImporter {
             return Ok(());
         }
         tracing::warn!(chunk, "importing a damaged chunk again");
+        self.import_chunk(chunk).inspect_err(|_| scrub::note_damage(&self.settings.store, chunk))
+    }
+
+    fn import_chunk(&self, chunk: u32) -> Result<(), ImporterError> {
         let inputs = self.inputs()?;
         let Some(scheduler) = &self.imputing else {
             return self.with_import(&inputs, |import| import.repair(chunk));

@@ -47,7 +47,7 @@ pub mod worker;
 mod worker_link;
 
 pub use consent::{ConsentRequest, Consents};
-pub use importer::{ImporterError, StoreImporter};
+pub use importer::{ImporterError, StoreImporter, last_unrepaired_chunk};
 pub use store_identity::StoreIdentity;
 pub use store_inputs::StoreState;
 

@@ -188,14 +188,17 @@ impl StoreInputs<'_> {
         Ok(RecordedFile { role, size_bytes, inode, contents })
     }
 
-    /// Describes every input, and returns that after [`StoreSource::contents`]. It reads only those
+    /// Describes every input that exists, and returns that after [`StoreSource::contents`]. It reads only those
     /// that have been written or replaced since `earlier`.
     pub(crate) fn record(
         &self,
         earlier: Option<&RecordedInputs>,
     ) -> Result<(Digest, RecordedInputs), BoxError> {
         let known = earlier.map_or(&[][..], |earlier| &earlier.files);
-        let files = self.paths_but_list().map(|path| self.describe(&path, known));
+        let files = self
+            .paths_but_list()
+            .filter(|path| !is_gone(path))
+            .map(|path| self.describe(&path, known));
         let files = files.collect::<Result<Vec<_>, _>>()?;
         let StoreSettings { exclude_palindromic, ref variant_list, .. } = *self.settings;
         let contents = Vec::from_iter(files.iter().map(|file| file.contents));
@@ -211,13 +214,14 @@ impl StoreInputs<'_> {
             }
         };
         let declarations = self.settings.declaration_digests();
+        let present = Vec::from_iter(self.files.iter().filter(|it| !is_gone(it)).cloned());
         let unchanged = earlier.filter(|earlier| earlier.files == files);
         let sexes = unchanged.map(|earlier| earlier.sexes.clone()).unwrap_or_default();
         Ok((
             self.with_declarations(contents),
             RecordedInputs {
                 files,
-                imported_files: imported_files::describe(&self.files)?,
+                imported_files: imported_files::describe(&present)?,
                 list,
                 list_inode,
                 excluded,

@@ -13,6 +13,8 @@ use cofit_genotypes::{Inventory, Sex};
 use serde::{Deserialize, Serialize};
 
 const FILE_NAME: &str = "imported-from";
+/// The file of [`StoreSource::read_baseline`].
+const BASELINE_NAME: &str = "inputs-at-upgrade";
 const CHECKSUM_DOMAIN: &str = "cofit store source";
 
 /// The inputs of a store. It is written after the store's index, and names that index, so a crash
@@ -37,6 +39,8 @@ pub(crate) enum SourceRecord {
     },
     /// Each is described alone, so that it can be compared while others are absent.
     Itemised(RecordedInputs),
+    /// Only those that were left after an upgrade are described. This lies beside the import's own record.
+    Baseline(RecordedInputs),
 }
 
 /// Describes each input of an import.
@@ -91,7 +95,16 @@ impl StoreSource {
 
     /// Returns the source of the store in `folder`, which has this inventory, if it is known.
     pub(crate) fn read(folder: &Path, held: &Inventory) -> Option<Self> {
-        let bytes = std::fs::read(folder.join(FILE_NAME)).ok()?;
+        Self::read_file(&folder.join(FILE_NAME), held)
+    }
+
+    /// Returns those inputs of an earlier release's store that were left when its site vouched for it.
+    pub(crate) fn read_baseline(folder: &Path, held: &Inventory) -> Option<Self> {
+        Self::read_file(&folder.join(BASELINE_NAME), held)
+    }
+
+    fn read_file(path: &Path, held: &Inventory) -> Option<Self> {
+        let bytes = std::fs::read(path).ok()?;
         let source = match bytes.split_last_chunk()? {
             (body, &sum) if Digest::of_bytes(CHECKSUM_DOMAIN, body).0 == sum => {
                 Self::from_stored(body).ok()
@@ -109,13 +122,14 @@ impl StoreSource {
     pub(crate) fn write(&self, folder: &Path) -> io::Result<()> {
         let mut bytes = self.to_stored();
         bytes.extend(Digest::of_bytes(CHECKSUM_DOMAIN, &bytes).0);
-        write_record(&folder.join(FILE_NAME), &bytes)
+        let is_baseline = matches!(self.record, SourceRecord::Baseline(_));
+        write_record(&folder.join(if is_baseline { BASELINE_NAME } else { FILE_NAME }), &bytes)
     }
 
     /// Returns the description of each input, unless an earlier release wrote the source.
     pub(crate) fn inputs(&self) -> Option<&RecordedInputs> {
         match &self.record {
-            SourceRecord::Itemised(inputs) => Some(inputs),
+            SourceRecord::Itemised(inputs) | SourceRecord::Baseline(inputs) => Some(inputs),
             SourceRecord::Combined { .. } => None,
         }
     }

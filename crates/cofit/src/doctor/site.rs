@@ -35,7 +35,7 @@ pub(crate) async fn worker(config: &Loaded<WorkerConfig>, findings: &mut Finding
         let remedy = "`store` must be the gateway's store, on a file system that this machine \
                       shares; run `cofit import --gateway` there first";
         match Store::open(&store) {
-            Ok(store) => check_some_chunks(&store, findings),
+            Ok(open) => check_some_chunks(&open, &store, findings),
             Err(error) if settings.imputation.is_some() => {
                 findings.warn("store", error, IMPUTE_REMEDY)
             }
@@ -138,7 +138,7 @@ fn imported_store<T>(
     let store = Store::open(path).ok().filter(|_| is_kept);
     let source = import_inputs(config, genotypes, importer, store.is_some(), findings);
     if let Some(store) = store {
-        check_some_chunks(&store, findings);
+        check_some_chunks(&store, path, findings);
         if let Err(error) = importer.check_exclusions() {
             findings.fail("store", error, "the node takes part in no scan until then");
         }
@@ -214,7 +214,7 @@ fn imputed_store(
     let list = findings.require("imputation", list, "fix `variants`")?;
     match Store::open(&config.store()) {
         Ok(store) => {
-            check_some_chunks(&store, findings);
+            check_some_chunks(&store, &config.store(), findings);
             if !compare_with_inputs(&config.array_importer(imputation), findings) {
                 let remedy = "restart the gateway, whose workers then impute it again";
                 findings.warn("store", "it does not hold these files yet", remedy);
@@ -235,13 +235,17 @@ fn imputed_store(
     Some((array.sample_ids().iter().cloned().collect(), list.len()))
 }
 
-/// Reports the warnings that the store keeps, and checks evenly spaced chunks for damage.
-fn check_some_chunks(store: &Store, findings: &mut Findings) {
+/// Reports the warnings that the store keeps, and checks evenly spaced chunks for damage, and any
+/// that a node could not repair.
+fn check_some_chunks(store: &Store, folder: &Path, findings: &mut Findings) {
     findings.site_warnings("genotypes", &store.inventory().warnings);
     let chunks = &store.inventory().chunks;
     let sampled = chunks.iter().step_by(chunks.len().div_ceil(MAX_CHECKED_CHUNKS).max(1));
-    let checked = sampled.clone().try_for_each(|&(chunk, _)| store.check(chunk));
-    let remedy = "the node with the [genotypes] table repairs it in the next scan; check the disk";
+    let unrepaired = cofit_site::last_unrepaired_chunk(folder);
+    let suspect = chunks.iter().filter(|it| Some(it.0) == unrepaired);
+    let checked = suspect.chain(sampled.clone()).try_for_each(|&(chunk, _)| store.check(chunk));
+    let remedy = "check the disk. The node with the [genotypes] table repairs it from the genotype \
+                  files; if those are gone, restore the store from a backup";
     if findings.require("store", checked, remedy).is_some() {
         let (all, read) = (chunks.len(), sampled.count());
         findings.ok("store", format!("read {read} of its {all} chunks, and found no damage"));

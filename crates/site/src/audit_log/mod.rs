@@ -116,9 +116,14 @@ impl AuditLog {
         let mut open = current.map_or_else(|| self.open(day, &mut state.end), Ok)?;
         let end = state.end.get_or_insert_default();
         if is_new {
+            let is_empty = open.length == 0;
             let cut =
                 if end.cut == NO_HASH { String::new() } else { format!("{AND_CUT}{}", end.cut) };
             open.append(&format!("{time}\t-\t{OPENED}{}{cut}", end.hash), end)?;
+            // Earlier files may now be archived, since the opening line says what came before.
+            if is_empty {
+                open.end_file.write_all_at(NO_HASH.as_bytes(), SYNCED_HASH_OFFSET)?;
+            }
         }
         open.append(&format!("{time}\t{coordinator}\t{}", event.escape_debug()), end)?;
         state.lines += 1;
@@ -166,8 +171,6 @@ impl AuditLog {
             .write(true)
             .truncate(false)
             .open(end_path(&self.directory))?;
-        // From here on, the opening line says what came before.
-        end_file.write_all_at(NO_HASH.as_bytes(), SYNCED_HASH_OFFSET)?;
         let mut file = File::options().create(true).read(true).append(true).open(&path)?;
         File::open(&self.directory)?.sync_all()?;
         File::open(self.directory.join(".."))?.sync_all()?;

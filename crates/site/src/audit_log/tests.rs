@@ -135,3 +135,14 @@ fn the_loss_of_a_synced_line_shows_also_after_a_start() {
         assert_eq!(checked(folder.path()).breaks.len(), breaks);
     }
 }
+
+#[test]
+fn the_loss_of_a_synced_line_shows_after_an_opening_line_could_not_be_written() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = write_three(folder.path());
+    let (start, log) = (fs::read(&path).unwrap(), AuditLog::new(folder.path().join("audit")));
+    log.write("c", "last").and_then(|()| log.sync()).unwrap();
+    log.open("2000-01-01", &mut None).unwrap();
+    fs::write(path, start).unwrap();
+    assert_eq!(checked(folder.path()).breaks.len(), 1);
+}

@@ -2,6 +2,7 @@
 //!
 //! A site may remove its genotype files at any time, and damage that has lain unnoticed is then a loss.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use cofit_core::CHUNK_VARIANTS;
@@ -9,12 +10,26 @@ use cofit_genotypes::{Store, StoreError};
 
 use super::{ImporterError, StoreImporter, failed};
 use crate::blocking::run_blocking;
-use crate::store_source::StoreSource;
+use crate::store_source::{StoreSource, write_record};
 use crate::{CHECK_INTERVAL, imported_files};
 
 /// How many dosages are verified in each [`CHECK_INTERVAL`], on average. Derived: at up to two bytes each,
 /// they take about as much as a check of the site's copy of the ledger reads at the most.
 const CHECKED_DOSAGES: usize = 4 << 20;
+
+const DAMAGE_NOTE: &str = "unrepaired-chunk";
+
+/// Returns the chunk of the store in `folder` that a node last failed to repair. It may be sound again.
+pub fn last_unrepaired_chunk(folder: &Path) -> Option<u32> {
+    std::fs::read_to_string(folder.join(DAMAGE_NOTE)).ok()?.parse().ok()
+}
+
+/// Notes a chunk for [`last_unrepaired_chunk`].
+pub(super) fn note_damage(folder: &Path, chunk: u32) {
+    if let Err(error) = write_record(&folder.join(DAMAGE_NOTE), chunk.to_string().as_bytes()) {
+        tracing::warn!("`cofit doctor` may miss the damage to the store: {error}");
+    }
+}
 
 /// What one step of the scrub leaves for the next.
 #[derive(Default)]

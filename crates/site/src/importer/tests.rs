@@ -273,13 +273,40 @@ fn a_dropped_exclusion_is_noticed_beside_a_removed_file() {
     assert_irreplaceable(&site.importer(), "`exclude`");
 }
 
+/// Returns a site whose store is from an earlier release, and lacks one of its files.
+fn earlier_site_without_a_file() -> Site {
+    let site = Site::imported();
+    site.remove("store/imported-from");
+    site.remove("chr1.bed");
+    site
+}
+
+#[test]
+fn an_earlier_store_notices_edits_beside_its_absent_file() {
+    let site = earlier_site_without_a_file();
+    assert_eq!(kept_state(&site.importer()), StoreState::Current);
+    fs::File::open(site.at("chr2.bed")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    assert_eq!(kept_state(&site.importer()), StoreState::Current);
+    let forward = Declarations { strand: Some(Strand::Forward), ..Declarations::default() };
+    assert_irreplaceable(&site.importer().declaring(&forward), "a declaration");
+    site.write("chr1.fam", "0 q\n");
+    assert_irreplaceable(&site.importer(), "chr1.fam");
+}
+
+#[test]
+fn an_earlier_store_notices_ids_that_were_corrected_before_the_upgrade() {
+    let site = earlier_site_without_a_file();
+    site.write("chr1.fam", "0 q\n");
+    let later = std::time::SystemTime::now() + Duration::from_secs(60);
+    fs::File::open(site.at("chr1.fam")).unwrap().set_modified(later).unwrap();
+    assert_irreplaceable(&site.importer(), "chr1.fam");
+}
+
 /// A known issue.
 #[test]
 #[should_panic(expected = "only a date has changed")]
 fn an_earlier_store_that_lacks_a_file_is_current_after_another_was_copied() {
-    let site = Site::imported();
-    site.remove("store/imported-from");
-    site.remove("chr1.bed");
+    let site = earlier_site_without_a_file();
     fs::File::open(site.at("chr2.bed")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
     assert_eq!(kept_state(&site.importer()), StoreState::Current, "only a date has changed");
 }

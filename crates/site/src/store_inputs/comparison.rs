@@ -10,7 +10,7 @@ use cofit_core::Digest;
 use cofit_genotypes::{Inventory, Shard, with_sidecar_files};
 
 use super::{StoreInputs, StoreSettings, is_gone, sexes_in};
-use crate::store_source::{self, RecordedInputs, SourceRecord, StoreSource, naming};
+use crate::store_source::{self, SourceRecord, StoreSource, naming};
 use crate::{BoxError, imported_files};
 
 /// How a store compares with its inputs.
@@ -31,7 +31,8 @@ impl StoreInputs<'_> {
     /// Compares the store, which has the inventory `held`, with the inputs. `model` is the panel model
     /// from which it should be imputed, if any.
     ///
-    /// It also returns a new source for a current store, if that would save reading the files again.
+    /// It also returns a new source for a current store, if that would save reading the files again, or if
+    /// nothing describes them yet.
     pub(crate) fn compare(
         &self,
         held: &Inventory,
@@ -56,12 +57,35 @@ impl StoreInputs<'_> {
         else {
             return Ok(whole);
         };
+        let described = source.filter(|it| it.inputs().is_some());
+        let described = described.or_else(|| StoreSource::read_baseline(store, held));
         let changed = match other_setting {
             Some(setting) => Some(setting.into()),
-            None => self.first_changed(held, source.as_ref().and_then(StoreSource::inputs))?,
+            None => self.first_changed(held, described.as_ref())?,
         };
-        let text = |changed| format!("{changed} has changed since the import, but {missing}");
-        Ok((changed.map(text).map_or(StoreState::Current, StoreState::Irreplaceable), None))
+        if let Some(changed) = changed {
+            let cause = format!("{changed} has changed since the import, but {missing}");
+            return Ok((StoreState::Irreplaceable(cause), None));
+        }
+        let needs_baseline = described.is_none() && !held.is_unchecked();
+        Ok((StoreState::Current, needs_baseline.then(|| self.baseline(held)).flatten()))
+    }
+
+    /// Describes the inputs that are left of an earlier release's import, so that later edits show.
+    fn baseline(&self, held: &Inventory) -> Option<StoreSource> {
+        let (contents, inputs) = self.record(None).ok()?;
+        let source = self.source(held, contents, inputs);
+        Some(StoreSource { record: SourceRecord::Baseline(source.inputs()?.clone()), ..source })
+    }
+
+    /// Judges a genotype file or its sidecar by the sizes and dates that earlier releases recorded.
+    fn looks_edited(&self, path: &PathBuf) -> bool {
+        match self.files.contains(path) {
+            true => {
+                !self.imported.is_empty() && !self.imported.iter().any(|it| it.looks_like(path))
+            }
+            false => imported_files::is_newer(path, &self.settings.store),
+        }
     }
 
     /// Does what [`Self::compare`] does, as if no file of the last import were absent.
@@ -88,7 +112,7 @@ impl StoreInputs<'_> {
         };
         let may_be_same = match &source.record {
             SourceRecord::Combined { fingerprint } => fingerprints.any(|it| it == *fingerprint),
-            SourceRecord::Itemised(earlier) => {
+            SourceRecord::Itemised(earlier) | SourceRecord::Baseline(earlier) => {
                 let size = |path: PathBuf| Ok(path.metadata().map_err(naming(&path))?.len());
                 let sizes = self.paths_but_list().map(size).collect::<std::io::Result<Vec<_>>>()?;
                 sizes.into_iter().eq(earlier.files.iter().map(|file| file.size_bytes))
@@ -113,7 +137,7 @@ impl StoreInputs<'_> {
     fn first_changed(
         &self,
         held: &Inventory,
-        earlier: Option<&RecordedInputs>,
+        source: Option<&StoreSource>,
     ) -> Result<Option<String>, BoxError> {
         let StoreSettings { variant_list, exclude, exclude_palindromic, .. } = self.settings;
         let named = |path: &PathBuf| Ok(Some(path.display().to_string()));
@@ -121,20 +145,18 @@ impl StoreInputs<'_> {
         if self.imported.iter().any(|file| !self.wanted.contains(&file.path)) {
             return Ok(Some("`files`".into()));
         }
-        let Some(earlier) = earlier else {
+        let Some(earlier) = source.and_then(StoreSource::inputs) else {
             if list.is_some_and(|list| list.digest() != held.list) {
                 return named(variant_list);
             }
-            // Earlier releases recorded at most the size and date of each genotype file.
-            let is_known = |file| self.imported.iter().any(|it| it.looks_like(file));
-            let present = self.files.iter().filter(|file| !is_gone(file));
-            let changed = present.clone().find(|file| !self.imported.is_empty() && !is_known(file));
-            let mut sidecars = present
-                .flat_map(|file| with_sidecar_files(file))
-                .filter(|it| !self.files.contains(it));
-            let edited = sidecars.find(|file| imported_files::is_newer(file, &self.settings.store));
-            return changed.or(edited.as_ref()).map_or(Ok(None), named);
+            let mut paths =
+                self.files.iter().chain(&self.absent).flat_map(|it| with_sidecar_files(it));
+            return paths
+                .find(|it| !is_gone(it) && self.looks_edited(it))
+                .as_ref()
+                .map_or(Ok(None), named);
         };
+        let is_baseline = source.is_some_and(|it| matches!(it.record, SourceRecord::Baseline(_)));
         if earlier.declarations != self.settings.declaration_digests() {
             return Ok(Some("a declaration".into()));
         } else if earlier.exclude_palindromic != *exclude_palindromic {
@@ -150,13 +172,18 @@ impl StoreInputs<'_> {
             }
         }
         // Only a file that the import read can have been removed since. Another is a new setting.
-        let was_read = |path| earlier.files.iter().any(|it| it.role == self.role(path));
-        if exclude.iter().chain(self.sex_files()).any(|path| is_gone(path) && !was_read(path)) {
+        let was_read = |path: &PathBuf| earlier.files.iter().any(|it| it.role == self.role(path));
+        if !is_baseline
+            && exclude.iter().chain(self.sex_files()).any(|path| is_gone(path) && !was_read(path))
+        {
             return Ok(Some("`exclude` or `sex`".into()));
         }
         let left_behind = self.absent.iter().flat_map(|file| with_sidecar_files(file));
         let paths = BTreeSet::from_iter(self.paths_but_list().chain(left_behind)).into_iter();
         for path in paths.filter(|path| !is_gone(path) && Some(path) != exclude.as_ref()) {
+            if is_baseline && !was_read(&path) && !self.looks_edited(&path) {
+                continue;
+            }
             let now = self.describe(&path, &earlier.files)?;
             if earlier.files.iter().any(|it| (it.role, it.contents) == (now.role, now.contents)) {
                 continue;
