@@ -82,7 +82,9 @@ pub fn check(directory: &Path) -> io::Result<ChainReport> {
             let line = String::from_utf8_lossy(&bytes);
             if let Some((text, hash)) = split_hash(&line) {
                 report.check_line(text, hash, &end, unchained.take(), place);
-                awaited.take_if(|awaited| awaited == hash);
+                // An opening line shows by itself whether the line before it is gone.
+                let after = Opening::of(text).map(|opening| opening.after);
+                awaited.take_if(|awaited| awaited == hash || after == Some(awaited));
             } else {
                 report.unchained_lines += 1;
                 unchained = Some(match unchained {
