@@ -18,9 +18,14 @@ A person counts only with a tenth of the site's largest difference, or with half
 A repeat is exempt only on variants that were scanned before, so an approved look-up releases no others.
 Scans whose people differ in a few, with an approval of that distance, are not held again. At first they were, which a fault test of approvals caught.
 
-Combinations of three traits, rescaled traits and covariates with different names remain open, as do the combinations of sets above.
+Each site also regresses a new trait or covariate on all earlier columns of the same people, and of strata that add up to them. It leaves out the person with the largest residual and fits again, until little is left.
+If most people cancel at some site, and one to nine remain in all, the distance check holds the scan. That covers rescaled traits, three or more traits, and covariates under any name.
+
+Two gaps remain, beside the combinations of sets above. A site with under two people for each term can fit anything, so it counts nobody.
+And columns of other people are no terms. On paper, taking them would hold sound scans: if two filters differ in 40 people, ten traits scanned under both let each site's own coefficients cancel ten of them.
+Coefficients that all sites share would avoid that, but opening them can give a person's value.
 
 **Cost.** See [the measurements](../unknown-means-held.md).
 
 **Test.** `two_traits_may_not_differ_in_one_person_at_every_site`, `a_filter_does_not_leave_out_only_a_few_cases` and `a_difference_is_weighed_although_every_site_has_a_part_in_it` in `crates/disclosure`,
-and `test_ranks_on_nearly_equal_covariates_do_not_differ_in_a_few_people`.
+and `test_ranks_on_nearly_equal_covariates_do_not_differ_in_a_few_people`. The regression has `crates/disclosure/tests/checks/combinations.rs` and `tests/disclosure/test_combinations.py`.

@@ -30,13 +30,3 @@ def test_two_scans_do_not_differ_in_one_person_of_a_batch(start, tmp_path):
     if state(cluster, "z") != "held":
         shown = (everyone - alleles("z") == [dosages[0] for dosages in own]).all()
         require(not shown, "the difference is one person's genotypes")
-
-
-@known_issue("site covariates are tested together only within one scan")
-def test_site_covariates_of_two_scans_do_not_mark_one_person(start, tmp_path):
-    study = Study(tmp_path)
-    study.table["first"], study.table["second"] = study.normal(), study.normal()
-    study.table.loc[study.at("a"), "second"] = study.table["first"] + (study.table.index == 0)
-    cluster = start(study.write(), STANDARD)
-    assert state(cluster, "y --site-covar first") == "complete"
-    require(state(cluster, "y --site-covar second") == "held", "they differ in one person there")

@@ -10,7 +10,7 @@ use super::column::{ColumnSource, Role};
 use super::coverage::approved_distances;
 use super::decide::{CheckTotals, JobVerdicts, decide};
 use super::differences::add_voters;
-use super::distance::Distances;
+use super::distance::{Distances, combinations};
 use super::evaluate::Evaluator;
 use super::former_sites;
 use super::history::{
@@ -93,6 +93,7 @@ pub async fn admit(
         distances: None,
         outliers: None,
         shares: None,
+        near_combinations: &BTreeSet::new(),
     };
     let distances = match &evaluator.values {
         Some(values) => {
@@ -134,6 +135,7 @@ pub async fn admit(
         distances: distances.as_ref(),
         outliers: Some(&outliers),
         shares: Some(&shares),
+        near_combinations: &combinations::isolating(&job, &pairs, &weighed, &evaluator, sum).await?,
     };
     let mut outcome = decide(&job, evidence);
     add_voters(&job, &pairs, &mut outcome, sum).await?;

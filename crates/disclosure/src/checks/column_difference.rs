@@ -10,7 +10,7 @@ const MIN_SAMPLED_VALUES: usize = 64;
 /// How many people are compared at once.
 const BLOCK_PEOPLE: usize = 512;
 /// A person whose difference is under this share of the largest at the site does not hide that one.
-const MIN_SHARE_OF_LARGEST: f64 = 0.1;
+pub(crate) const MIN_SHARE_OF_LARGEST: f64 = 0.1;
 /// A person whose two values differ by this share of the larger always counts, whatever the others do.
 const MIN_SHARE_OF_OWN_VALUE: f64 = 0.5;
 

@@ -33,6 +33,8 @@ pub(crate) struct CheckTotals<'a> {
     pub(crate) distances: Option<&'a Distances>,
     pub(crate) outliers: Option<&'a Outliers>,
     pub(crate) shares: Option<&'a Shares>,
+    /// The traits and covariates that differ from a [combination](distance::combinations) in a few people.
+    pub(crate) near_combinations: &'a BTreeSet<usize>,
 }
 
 /// The verdicts of a job.
@@ -179,11 +181,18 @@ impl Decider<'_> {
     fn voters(&self, scan: &Scan, column: usize) -> Result<Option<Voters>, NoVoters> {
         let spec = &self.job.columns[column].spec;
         let applies = Scope::of(self.job.consortium.rules.policy).has(spec.role);
+        let is_approved = scan.is_exempt_from(Check::Distance, Some(spec))
+            || self.evidence.approved_distances.contains(&column);
+        if self.is_near_combination(scan, column) {
+            return match is_approved {
+                true => Ok(None),
+                false if self.has_dropped_columns => Err(NoVoters::Undecided),
+                false => Err(NoVoters::TooClose(Closeness::Near)),
+            };
+        }
         let Some(distances) = self.evidence.distances.filter(|_| applies) else {
             return Ok(Standing::exempt(spec).voters);
         };
-        let is_approved = scan.is_exempt_from(Check::Distance, Some(spec))
-            || self.evidence.approved_distances.contains(&column);
         let fail = |result: &Distance, closeness| match result.lost {
             _ if is_approved => Ok(None),
             _ if self.has_dropped_columns && result.may_pass_alone => Err(NoVoters::Undecided),
@@ -219,6 +228,13 @@ impl Decider<'_> {
             None if has_consent() => confirm(Voters::default()),
             None => fail(result, Closeness::Near),
         }
+    }
+
+    /// Returns whether a column differs from a combination in a few people, unless the pair check has already
+    /// asked for consent to its difference from another.
+    fn is_near_combination(&self, scan: &Scan, column: usize) -> bool {
+        let needs_consent = |(c, target)| c == column && self.evidence.pairs.pair(c, target).needs_consent();
+        self.evidence.near_combinations.contains(&column) && !self.visible_pairs(scan).any(needs_consent)
     }
 
     /// Returns the votes of a result, or else those of one of its combinations.

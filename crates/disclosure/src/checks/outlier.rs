@@ -31,7 +31,7 @@ const MIN_STRICT_PEOPLE: f64 = 50.0;
 /// The share of its mean by which a constant column's values may seem to vary, through rounding.
 const ROUNDING_SHARE: f64 = 1e-12;
 /// The fewest people that a level of a site covariate may have.
-const MIN_LEVEL_PEOPLE: usize = 5;
+pub(crate) const MIN_LEVEL_PEOPLE: usize = 5;
 /// The fewest people whose moments a site contributes. A smaller site still tests its people.
 const MIN_MOMENT_PEOPLE: usize = 10;
 /// The ratio between neighbouring values to which counts and standard deviations are rounded.

@@ -3,6 +3,7 @@
 mod approvals;
 mod changes;
 mod cohort;
+mod combinations;
 mod consents;
 mod coverage;
 mod damage;

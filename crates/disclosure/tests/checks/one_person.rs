@@ -187,7 +187,7 @@ fn a_repeat_without_a_site_that_has_left_needs_one_approval() {
 }
 
 /// Scans `y`, and returns a model whose trait differs from it in this many people at each site.
-fn scan_and_correct(network: &mut Network, people: [usize; 6]) -> Model {
+pub(crate) fn scan_and_correct(network: &mut Network, people: [usize; 6]) -> Model {
     network.copy("y", "corrected");
     for (site, count) in people.into_iter().enumerate() {
         (0..count).for_each(|person| network.flip(site, "corrected", person));
@@ -235,14 +235,4 @@ fn a_verdict_does_not_show_whether_the_oldest_person_has_a_trait() {
         network.check(&Model::of("height").keep("age", -99.0..199.0))
     };
     assert_eq!(verdict(170.0), verdict(f64::NAN), "the verdict is an answer about one person");
-}
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "the two traits differ in six people")]
-fn a_rescaled_trait_may_not_differ_in_one_person_at_every_site() {
-    let mut network = six_sites(Standard);
-    let corrected = scan_and_correct(&mut network, [1; 6]);
-    (0..6).for_each(|site| network.column(site, "corrected").iter_mut().for_each(|y| *y *= 3.0));
-    assert_ne!(network.check(&corrected), "admitted", "the two traits differ in six people");
 }

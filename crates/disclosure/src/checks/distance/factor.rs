@@ -88,11 +88,15 @@ impl Factor {
         Ok(())
     }
 
+    /// Returns how many of the first `length` columns are independent.
+    pub(super) fn rank(&self, length: usize) -> usize {
+        self.basis.partition_point(|&at| at < length)
+    }
+
     /// Returns the residual sum of squares of a column, regressed on the first `length` columns.
     pub(super) fn residual_squares(&self, position: usize, length: usize) -> f64 {
         let FactorRow { coordinates, residual_length } = &self.rows[position];
-        let rank = self.basis.partition_point(|&at| at < length);
-        let rest = coordinates.get(rank..).unwrap_or_default();
+        let rest = coordinates.get(self.rank(length)..).unwrap_or_default();
         if position < length { 0.0 } else { dot(rest, rest) + residual_length.powi(2) }
     }
 
@@ -116,7 +120,19 @@ impl Factor {
         people: usize,
         read: &impl Reader,
     ) -> Result<Vec<f64>, HistoryError> {
-        let mut counts = Vec::new();
+        let capped = |all: Vec<f64>| all.into_iter().map(|x| (x * x).clamp(0.0, 1.0)).sum();
+        self.map_residuals(columns, people, read, capped)
+    }
+
+    /// Does the same regressions, and returns what `summarise` makes of each column's residuals in its unit.
+    pub(super) fn map_residuals<T>(
+        &self,
+        columns: &[(usize, f64)],
+        people: usize,
+        read: &impl Reader,
+        summarise: impl Fn(Vec<f64>) -> T,
+    ) -> Result<Vec<T>, HistoryError> {
+        let mut summaries = Vec::new();
         for batch in columns.chunks(BATCH_COLUMNS) {
             let positions: Vec<usize> = batch.iter().map(|&(position, _)| position).collect();
             let rank =
@@ -139,12 +155,12 @@ impl Factor {
                     general_mat_mul(-1.0, &coefficients, &expand(&vectors, block), 1.0, residuals);
                 });
             }
-            counts.extend(batch.iter().enumerate().map(|(index, &(_, unit))| {
+            summaries.extend(batch.iter().enumerate().map(|(index, &(_, unit))| {
                 let residuals = residuals.iter().flat_map(|block| block.row(index));
-                residuals.map(|residual| (residual / unit).powi(2).clamp(0.0, 1.0)).sum::<f64>()
+                summarise(residuals.map(|residual| residual / unit).collect())
             }));
         }
-        Ok(counts)
+        Ok(summaries)
     }
 
     /// Turns some columns' products with the basis into their coordinates, from index `start` on.

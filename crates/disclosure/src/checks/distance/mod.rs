@@ -7,10 +7,13 @@
 //!
 //! The standard policy applies a narrower check to who is analysed, which is in [`people`]. The strict
 //! policy adds that for a set which a rebuild has changed, since a vote compares it only with earlier ones.
+//! Traits and covariates that get no votes are tested in [`combinations`].
 
 mod ballot;
+pub(crate) mod combinations;
 mod factor;
 mod people;
+mod remainder;
 mod span;
 mod widened;
 mod y_chromosome;

@@ -393,7 +393,7 @@ fn is_far(span: &Span, position: usize) -> bool {
 }
 
 /// Returns the combination of several sets before it that the set at `position` is close to, if any.
-fn close_fit(span: &Span, position: usize) -> Option<Fit> {
+pub(super) fn close_fit(span: &Span, position: usize) -> Option<Fit> {
     if is_far(span, position) {
         return None;
     }

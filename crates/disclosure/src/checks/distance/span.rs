@@ -74,9 +74,18 @@ fn read_among(
     })
 }
 
-/// The last factor of each scope, between jobs.
+/// The last factor of each kind, between jobs.
 #[derive(Default)]
-pub(crate) struct KeptFactors(Mutex<BTreeMap<(Scope, Among), KeptFactor>>);
+pub(crate) struct KeptFactors(Mutex<BTreeMap<FactorKey, KeptFactor>>);
+
+/// Says which columns a factor has.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum FactorKey {
+    /// Those of a [`Span`].
+    Span(Scope, Among),
+    /// The traits and covariates of this set of people.
+    Values(ColumnDigest),
+}
 
 /// The factor of some columns, of which the first `saved` are those of the factor on disk.
 #[derive(Default)]
@@ -114,17 +123,19 @@ pub(crate) fn update_span<'a>(
         digests.len()
     });
     let is_saved = scope == evaluator.scope() && among.is_none();
-    let factor = factor((scope, among.clone()), is_saved, &digests, values)?;
+    let read = |at: usize| read_among(values, digests[at], &among);
+    let factor = factor(FactorKey::Span(scope, among.clone()), is_saved, &digests, values, &read)?;
     Ok(Span { digests, positions, history_length, factor, lost, among, scope })
 }
 
 /// Returns the factor of these columns. The last one is reused as far as its columns are the same.
 /// Only the factor that every job needs `is_saved` to the disk.
-fn factor(
-    key: (Scope, Among),
+pub(super) fn factor(
+    key: FactorKey,
     is_saved: bool,
     digests: &[ColumnDigest],
     values: &Values,
+    read: &impl Reader,
 ) -> Result<Arc<Factor>, HistoryError> {
     let kept = || values.factors().0.lock().expect("no thread panicked");
     let path = is_saved.then(|| values.directory.join(FACTOR_FILE));
@@ -137,7 +148,7 @@ fn factor(
     let common = before.iter().zip(digests).take_while(|(a, b)| a == b).count();
     let mut factor = Arc::unwrap_or_clone(factor);
     factor.truncate(common);
-    factor.extend(digests.len(), values.people, &|at| read_among(values, digests[at], &key.1))?;
+    factor.extend(digests.len(), values.people, read)?;
     // Nothing of a column that has left the history may stay on the disk.
     if let Some(path) = path
         && (common < saved || digests.len() > saved + saved / UNSAVED_PARTS)

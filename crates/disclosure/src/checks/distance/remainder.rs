@@ -1,0 +1,89 @@
+//! Counts the people in whom a column differs from its closest combination of earlier ones, at one site.
+//!
+//! Least squares spreads one person's difference over everybody. So the person with the largest residual
+//! is given a term of their own, and the fit is repeated until little is left. That is orthogonal matching pursuit.
+
+use super::MIN_DIFFERING_PEOPLE;
+use super::factor::{Factor, Reader};
+use crate::checks::column_difference::MIN_SHARE_OF_LARGEST;
+use crate::checks::history::{HistoryError, Vector, pack};
+
+/// A residual of under this many units is taken for rounding.
+const MAX_ROUNDING_UNITS: f64 = 1e-3;
+/// The pursuit is tried only if a few people have this share of the residual's squares. It saves work:
+/// a fit with a term for every second person still leaves them half on average.
+const MIN_SHARE_OF_FEW: f64 = 0.25;
+
+/// Regresses each of `columns`, given as a position in `factor` and a unit, on the columns before it.
+/// Returns in how many of the site's `people` it differs from that fit, up to [`MIN_DIFFERING_PEOPLE`].
+pub(super) fn remaining_people(
+    factor: &Factor,
+    columns: &[(usize, f64)],
+    people: usize,
+    read: &impl Reader,
+) -> Result<Vec<usize>, HistoryError> {
+    let residuals = factor.map_residuals(columns, people, read, Residual::of)?;
+    let count = |(&column, residual): (&(usize, f64), Residual)| {
+        if residual.largest < MAX_ROUNDING_UNITS {
+            return Ok(0);
+        }
+        let few = match residual.squares_of_few > MIN_SHARE_OF_FEW * residual.squares {
+            true => pursue(factor, column, residual, people, read)?,
+            false => None,
+        };
+        // Values that a file has rounded differ in everybody, but by too little to hide one person.
+        Ok(few.unwrap_or(if residual.squares < 1.0 { 0 } else { MIN_DIFFERING_PEOPLE }))
+    };
+    columns.iter().zip(residuals).map(count).collect()
+}
+
+/// Returns how many people must be left out before the others' residuals are small, if that is only a few.
+fn pursue(
+    factor: &Factor,
+    (position, unit): (usize, f64),
+    first: Residual,
+    people: usize,
+    read: &impl Reader,
+) -> Result<Option<usize>, HistoryError> {
+    let (mut factor, mut left_out) = (factor.clone(), vec![first.person]);
+    while left_out.len() < MIN_DIFFERING_PEOPLE {
+        let last = position + left_out.len();
+        let read = |at: usize| match at.checked_sub(position).and_then(|it| left_out.get(it)) {
+            Some(&person) => Ok(Vector::Bits(pack((0..people).map(|it| it == person)).into())),
+            None => read(at.min(position)),
+        };
+        factor.truncate(last - 1);
+        factor.extend(last + 1, people, &read)?;
+        let residual = factor.map_residuals(&[(last, unit)], people, &read, Residual::of)?[0];
+        if residual.largest <= MIN_SHARE_OF_LARGEST * first.largest {
+            return Ok(Some(left_out.len()));
+        }
+        left_out.push(residual.person);
+    }
+    Ok(None)
+}
+
+/// The size of a column's residuals, in its unit.
+#[derive(Clone, Copy)]
+struct Residual {
+    /// Who has the largest.
+    person: usize,
+    largest: f64,
+    squares: f64,
+    /// The most of `squares` that fewer than [`MIN_DIFFERING_PEOPLE`] have.
+    squares_of_few: f64,
+}
+
+impl Residual {
+    fn of(residuals: Vec<f64>) -> Self {
+        let mut all = Vec::from_iter(residuals.into_iter().map(|x| x * x).zip(0..));
+        let squares = all.iter().map(|it| it.0).sum();
+        if all.len() >= MIN_DIFFERING_PEOPLE {
+            all.select_nth_unstable_by(MIN_DIFFERING_PEOPLE - 1, |a, b| b.0.total_cmp(&a.0));
+            all.truncate(MIN_DIFFERING_PEOPLE - 1);
+        }
+        let squares_of_few = all.iter().map(|it| it.0).sum();
+        let (square, person) = all.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or_default();
+        Self { person, largest: square.sqrt(), squares, squares_of_few }
+    }
+}

@@ -1,0 +1,153 @@
+//! No trait or covariate differs from a combination of earlier ones in only a few people.
+
+use std::collections::BTreeMap;
+
+use cofit_core::Digest;
+use cofit_core::Policy::{Standard, Strict};
+use cofit_disclosure::checks::TestedVariants;
+
+use crate::cohort::Model;
+use crate::network::Network;
+use crate::one_person::scan_and_correct;
+use crate::{six_sites, summary};
+
+type Row<'a> = BTreeMap<&'a str, f64>;
+
+/// Adds a column by a `formula`, and raises it by one for this many of each site's first `people`.
+fn derive(network: &mut Network, name: &str, people: [usize; 6], formula: impl Fn(Row) -> f64) {
+    let all = Vec::from_iter(network.sites.iter().map(|site| site.files.columns.clone()));
+    network.add(name, |_, site, person| {
+        let row = all[site].iter().map(|(name, values)| (&name[..], values[person]));
+        formula(row.collect()) + f64::from(person < people[site])
+    });
+}
+
+fn with_lipids() -> Network {
+    let mut network = six_sites(Standard);
+    network.add("total", |r, _, _| 5.0 + r.normal());
+    network.add("hdl", |r, _, _| 1.5 + 0.4 * r.normal());
+    network
+}
+
+fn with_site_covariate(name: &str) -> Model {
+    Model { site_covariates: vec![name.into()], ..Model::of("y") }
+}
+
+#[test]
+fn a_rescaled_trait_may_not_differ_in_one_person_at_every_site() {
+    let mut network = six_sites(Standard);
+    let corrected = scan_and_correct(&mut network, [1; 6]);
+    (0..6).for_each(|site| network.column(site, "corrected").iter_mut().for_each(|y| *y *= 3.0));
+    assert_eq!(network.check(&corrected), "distance corrected");
+    assert_eq!(network.approve(&corrected), "admitted");
+    assert_eq!(network.check(&corrected.and("age")), "admitted");
+}
+
+#[test]
+fn three_traits_differ_in_nobody_or_in_ten_people() {
+    let held = [[0, 0, 0, 0, 0, 1], [1; 6], [3, 3, 3, 0, 0, 0]];
+    for people in held.into_iter().chain([[0; 6], [4, 3, 3, 0, 0, 0]]) {
+        let expected = if held.contains(&people) { "distance rest" } else { "admitted" };
+        for scans_per_job in [1, 3] {
+            let mut network = with_lipids();
+            derive(&mut network, "rest", people, |it| it["total"] - 0.7 * it["hdl"] + 2.0);
+            let models = ["total", "hdl", "rest"].map(Model::of);
+            let verdicts = models.chunks(scans_per_job).flat_map(|job| network.check_all(job));
+            assert_eq!(Vec::from_iter(verdicts), ["admitted", "admitted", expected], "{people:?}");
+        }
+    }
+}
+
+#[test]
+fn the_rounding_of_another_unit_hides_nobody() {
+    for (people, expected) in [(0, "admitted"), (1, "distance other")] {
+        let mut network = with_lipids();
+        derive(&mut network, "other", [0, people, 0, 0, 0, 0], |it| (it["total"] * 386.7).round() / 1e3);
+        assert_eq!(network.check_all(&["total", "other"].map(Model::of)), ["admitted", expected]);
+    }
+}
+
+#[test]
+fn covariates_are_compared_whatever_their_names_and_whether_or_not_they_are_registered() {
+    for (first, is_registered) in [("age", true), ("age", false), ("hdl", false)] {
+        let mut network = with_lipids();
+        derive(&mut network, "second", [1; 6], |it| it[first]);
+        for site in network.sites.iter_mut().filter(|_| is_registered) {
+            site.files.registered.push("second".into());
+        }
+        assert_eq!(network.check(&Model::of("height").and(first)), "admitted");
+        assert_eq!(network.check(&Model::of("height").and("second")), "distance second");
+    }
+}
+
+#[test]
+fn the_strata_of_a_corrected_trait_do_not_add_up_to_nearly_the_original() {
+    for last in 0..3 {
+        let mut network = with_lipids();
+        derive(&mut network, "corrected", [1; 6], |it| it["total"]);
+        let corrected = Model::of("corrected");
+        let mut models = [Model::of("total"), corrected.clone().of_sex(0), corrected.of_sex(1)];
+        models.swap(last, 2);
+        let held = format!("distance {}", models[2].outcome);
+        assert_eq!(models.map(|it| network.check(&it)), ["admitted", "admitted", &held]);
+    }
+}
+
+#[test]
+fn site_covariates_of_two_scans_do_not_mark_one_person() {
+    for (policy, people, expected) in
+        [(Standard, 1, "distance second"), (Strict, 4, "distance second"), (Standard, 5, "admitted")]
+    {
+        let mut network = six_sites(policy);
+        network.add("first", |r, _, _| r.normal());
+        derive(&mut network, "second", [people, 0, 0, 0, 0, 0], |it| -2.0 * it["first"]);
+        (1..6).for_each(|site| network.column(site, "second").reverse());
+        let verdicts = ["first", "second"].map(|it| network.check(&with_site_covariate(it)));
+        assert_eq!(verdicts, ["admitted", expected]);
+    }
+}
+
+#[test]
+fn merged_levels_of_a_site_covariate_do_not_mark_one_person() {
+    for (people, expected) in [(0, "admitted"), (1, "distance batches")] {
+        let mut network = six_sites(Standard);
+        network.add("batch", |_, _, person| (1 + person % 8) as f64);
+        derive(&mut network, "batches", [0, 0, people, 0, 0, 0], |it| 1.0 + it["batch"] % 3.0);
+        let verdicts = ["batch", "batches"].map(|it| network.check(&with_site_covariate(it)));
+        assert_eq!(verdicts, ["admitted", expected]);
+    }
+}
+
+#[test]
+fn an_approved_look_up_does_not_excuse_a_multiple_of_its_trait_at_other_variants() {
+    let mut network = with_lipids();
+    derive(&mut network, "corrected", [1; 6], |it| it["total"]);
+    derive(&mut network, "doubled", [0; 6], |it| 2.0 * it["corrected"]);
+    assert_eq!(network.check(&Model::of("total")), "admitted");
+    assert_eq!(network.approve(&Model::of("corrected")), "admitted");
+    let mut wider = network.submission(&Model::of("doubled"));
+    wider.variants = TestedVariants::new(Digest::default(), 0..11);
+    assert_eq!(summary(&network.decide(&[wider])[0].verdict), "distance doubled");
+    assert_eq!(network.check(&Model::of("doubled")), "admitted");
+}
+
+#[test]
+fn a_trait_is_not_held_for_one_that_is_held_itself() {
+    let mut network = with_lipids();
+    derive(&mut network, "doubled", [1; 6], |it| 2.0 * it["total"]);
+    network.column(0, "hdl")[0] = 1e6;
+    let models = [Model::of("total").and("hdl"), Model::of("doubled")];
+    assert_eq!(network.check_all(&models), ["outlier hdl", "admitted"]);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the two traits differ in six people")]
+fn a_rescaled_trait_is_compared_although_it_lacks_some_controls() {
+    let mut network = six_sites(Standard);
+    (0..6).for_each(|site| network.column(site, "y")[..9].fill(0.0));
+    derive(&mut network, "tripled", [1; 6], |it| 3.0 * it["y"]);
+    (0..6).for_each(|site| network.column(site, "tripled")[1..9].fill(f64::NAN));
+    let verdicts = network.check_all(&["y", "tripled"].map(Model::of));
+    assert_ne!(verdicts[1], "admitted", "the two traits differ in six people");
+}
