@@ -486,6 +486,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [PLINK's -9 is read as a value where it could be one](plink-code-among-true-values.md)
 - [plink2's missing category becomes a level](plink-none-is-a-level.md)
 - [A polygenic scan made no progress while sites kept restarting](polygenic-plan-starts-over.md)
+- [With `--polygenic`, a freeze that corrected one person showed their other genotypes](polygenic-repeat-after-correction.md)
 - [An analyst's position from another consortium marks a new ledger as rolled back](position-of-another-consortium.md)
 - [A damaged PostgreSQL page defeats export, check, backup and repair](postgres-damaged-page.md)
 - [A coordinator that restarts while PostgreSQL's disk is full serves nothing](postgres-restart-on-full-disk.md)

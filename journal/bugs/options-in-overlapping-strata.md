@@ -1,6 +1,6 @@
 # Two strata could differ by one carrier among cases, or by one site's term of heterogeneity
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** [A review of the optional analyses](../review-of-optional-analyses.md#leaks).
 
@@ -10,8 +10,11 @@
 
 **Fix.** `--case-freq`, `--coding` or `--heterogeneity` is held if it has run on [a version](few-people-in-other-differences.md) of the trait. Men and women both pass, and everyone and women do not. Scans that differ by whole privacy groups have their own rule.
 
-Homozygotes can still be subtracted across unrelated traits.
+Homozygotes do not depend on the trait, so `--coding` is also held if it has run on any trait of other people, unless each of the two scans has ten people whom the other lacks.
+The difference is then no count of anybody's homozygotes. The count that `--info` gives of hard calls is a stated limit, and has no such rule.
 
 **Cost.** A second model of a trait with one of these options needs an approval and the sites' consent, unless it has the same people. It runs at once without the option.
+Once a complete trait has had `--coding`, every other set of people needs one approval for it. In the `workload` example, three traits in four are incomplete.
 
 **Test.** `test_an_option_runs_in_men_and_in_women_and_is_then_held_in_everyone`. It replaces the two tests that computed the leaks, since their second scans no longer run.
+Other traits have `test_a_coding_is_held_on_another_trait_only_if_one_has_all_the_people_of_the_other`.

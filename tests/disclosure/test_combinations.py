@@ -1,6 +1,8 @@
 """No column differs from a combination of other scans' columns in only a few people."""
 
+import pytest
 from e2e.cluster import Cluster
+from e2e.genetic_cohort import GeneticCohort
 from known_issues.study import Study
 
 STANDARD = {}
@@ -22,11 +24,50 @@ def test_site_covariates_of_two_scans_do_not_mark_one_person(tmp_path):
 
 def test_a_formula_of_two_traits_runs_unless_it_adds_one_person(tmp_path):
     study = Study(tmp_path)
-    study.table["z"], study.table["marked"] = study.normal(), 1 * (study.table.index == 7)
+    table = study.table
+    table["z"] = study.normal()
+    table["exact"] = (2 * table.y - table.z / 3).round(2)
+    table["marked"] = (3 * table.y - table.z + (table.index == 7)).round(4)
     with Cluster(study.write(), tmp_path / "state", STANDARD) as cluster:
-        for trait in ["y", "z", "2*y-z/3"]:
+        for trait in ["y", "z", "exact"]:
             assert outcome(cluster, trait)["state"] == "complete"
-        scan = cluster.submit("--pheno", "3*y-z+marked")
+        scan = cluster.submit("--pheno", "marked")
         assert "distance check" in cluster.outcome(scan)["reason"]
         cluster.approve(scan)
         assert cluster.outcome(scan)["state"] == "complete"
+
+
+@pytest.mark.parametrize("last", [0, 2, 24], ids=["cox", "early risk set", "last risk set"])
+def test_many_logistic_scans_do_not_leave_the_case_who_is_alone_at_risk(tmp_path, last):
+    study = Study(tmp_path, people=1000)
+    place = study.table.index % 1000
+    study.table["exit"], study.table["chd"] = place % 25, 1 * ((place % 25 > 0) & (place < 250))
+    study.table.loc[1, "exit"] = 25
+    scans = ["chd --model cox --time exit"]
+    for time in range(1, 25):
+        study.table[f"at{time}"] = study.table.chd * (study.table.exit == time)
+        scans.append(f"at{time} --keep-if exit>={time} --site-intercepts")
+    scans.append(scans.pop(last))
+    with Cluster(study.write(), tmp_path / "state", STANDARD) as cluster:
+        ids = [cluster.submit("--pheno", *words.split()) for words in scans]
+        reasons = [cluster.outcome(scan)["reason"] for scan in ids]
+    assert not any(reasons[:12]), reasons
+    assert any("distance check" in reason for reason in reasons if reason), reasons
+
+
+def test_a_polygenic_repeat_needs_an_approval_after_each_change_of_genotypes(tmp_path):
+    cohort = GeneticCohort(tmp_path, a=1000, b=900, c=840, d=300, e=260)
+    with cohort.start() as cluster:
+        cohort.scan("height --polygenic")
+        for person in range(2):
+            cohort.dosages[person, 10:30] = 2 - cohort.dosages[person, 10:30]
+            cluster.down()
+            cohort.write("a")
+            cluster.up()
+            cohort.scan("height")
+            held = cohort.submit("height --polygenic")
+            status = cluster.outcome(held)
+            assert status["state"] == "held" and "Leave out --polygenic" in status["reason"], status
+            cluster.approve(held)
+            cluster.wait(held)
+            cohort.scan("height --polygenic")

@@ -1,5 +1,6 @@
 """`--coding`, `--case-freq` and `--heterogeneity` may not run on overlapping strata of a trait."""
 
+import numpy as np
 import pytest
 from e2e.cluster import Cluster
 from known_issues.study import Study
@@ -31,3 +32,21 @@ def test_an_option_runs_in_men_and_in_women_and_is_then_held_in_everyone(cluster
     cluster.wait(held)
     cluster.scan(*words, "--covar", "age")
     cluster.scan(*words, "--stratum", "sex=2")
+
+
+def test_a_coding_is_held_on_another_trait_only_if_one_has_all_the_people_of_the_other(tmp_path):
+    study = Study(tmp_path)
+    for k in range(2):
+        study.table[f"less{k}"] = np.where(study.table.index % 20 == k, np.nan, study.normal())
+    study.table["same"] = study.table.less0 * 0 + study.normal()
+    recessive = ("--coding", "recessive", "--pheno")
+    with Cluster(study.write(), tmp_path / "state", {"policy": "standard"}) as cluster:
+        for trait in ["less0", "less1", "same"]:
+            cluster.scan(*recessive, trait)
+        cluster.scan("--pheno", "y")
+        held = cluster.submit(*recessive, "y")
+        status = cluster.outcome(held)
+        assert status["state"] == "held" and "Leave out --coding" in status["reason"]
+        cluster.approve(held)
+        cluster.wait(held)
+        cluster.scan(*recessive, "age")

@@ -25,3 +25,28 @@ def test_only_a_later_rebuild_takes_one_person_fewer_for_an_edit(is_first, state
         if is_first:
             cluster.approve(repeat)
             cluster.wait(repeat)
+
+
+@pytest.mark.parametrize(
+    "is_first, sites, state", [(True, "b", "held"), (True, "abc", "held"), (False, "b", "complete")]
+)
+def test_only_a_later_rebuild_takes_a_new_tie_for_an_edit(is_first, sites, state, tmp_path):
+    def tie_the_heaviest_women(table):
+        first, second = table.weight[table.sex == 2].nlargest(2).index
+        table.loc[first, "weight"] = table.weight[second]
+
+    words = ("--pheno", "rint(weight)", "--stratum", "sex=2")
+    with stored_consortium(BUILDS / "0.3.0/standard.tar.xz", tmp_path) as cluster, cluster:
+        if not is_first:
+            cluster.rebuild()
+        for site in sites:
+            edit(cluster, site, tie_the_heaviest_women)
+        for _ in range(2):
+            cluster.rebuild()
+        repeat = cluster.submit(*words)
+        assert cluster.outcome(repeat)["state"] == state
+        if is_first:
+            cluster.approve(repeat)
+            cluster.wait(repeat)
+            cluster.rebuild()
+            cluster.scan(*words, "--covar", "age")

@@ -2,10 +2,11 @@
 //!
 //! ```text
 //! cargo run --release -p cofit-disclosure --example workload -- \
-//!     standard|strict PEOPLE SCANS SEED [awkward] [unapproved] [rebuild]
+//!     standard|strict PEOPLE SCANS SEED [awkward] [unapproved] [rebuild] [study]
 //! ```
 //!
-//! Fourteen sites submit thirty scans a week. `awkward` adds nearly complete traits and strata by
+//! Fourteen sites submit thirty scans a week, or ninety at once with `study`.
+//! `awkward` adds nearly complete traits and strata by
 //! age. Each week's holds are approved and consented to, unless `unapproved` is given. One approval
 //! may release several scans, so the shares held and approved are both printed. `rebuild` ends
 //! with a withdrawal at the largest site and a rebuild, and repeats the last week. The histories
@@ -29,12 +30,13 @@ use self::analyst::{Analyst, SHARES, add_columns};
 use self::network::{Cost, Network, approved};
 
 const SCANS_PER_WEEK: usize = 30;
+const SCANS_PER_STUDY: usize = 90;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let words: Vec<String> = std::env::args().skip(1).collect();
     let [policy, people, scans, seed, options @ ..] = &words[..] else {
         return Err(
-            "usage: workload standard|strict PEOPLE SCANS SEED [awkward] [unapproved] [rebuild]"
+            "usage: workload standard|strict PEOPLE SCANS SEED [awkward] [unapproved] [rebuild] [study]"
                 .into(),
         );
     };
@@ -48,10 +50,11 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let mut held = BTreeMap::<&str, usize>::new();
     let (mut approvals, mut last_week) = (0, Vec::new());
-    let weeks = scans.div_ceil(SCANS_PER_WEEK);
+    let at_once = if has_option("study") { SCANS_PER_STUDY } else { SCANS_PER_WEEK };
+    let weeks = scans.div_ceil(at_once);
     for week in 1..=weeks {
         let submissions: Vec<_> =
-            (0..SCANS_PER_WEEK).map(|_| network.submission(&analyst.next_model())).collect();
+            (0..at_once).map(|_| network.submission(&analyst.next_model())).collect();
         network.cost = Cost::default();
         let decisions = network.decide(&submissions);
         let Cost { first_site_time, rounds, bytes, jobs } = network.cost;
@@ -62,10 +65,10 @@ fn main() -> Result<(), Box<dyn Error>> {
             approvals += approve_all(&mut network, holds);
         }
         if week == 1 || week % 10 == 0 || week == weeks {
-            let scans = week * SCANS_PER_WEEK;
+            let scans = week * at_once;
             let percent = |count: usize| 100.0 * count as f64 / scans as f64;
             println!(
-                "{scans} scans: {:.1}% held {held:?}, {:.1}% approved; the last thirty took \
+                "{scans} scans: {:.1}% held {held:?}, {:.1}% approved; the last {at_once} took \
                  {first_site_time:.1?} at the largest site, in {jobs} jobs, {rounds} rounds and {:.1} MB",
                 percent(held.values().sum()),
                 percent(approvals),
@@ -79,7 +82,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let time = network.cost.first_site_time;
         let held = holds(last_week.clone(), network.decide(&last_week)).len();
         println!(
-            "a rebuild took {time:.1?} at the largest site; {held} of the last thirty were then held"
+            "a rebuild took {time:.1?} at the largest site; {held} of the last {at_once} were then held"
         );
     }
     Ok(())

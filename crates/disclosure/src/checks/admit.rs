@@ -10,7 +10,7 @@ use super::column::{ColumnSource, Role};
 use super::coverage::approved_distances;
 use super::decide::{CheckTotals, JobVerdicts, decide};
 use super::differences::add_voters;
-use super::distance::{Distances, combinations};
+use super::distance::{Distances, combinations, polygenic};
 use super::evaluate::Evaluator;
 use super::former_sites;
 use super::history::{
@@ -94,6 +94,7 @@ pub async fn admit(
         outliers: None,
         shares: None,
         near_combinations: &BTreeSet::new(),
+        refitted: &BTreeMap::new(),
     };
     let distances = match &evaluator.values {
         Some(values) => {
@@ -135,7 +136,9 @@ pub async fn admit(
         distances: distances.as_ref(),
         outliers: Some(&outliers),
         shares: Some(&shares),
-        near_combinations: &combinations::isolating(&job, &pairs, &weighed, &evaluator, sum).await?,
+        near_combinations: &combinations::isolating(&job, &pairs, &weighed, &evaluator, sum)
+            .await?,
+        refitted: &polygenic::refitted(&job, &pairs, &weighed, &evaluator, sum).await,
     };
     let mut outcome = decide(&job, evidence);
     add_voters(&job, &pairs, &mut outcome, sum).await?;

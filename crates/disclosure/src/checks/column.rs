@@ -1,7 +1,7 @@
 //! The columns that the checks examine, and the interface through which a site supplies them.
 
 use cofit_core::{
-    Analysis, Coding, Columns, Covariate, RiskSets, SiteCovariate, SiteSet, SiteValues,
+    Analysis, Columns, Covariate, Expression, RiskSets, SiteCovariate, SiteSet, SiteValues,
     VariantIndex,
 };
 use minicbor::{Decode, Encode};
@@ -107,6 +107,16 @@ impl ColumnSpec {
         self.name.ends_with(AMONG_MALES)
     }
 
+    /// Returns whether the column has a Cox model's cumulative hazards.
+    pub(crate) fn is_hazard(&self) -> bool {
+        self.role == Role::Outcome && self.name.ends_with(HAZARD_SUFFIX)
+    }
+
+    /// Returns whether the column is an expression with ranks.
+    pub(crate) fn has_rint(&self) -> bool {
+        Expression::parse(self.name.trim_end_matches(AMONG_MALES)).is_ok_and(|it| it.has_rint())
+    }
+
     /// Returns whether the column has the dosages of a conditioning variant.
     pub(crate) fn is_variant(&self) -> bool {
         self.name.starts_with(VARIANT_PREFIX)
@@ -158,9 +168,9 @@ pub trait ColumnSource: Sync {
         self.scan(recipe, left_out).unwrap_or_default()
     }
 
-    /// Returns the [`counting_options`] of a scan.
-    fn counting_options(&self, _recipe: &[u8]) -> Vec<&'static str> {
-        Vec::new()
+    /// Returns the analysis that a recipe is for.
+    fn analysis(&self, _recipe: &[u8]) -> Option<Analysis> {
+        None
     }
 
     /// Returns who has calls on Y, if the job may need that. Either all sites return `None`, or none does.
@@ -174,17 +184,6 @@ pub trait ColumnSource: Sync {
     ///
     /// Returns a message for the analyst if the files do not yield the column.
     fn registered(&self, name: &str, role: Role) -> Result<Vec<f64>, String>;
-}
-
-/// Lists those options of an analysis that publish more than sums over all its people: the alleles of
-/// cases, the homozygotes, or a term for each site.
-pub fn counting_options(Analysis { options, .. }: &Analysis) -> Vec<&'static str> {
-    let all = [
-        ("--case-freq", options.case_frequencies),
-        ("--coding", options.coding != Coding::Additive),
-        ("--heterogeneity", options.heterogeneity),
-    ];
-    all.into_iter().filter(|it| it.1).map(|it| it.0).collect()
 }
 
 /// Lists the columns by which a scan's sums weight the genotypes.

@@ -3,7 +3,7 @@
 //! The scans are taken in order. A column is judged against the history, the scans admitted so far
 //! and its own scan, so a held scan neither helps nor hinders another.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::SiteSet;
 
@@ -35,6 +35,8 @@ pub(crate) struct CheckTotals<'a> {
     pub(crate) shares: Option<&'a Shares>,
     /// The traits and covariates that differ from a [combination](distance::combinations) in a few people.
     pub(crate) near_combinations: &'a BTreeSet<usize>,
+    /// The traits whose [polygenic offsets](distance::polygenic) an earlier scan fitted to other genotypes.
+    pub(crate) refitted: &'a BTreeMap<usize, Target>,
 }
 
 /// The verdicts of a job.
@@ -181,8 +183,13 @@ impl Decider<'_> {
     fn voters(&self, scan: &Scan, column: usize) -> Result<Option<Voters>, NoVoters> {
         let spec = &self.job.columns[column].spec;
         let applies = Scope::of(self.job.consortium.rules.policy).has(spec.role);
-        let is_approved = scan.is_exempt_from(Check::Distance, Some(spec))
-            || self.evidence.approved_distances.contains(&column);
+        let has_own_approval = scan.is_exempt_from(Check::Distance, Some(spec));
+        let is_approved = has_own_approval || self.evidence.approved_distances.contains(&column);
+        // An earlier approval was for earlier genotypes, so only the scan's own counts.
+        if let Some(&earlier) = self.evidence.refitted.get(&column) {
+            let closeness = Closeness::Refitted(self.job.earlier(scan, earlier));
+            return has_own_approval.then_some(None).ok_or(NoVoters::TooClose(closeness));
+        }
         if self.is_near_combination(scan, column) {
             return match is_approved {
                 true => Ok(None),
@@ -233,8 +240,10 @@ impl Decider<'_> {
     /// Returns whether a column differs from a combination in a few people, unless the pair check has already
     /// asked for consent to its difference from another.
     fn is_near_combination(&self, scan: &Scan, column: usize) -> bool {
-        let needs_consent = |(c, target)| c == column && self.evidence.pairs.pair(c, target).needs_consent();
-        self.evidence.near_combinations.contains(&column) && !self.visible_pairs(scan).any(needs_consent)
+        let needs_consent =
+            |(c, target)| c == column && self.evidence.pairs.pair(c, target).needs_consent();
+        self.evidence.near_combinations.contains(&column)
+            && !self.visible_pairs(scan).any(needs_consent)
     }
 
     /// Returns the votes of a result, or else those of one of its combinations.

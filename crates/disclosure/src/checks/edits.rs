@@ -4,6 +4,9 @@
 
 use std::collections::BTreeMap;
 
+use cofit_core::Analysis;
+
+use super::column::Role;
 use super::column_difference::differing_people;
 use super::digest::ColumnDigest;
 use super::distance::MIN_DIFFERING_PEOPLE;
@@ -31,7 +34,7 @@ pub(crate) fn find_edits(
 ) -> Edits {
     let (mut unedited, Edits { mut now, mut scanned, mut edits }) = (Vec::new(), Edits::default());
     let mut found = BTreeMap::new();
-    for (known, digest) in view.entries.iter().zip(recomputed) {
+    for (index, (known, digest)) in view.entries.iter().zip(recomputed).enumerate() {
         let spec = &known.entry.spec;
         let mut without_withdrawn = |earlier: Option<ColumnDigest>| match earlier == digest {
             true => digest,
@@ -42,16 +45,26 @@ pub(crate) fn find_edits(
         let kept = without_withdrawn(known.current);
         let may_keep =
             || kept.is_some_and(|it| spec.is_analysed_people() || evaluator.is_in_files(spec, it));
+        let is_reranked = || {
+            has_ranks(known, evaluator)
+                && view.people_of(index).and_then(|at| edits.get(at)) != Some(&Edit::Any)
+                && may_differ_in_few(known, evaluator, digest, kept)
+        };
         let (digest, edit) = match digest {
+            _ if known.last_edit == Some(Edit::Reranked) => (digest, Edit::Reranked),
             _ if kept.is_some() && known.last_edit == Some(Edit::Pinned) => (kept, Edit::Pinned),
             _ if digest == kept => (kept, Edit::None),
             None => (kept.filter(|_| may_keep()), Edit::None),
             Some(ColumnDigest::ZERO) if may_keep() => (kept, Edit::Emptied),
             Some(_)
-                if is_set_of_earlier_release(view, known)
+                if is_of_earlier_release(view, known)
+                    && spec.is_analysed_people()
                     && few_differing(evaluator, digest, kept).is_some() =>
             {
                 (kept, Edit::Pinned)
+            }
+            Some(_) if is_of_earlier_release(view, known) && is_reranked() => {
+                (digest, Edit::Reranked)
             }
             Some(_) => (digest, Edit::Any),
         };
@@ -80,12 +93,31 @@ pub(crate) fn find_edits(
     Edits { now, scanned, edits }
 }
 
-/// Returns whether an earlier release admitted this set of people, and no rebuild has run since the upgrade.
-fn is_set_of_earlier_release(view: &View, known: &Known) -> bool {
-    known.entry.spec.is_analysed_people()
-        && known.body.event == Event::Admission
-        && known.extent.is_none()
-        && !view.has_reread_sets
+/// Returns whether an earlier release admitted this column, and no rebuild has run since the upgrade.
+fn is_of_earlier_release(view: &View, known: &Known) -> bool {
+    known.body.event == Event::Admission && known.extent.is_none() && !view.has_reread_sets
+}
+
+/// Returns whether a column depends on which values are tied.
+fn has_ranks(known: &Known, evaluator: &Evaluator) -> bool {
+    let analysis = || evaluator.analysis(known.scan()?);
+    let ranks_trait = |it: Analysis| it.is_cox() || it.options.rint_residuals;
+    known.entry.spec.has_rint()
+        || known.entry.spec.role == Role::Outcome && analysis().is_some_and(ranks_trait)
+}
+
+/// Returns whether a column that was `kept` may `now` differ in only a few people, withdrawals aside.
+fn may_differ_in_few(
+    known: &Known,
+    evaluator: &Evaluator,
+    now: Option<ColumnDigest>,
+    kept: Option<ColumnDigest>,
+) -> bool {
+    if kept.is_some() {
+        return few_differing(evaluator, now, kept).is_some();
+    }
+    let unedited = [known.current, known.original.map(|it| it.baseline)];
+    !unedited.contains(&evaluator.recompute(&[known], false)[0])
 }
 
 /// Returns the people in whom two stored columns differ, if they are known to be few.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
-use cofit_core::{Digest, SecureSum, SiteSet};
+use cofit_core::{Analysis, Digest, SecureSum, SiteSet};
 use rayon::prelude::*;
 
 use super::column::{CalledOnY, Column, ColumnSource, ColumnSpec, Role, ScanDefinition};
@@ -330,9 +330,9 @@ impl<'a> Evaluator<'a> {
         self.source.withdrawn()
     }
 
-    /// Returns the [`counting_options`](super::counting_options) of a recipe.
-    pub(crate) fn counting_options(&self, recipe: &[u8]) -> Vec<&'static str> {
-        self.source.counting_options(recipe)
+    /// Returns the analysis of a scan.
+    pub(crate) fn analysis(&self, scan: &ScanDefinition) -> Option<Analysis> {
+        self.source.analysis(&scan.recipe)
     }
 
     /// Returns who has calls on Y, if the job needs that.

@@ -218,6 +218,13 @@ impl<'a> CheckJob<'a> {
         Target::before(column, self.similar_entries.iter().copied())
     }
 
+    /// Returns the whole history, and then these of the job's `columns`.
+    pub(crate) fn entries_and(&self, columns: &[usize]) -> impl Iterator<Item = Target> {
+        (0..self.view.entries.len())
+            .map(Target::Entry)
+            .chain(columns.iter().copied().map(Target::Column))
+    }
+
     /// Returns a column's scan, or `None` for the column of everyone.
     pub(crate) fn scan_of(&self, column: usize) -> Option<&Scan<'a>> {
         self.columns[column].scan.map(|index| &self.scans[index])

@@ -3,20 +3,39 @@
 //! Each scan withholds such a count if it rests on a few carriers or on one site, but nobody counts the
 //! carriers by whom two scans differ. So such an option may not be used on two [versions](super::versions)
 //! of a trait. Men and women have nobody in common, and are not versions.
+//!
+//! The homozygotes that `--coding` counts do not depend on the trait. So that option may not be used on two
+//! sets of people of which one has nearly all of the other.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cofit_core::SecureSum;
+use cofit_core::{Analysis, Coding, SecureSum};
 
 use super::column::Role;
 use super::coverage::repeated_entries;
+use super::distance::MIN_DIFFERING_PEOPLE;
 use super::evaluate::Evaluator;
 use super::job::{CheckJob, Target};
 use super::pair::Pairs;
 use super::versions;
+use crate::counts::count_sites;
+
+/// The option that counts homozygotes.
+const CODING_OPTION: &str = "--coding";
+
+/// Lists those options of an analysis that publish more than sums over all its people: the alleles of
+/// cases, the homozygotes, or a term for each site.
+fn counting_options(Analysis { options, .. }: &Analysis) -> Vec<&'static str> {
+    let all = [
+        ("--case-freq", options.case_frequencies),
+        (CODING_OPTION, options.coding != Coding::Additive),
+        ("--heterogeneity", options.heterogeneity),
+    ];
+    all.into_iter().filter(|it| it.1).map(|it| it.0).collect()
+}
 
 /// Returns the pairs of `columns` and their versions that have such an option in common, with its name.
-/// It takes one round, if any two traits have one.
+/// It takes up to four rounds, if any two scans have one.
 pub(crate) async fn isolating(
     job: &CheckJob<'_>,
     pairs: &Pairs,
@@ -25,12 +44,14 @@ pub(crate) async fn isolating(
     sum: &mut impl SecureSum,
 ) -> BTreeMap<(usize, Target), &'static str> {
     let mut known = BTreeMap::new();
-    let mut options = |target| {
-        let is_trait = job
-            .spec_of(target)
-            .is_some_and(|spec| spec.role == Role::Outcome && !spec.is_among_males());
-        let Some(scan) = job.definition_in(target).filter(|_| is_trait) else { return Vec::new() };
-        known.entry(target).or_insert_with(|| evaluator.counting_options(&scan.recipe)).clone()
+    let mut options = |target, role| {
+        let spec = job.spec_of(target).filter(|spec| spec.role == role && !spec.is_among_males());
+        let applies = spec.is_some_and(|spec| role == Role::Outcome || spec.is_analysed_people());
+        let Some(scan) = job.definition_in(target).filter(|_| applies) else { return Vec::new() };
+        let all = known.entry(target).or_insert_with(|| {
+            evaluator.analysis(scan).as_ref().map_or(Vec::new(), counting_options)
+        });
+        all.iter().copied().filter(|&it| role == Role::Outcome || it == CODING_OPTION).collect()
     };
     // The rules for privacy groups cover a difference of whole groups.
     let differs = |&(column, target): &(usize, Target)| {
@@ -39,6 +60,7 @@ pub(crate) async fn isolating(
     };
     let (mut shared, mut repeats) = (BTreeMap::new(), BTreeSet::new());
     for &column in columns {
+        let mut options = |target| options(target, job.columns[column].spec.role);
         let own = options(Target::Column(column));
         for &option in &own {
             let earlier = job.targets(column).filter(|&target| options(target).contains(&option));
@@ -51,7 +73,37 @@ pub(crate) async fn isolating(
             repeats.insert(column);
         }
     }
-    let versions =
-        versions::find(job, shared.keys().copied().collect(), &repeats, evaluator, sum).await;
-    versions.into_iter().map(|version| (version.pair, shared[&version.pair])).collect()
+    let (traits, sets) = shared.keys().partition(|it| job.columns[it.0].spec.role == Role::Outcome);
+    let versions = versions::find(job, traits, &repeats, evaluator, sum).await;
+    let nested = nested(job, sets, &repeats, evaluator, sum).await;
+    versions.into_iter().map(|it| it.pair).chain(nested).map(|pair| (pair, shared[&pair])).collect()
+}
+
+/// Returns those pairs of `sets` in which one has only a few people whom the other lacks, unless some site
+/// has the new one among its `repeats`. A site that has lost a set counts nobody.
+async fn nested(
+    job: &CheckJob<'_>,
+    sets: Vec<(usize, Target)>,
+    repeats: &BTreeSet<usize>,
+    evaluator: &Evaluator<'_>,
+    sum: &mut impl SecureSum,
+) -> Vec<(usize, Target)> {
+    let repeated = count_sites(sets.iter().map(|it| repeats.contains(&it.0)).collect(), sum).await;
+    let sets = Vec::from_iter(sets.into_iter().zip(repeated).filter(|it| it.1 == 0).map(|it| it.0));
+    if sets.is_empty() {
+        return sets;
+    }
+    let read = |set| evaluator.values.as_ref()?.read(job.stored_digest(set)?).ok();
+    let only_in = |(one, other)| {
+        let (one, other) = (read(one)?, read(other)?);
+        let people =
+            one.as_bits()?.iter().zip(other.as_bits()?).map(|(a, b)| (a & !b).count_ones());
+        Some(people.sum::<u32>().min(MIN_DIFFERING_PEOPLE as u32))
+    };
+    let both_ways = sets
+        .iter()
+        .flat_map(|&(own, other)| [(Target::Column(own), other), (other, Target::Column(own))]);
+    let totals = sum.sum_i64(both_ways.map(|it| only_in(it).unwrap_or(0).into()).collect()).await;
+    let are_few = |counts: &[i64]| counts.iter().any(|&it| it < MIN_DIFFERING_PEOPLE as i64);
+    sets.into_iter().zip(totals.chunks(2)).filter(|it| are_few(it.1)).map(|it| it.0).collect()
 }

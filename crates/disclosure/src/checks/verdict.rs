@@ -194,6 +194,8 @@ pub enum Closeness {
     NearOnY,
     /// A site has lost this earlier set of people.
     Unknown(Earlier),
+    /// This earlier trait had polygenic offsets too, and a site's genotypes have changed since.
+    Refitted(Earlier),
 }
 
 /// How a column fails the share check.
@@ -365,6 +367,16 @@ impl fmt::Display for Hold {
                     "{}{} cannot be compared with {lost}, whose people a site has lost, so the results \
                  could expose a few people. An approver can replace what was lost with `cofit \
                  history rebuild`. Otherwise {APPROVE}",
+                    Check::Distance.heading(),
+                    describe_all(column, *role, others),
+                )
+            }
+            Cause::Distance { column, role, others, closeness: Closeness::Refitted(earlier) } => {
+                write!(
+                    f,
+                    "{}{} cannot be compared with {earlier}, whose polygenic offsets were fitted before a \
+                 freeze changed a site's genotypes, so the results could expose the people whom that freeze \
+                 corrected, if they are few. Leave out --polygenic, or {APPROVE}",
                     Check::Distance.heading(),
                     describe_all(column, *role, others),
                 )

@@ -118,7 +118,7 @@ fn approved_people(
 pub(crate) struct Version {
     pub(crate) pair: Pair,
     /// Whether some site finds them alike.
-    is_evident: bool,
+    pub(crate) is_evident: bool,
     /// Whether some site has lost the earlier one.
     is_lost: bool,
 }
@@ -228,7 +228,11 @@ fn measure(job: &CheckJob, evaluator: &Evaluator, (column, target): Pair) -> (i6
     }
     let withdrawn = evaluator.withdrawn();
     let read = |target| Some(values(job, evaluator, target)?.to_vec(withdrawn.len()));
-    let Some((own, other)) = read(Target::Column(column)).zip(read(target)) else {
+    // The two differ, so equal values are not those that were scanned.
+    let is_replaced = job.stored_digest(target) == job.stored_digest(Target::Column(column));
+    let Some((own, other)) =
+        read(Target::Column(column)).zip(read(target)).filter(|_| !is_replaced)
+    else {
         return (1, 0.0);
     };
     // Somebody whom one version leaves out weighs what is expected, so that no total shows their value.

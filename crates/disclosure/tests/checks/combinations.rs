@@ -62,7 +62,9 @@ fn three_traits_differ_in_nobody_or_in_ten_people() {
 fn the_rounding_of_another_unit_hides_nobody() {
     for (people, expected) in [(0, "admitted"), (1, "distance other")] {
         let mut network = with_lipids();
-        derive(&mut network, "other", [0, people, 0, 0, 0, 0], |it| (it["total"] * 386.7).round() / 1e3);
+        derive(&mut network, "other", [0, people, 0, 0, 0, 0], |it| {
+            (it["total"] * 386.7).round() / 1e3
+        });
         assert_eq!(network.check_all(&["total", "other"].map(Model::of)), ["admitted", expected]);
     }
 }
@@ -95,9 +97,11 @@ fn the_strata_of_a_corrected_trait_do_not_add_up_to_nearly_the_original() {
 
 #[test]
 fn site_covariates_of_two_scans_do_not_mark_one_person() {
-    for (policy, people, expected) in
-        [(Standard, 1, "distance second"), (Strict, 4, "distance second"), (Standard, 5, "admitted")]
-    {
+    for (policy, people, expected) in [
+        (Standard, 1, "distance second"),
+        (Strict, 4, "distance second"),
+        (Standard, 5, "admitted"),
+    ] {
         let mut network = six_sites(policy);
         network.add("first", |r, _, _| r.normal());
         derive(&mut network, "second", [people, 0, 0, 0, 0, 0], |it| -2.0 * it["first"]);

@@ -14,6 +14,27 @@ const MAX_ROUNDING_UNITS: f64 = 1e-3;
 /// a fit with a term for every second person still leaves them half on average.
 const MIN_SHARE_OF_FEW: f64 = 0.25;
 
+/// What one site finds of a column. The default hides nobody, and holds nothing.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Remainder {
+    /// In how many people it is known to differ from the closest combination, up to the number that is enough.
+    pub(super) people: usize,
+    /// Whether those are fewer than differ from a constant.
+    pub(super) cancels: bool,
+}
+
+/// Does what [`remaining_people`] does for the last of `length` columns, which have no factor yet.
+pub(super) fn remaining_in_last(
+    length: usize,
+    unit: f64,
+    people: usize,
+    read: &impl Reader,
+) -> Result<usize, HistoryError> {
+    let mut factor = Factor::default();
+    factor.extend(length, people, read)?;
+    Ok(remaining_people(&factor, &[(length - 1, unit)], people, read)?[0])
+}
+
 /// Regresses each of `columns`, given as a position in `factor` and a unit, on the columns before it.
 /// Returns in how many of the site's `people` it differs from that fit, up to [`MIN_DIFFERING_PEOPLE`].
 pub(super) fn remaining_people(
@@ -83,7 +104,8 @@ impl Residual {
             all.truncate(MIN_DIFFERING_PEOPLE - 1);
         }
         let squares_of_few = all.iter().map(|it| it.0).sum();
-        let (square, person) = all.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or_default();
+        let (square, person) =
+            all.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or_default();
         Self { person, largest: square.sqrt(), squares, squares_of_few }
     }
 }

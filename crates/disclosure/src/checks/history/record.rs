@@ -147,6 +147,9 @@ pub(crate) enum Edit {
     /// An earlier release recorded this set of people, and this one finds a few others in the files. The
     /// cause may be the upgrade rather than an edit, so the set keeps its people from now on.
     Pinned,
+    /// The same for a column of ranks, whose ties this release finds in another way. Its values follow the
+    /// files, since the earlier ones may not have been stored, but they never count as those that were scanned.
+    Reranked,
 }
 
 impl Stored for HistoryRecord {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use cofit_core::{Digest, SiteName, SiteSet};
 
-use super::{Body, Edit, EntryRef, History, HistoryEntry};
+use super::{Body, Edit, EntryRef, Event, History, HistoryEntry};
 use crate::checks::column::{Role, ScanDefinition};
 use crate::checks::digest::{ColumnDigest, Digests, Pseudonym};
 use crate::checks::tested_variants::{Extent, TestedVariants};
@@ -26,6 +26,8 @@ pub(crate) struct View<'a> {
     pub(crate) needs_rebuild: bool,
     /// Whether a rebuild has settled which sets of earlier releases are [pinned](Edit::Pinned).
     pub(crate) has_reread_sets: bool,
+    /// The number of the last freeze's record in which a site's genotypes changed, or zero.
+    pub(crate) genotypes_since: u64,
 }
 
 /// A site's consent to the difference between two columns. It names entries rather than digests, so it
@@ -120,7 +122,17 @@ impl<'a> View<'a> {
             withdrawals_in_ledger: false,
             needs_rebuild: false,
             has_reread_sets: false,
+            genotypes_since: 0,
         };
+        let mut genotypes = BTreeMap::new();
+        for body in records.iter().map(|(_, opened)| &opened.body) {
+            let Event::Freeze(stores) = &body.event else { continue };
+            for (site, store) in body.sites.iter().zip(stores) {
+                if genotypes.insert(site, store).is_some_and(|before| before != store) {
+                    view.genotypes_since = body.number;
+                }
+            }
+        }
         let mut ranges = BTreeMap::new();
         for same_number in records.chunk_by(|a, b| a.1.body.number == b.1.body.number) {
             for &(&record, opened) in same_number {
@@ -189,9 +201,12 @@ impl<'a> View<'a> {
                     }
                     let known = &mut view.entries[at];
                     known.last_edit = edit;
-                    known.is_edited |= matches!(edit, None | Some(Edit::Any | Edit::VoidsConsents))
-                        && digest != known.current;
-                    (known.rebuilt, known.current) = (digest.or(known.rebuilt), digest);
+                    known.is_edited |= matches!(
+                        edit,
+                        None | Some(Edit::Any | Edit::VoidsConsents | Edit::Reranked)
+                    ) && digest != known.current;
+                    let accepted = digest.filter(|_| edit != Some(Edit::Reranked));
+                    (known.rebuilt, known.current) = (accepted.or(known.rebuilt), digest);
                     known.scanned = digest;
                     known.approved = if stays { digest } else { known.approved };
                 }

@@ -5,9 +5,7 @@ use std::sync::Arc;
 
 use cofit_core::format::Stored;
 use cofit_core::{Analysis, Columns, Covariate, Digest, Expression, NamedVariant, VariantIndex};
-use cofit_disclosure::checks::{
-    CalledOnY, Column, ColumnSource, Role, checked_columns, counting_options,
-};
+use cofit_disclosure::checks::{CalledOnY, Column, ColumnSource, Role, checked_columns};
 use cofit_phenotypes::columns_with_site_pcs;
 use cofit_protocol::history::Recipe;
 use cofit_protocol::{OnSiteLoss, SeparatedFit};
@@ -271,8 +269,8 @@ impl ColumnSource for SiteData {
         self.scan(stored, left_out).ok().or_else(without_variants).unwrap_or_default()
     }
 
-    fn counting_options(&self, recipe: &[u8]) -> Vec<&'static str> {
-        Recipe::from_stored(recipe).map_or(Vec::new(), |it| counting_options(it.model.analysis()))
+    fn analysis(&self, recipe: &[u8]) -> Option<Analysis> {
+        Some(Recipe::from_stored(recipe).ok()?.model.analysis().clone())
     }
 
     fn called_on_y(&self) -> Option<&CalledOnY> {
