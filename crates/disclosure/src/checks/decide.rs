@@ -89,8 +89,32 @@ pub(crate) fn decide(job: &CheckJob, evidence: CheckTotals) -> JobVerdicts {
 
 impl Decider<'_> {
     /// Admits a scan and returns its voters, or returns its other verdict as the error.
+    ///
+    /// A hold names every check that the scan is known to fail, so that one approval can cover them all.
     fn admit(&mut self, scan: &Scan) -> Result<Voters, CheckVerdict> {
-        self.check_pairs(scan).map_err(|cause| scan.held(cause))?;
+        let pairs = self.check_pairs(scan).map_err(|cause| scan.held(cause));
+        let voters = self.check_distances(scan);
+        let all =
+            [pairs, voters.clone().map(drop), self.check_outliers(scan), self.check_shares(scan)];
+        let failures = Vec::from_iter(all.into_iter().filter_map(Result::err));
+        let to_approve = |verdict: &CheckVerdict| match verdict {
+            CheckVerdict::Held(hold) if !matches!(hold.cause, Cause::Consent { .. }) => {
+                Some(hold.cause.clone())
+            }
+            _ => None,
+        };
+        let causes = Vec::from_iter(failures.iter().filter_map(to_approve));
+        match failures.into_iter().next() {
+            Some(first) if to_approve(&first).is_some() && causes.len() > 1 => {
+                Err(scan.held(Cause::Several(causes)))
+            }
+            Some(first) => Err(first),
+            None => voters,
+        }
+    }
+
+    /// Gives each of a scan's columns its standing, and returns their voters.
+    fn check_distances(&mut self, scan: &Scan) -> Result<Voters, CheckVerdict> {
         let (mut all_voters, mut too_close) = (Voters::default(), Vec::new());
         for column in scan.columns.clone() {
             // The hold names every column that fails, so that one approval can cover them all.
@@ -115,8 +139,6 @@ impl Decider<'_> {
             let others = too_close.map(|(column, _)| column).collect();
             return Err(scan.held(Cause::Distance { column, role, others, closeness }));
         }
-        self.check_outliers(scan)?;
-        self.check_shares(scan)?;
         Ok(all_voters)
     }
 
@@ -187,7 +209,7 @@ impl Decider<'_> {
         let is_approved = has_own_approval || self.evidence.approved_distances.contains(&column);
         // An earlier approval was for earlier genotypes, so only the scan's own counts.
         if let Some(&earlier) = self.evidence.refitted.get(&column) {
-            let closeness = Closeness::Refitted(self.job.earlier(scan, earlier));
+            let closeness = Closeness::Refitted(self.job.earlier(scan, earlier).into());
             return has_own_approval.then_some(None).ok_or(NoVoters::TooClose(closeness));
         }
         if self.is_near_combination(scan, column) {
@@ -203,7 +225,9 @@ impl Decider<'_> {
         let fail = |result: &Distance, closeness| match result.lost {
             _ if is_approved => Ok(None),
             _ if self.has_dropped_columns && result.may_pass_alone => Err(NoVoters::Undecided),
-            Some(lost) => Err(NoVoters::TooClose(Closeness::Unknown(self.job.earlier(scan, lost)))),
+            Some(lost) => {
+                Err(NoVoters::TooClose(Closeness::Unknown(self.job.earlier(scan, lost).into())))
+            }
             None => Err(NoVoters::TooClose(closeness)),
         };
         let confirm = |voters| {
@@ -258,8 +282,7 @@ impl Decider<'_> {
     }
 
     /// Records which of a scan's columns have approved outliers, or returns the scan's verdict if
-    /// others stop it. The hold names every such column, and any that fails the share check, so that one
-    /// approval can cover them all.
+    /// others stop it. The hold names every such column.
     fn check_outliers(&mut self, scan: &Scan) -> Result<(), CheckVerdict> {
         let Some(outliers) = self.evidence.outliers else { return Ok(()) };
         let mut columns = Vec::new();
@@ -274,10 +297,7 @@ impl Decider<'_> {
         if columns.is_empty() {
             return Ok(());
         }
-        let mut holds = vec![Cause::Outlier { columns }];
-        let columns = self.unapproved_shares(scan);
-        holds.extend((!columns.is_empty()).then_some(Cause::Share { columns }));
-        Err(scan.held(if holds.len() == 1 { holds.remove(0) } else { Cause::Several(holds) }))
+        Err(scan.held(Cause::Outlier { columns }))
     }
 
     /// Returns those of a scan's columns that are known to need an approval of their shares.
@@ -296,18 +316,17 @@ impl Decider<'_> {
     /// such column, since an approval would cover them all.
     fn check_shares(&self, scan: &Scan) -> Result<(), CheckVerdict> {
         let Some(shares) = self.evidence.shares else { return Ok(()) };
+        let columns = self.unapproved_shares(scan);
+        if !columns.is_empty() {
+            return Err(scan.held(Cause::Share { columns }));
+        }
         let mut lacks_consent = false;
         for column in scan.columns.clone() {
             let exposure = shares.0.get(&column).ok_or(CheckVerdict::Deferred)?;
             lacks_consent |= exposure.as_ref().is_some_and(|it| it.is_objected_to);
         }
-        let columns = self.unapproved_shares(scan);
         let (sites, absent) = Default::default();
-        match (columns.is_empty(), lacks_consent) {
-            (false, _) => Err(scan.held(Cause::Share { columns })),
-            (true, true) => Err(scan.held(Cause::Consent { sites, absent })),
-            (true, false) => Ok(()),
-        }
+        if lacks_consent { Err(scan.held(Cause::Consent { sites, absent })) } else { Ok(()) }
     }
 
     /// Returns the id of the first scan in which a column's outliers were approved, with these values

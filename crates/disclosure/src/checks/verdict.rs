@@ -193,9 +193,9 @@ pub enum Closeness {
     /// It is so only among the people who have calls on Y.
     NearOnY,
     /// A site has lost this earlier set of people.
-    Unknown(Earlier),
+    Unknown(Box<Earlier>),
     /// This earlier trait had polygenic offsets too, and a site's genotypes have changed since.
-    Refitted(Earlier),
+    Refitted(Box<Earlier>),
 }
 
 /// How a column fails the share check.
