@@ -69,6 +69,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 
 ## Fixed
 
+- [`doctor` releases removed sites that have the only copies](absent-keepers-released.md)
 - [A resumed scan pooled one group's old data with another group's new data](absent-site-joins-with-new-data.md)
 - [Two scans can differ by the one absent site that has a variant](absent-sites-hold-variant.md)
 - [Accepting a loss made a damaged hash permanent](accepted-loss-seals-damage.md)
@@ -134,6 +135,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Participants' values stay on a site's disk](columns-kept-after-scan.md)
 - [A command hung if its caller had locked the charter's folder](command-hangs-in-locked-folder.md)
 - [A common word for an unknown sex hid halved males](common-unknown-sex-hides-males.md)
+- [A completion that `scan wait` confirmed can be rolled back with no alarm](completion-not-remembered.md)
 - [An X that is joined to imputed autosomes has its men halved](concat-halves-men.md)
 - [A conditioned row can be nearly one site's own](conditioned-row-is-one-sites.md)
 - [Conditioning in a stratum and in everyone showed three carriers' genotypes](conditioning-in-two-strata.md)
@@ -302,6 +304,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A freeze compares no strands if no node names the list](freeze-skips-strands.md)
 - [A freeze with false parts made its scans unreadable](freeze-with-false-parts.md)
 - [A freeze skipped the comparison of strands if no site could read the variant list](freeze-without-list-skips-strands.md)
+- [A full disk at an upgrade leaves a site declining scans](full-disk-at-upgrade-blocks-site.md)
 - [A site's full disk is named for only a few seconds](full-disk-called-unreachable.md)
 - [A scan was refused for a full disk, but was recorded and ran](full-disk-refuses-recorded-scan.md)
 - [After a full disk, the audit log can lose its end unnoticed](full-disk-unprotects-audit-log.md)
@@ -404,6 +407,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [With three sites, a lost key can hold every later scan](lost-key-holds-every-scan.md)
 - [Lost lines go unnoticed after a new import](lost-lines-after-import.md)
 - [Under `standard`, a lost set of people counts as far from every other](lost-set-counts-as-far.md)
+- [A store that an idle site has lost fails every freeze](lost-store-blocks-freeze.md)
 - [A file or panel with the major allele first loses some sound indels](major-first-loses-indels.md)
 - [A site loses a sound SNP whose third allele is the major one](major-third-allele-costs-snp.md)
 - [`--males sex=1` takes a site's men for women if it writes `M` and `F`](males-under-another-label.md)

@@ -164,6 +164,15 @@ def test_shards_of_different_files_are_not_frozen_together(start):
     compare(Data(cluster.data), HEIGHT, cluster.scan(*HEIGHT.arguments()), jobs=1).require()
 
 
+@pytest.mark.parametrize("kind", [["--format", "vcf"], ["--arrays"]])
+def test_a_freeze_imports_a_store_that_an_idle_site_has_lost(start, kind):
+    cluster = start(*kind, variants=1500)
+    before = rows(cluster)
+    shutil.rmtree(cluster.store)
+    freeze(cluster)
+    assert_same_fit(before, rows(cluster))
+
+
 class TestArrays:
     def test_a_running_cluster_follows_a_new_array(self, start):
         cluster = start("--arrays", variants=1500)

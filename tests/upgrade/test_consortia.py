@@ -154,3 +154,18 @@ def test_a_store_whose_files_are_gone_is_kept_until_its_site_vouches_for_it(untr
         rows = cluster.scan(*arguments).read_text()
     assert stored_chunks(cluster) == before
     assert_same_fit(rows, (cluster.fixture / "expected/linear.tsv").read_text())
+
+
+def test_a_store_is_confirmed_once_its_index_can_be_written(untrusted):
+    cluster, lock = untrusted, untrusted.state / "state/a-gateway/store/lock"
+    arguments, saved = cluster.scans["linear"]["arguments"], lock.with_name("index").read_bytes()
+    with cluster:
+        cluster.kill("a-gateway")
+        lock.with_name("index").write_bytes(saved)
+        lock.unlink()
+        lock.mkdir()
+        cluster.start("a-gateway")
+        check_declines(cluster, cluster.submit(*arguments))
+        lock.rmdir()
+        rows = cluster.scan(*arguments).read_text()
+    assert_same_fit(rows, (cluster.fixture / "expected/linear.tsv").read_text())

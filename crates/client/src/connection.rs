@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use cofit_masking::PublicKey;
-use cofit_protocol::analyst::{Reply, Request, RequestError, Response};
+use cofit_protocol::analyst::{Reply, Request, RequestError, Response, ScanState};
 use cofit_protocol::{CharterChain, Coordinator};
 use cofit_transport::{HandshakeError, Link, ProxyError, UnexpectedKey, handshake};
 use futures::StreamExt;
@@ -104,12 +104,17 @@ fn is_small(request: &Request) -> bool {
     }
 }
 
-/// Returns whether `reply` tells the analyst that a request is safe in the ledger.
+/// Returns whether `reply` tells the analyst that a request, or a complete scan, is safe in the ledger.
 fn confirms_entry(request: &Request, reply: &Reply) -> bool {
-    match request {
+    match (request, reply) {
         // Too few sites may be left to publish an acceptance.
-        Request::AcceptLoss(..) => false,
-        _ => request.has_effect() || matches!(reply, Reply::WithKey(Some(_))),
+        (Request::AcceptLoss(..), _) => false,
+        (_, Reply::WithKey(Some(_))) => true,
+        (Request::Status(_), Reply::Status(scan)) => scan.state == ScanState::Complete,
+        (Request::Study(_), Reply::List(scans)) => {
+            scans.iter().any(|scan| scan.state == ScanState::Complete)
+        }
+        _ => request.has_effect(),
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use cofit_core::SiteSet;
+use cofit_core::{SiteName, SiteSet};
 use cofit_ledger::maintenance::{salvage, scrub};
 use cofit_ledger::{LedgerError, MissingBody, RecordFilter};
 use futures::{StreamExt, stream};
@@ -122,6 +122,10 @@ impl Coordinator {
         }
         let digests: Vec<_> = wanted.iter().map(|body| body.digest).collect();
         let (fetched, absent) = self.fetch_kept(&first.scan, &digests).await;
+        let is_awaited = |site: &&SiteName| {
+            self.charter().site(site).is_some() || !self.keepers.has_stopped_waiting()
+        };
+        let absent = absent.iter().filter(is_awaited).cloned().collect();
         bodies
             .extend(wanted.iter().zip(fetched).filter_map(|(it, body)| Some((it.sequence, body?))));
         Fetched { bodies, absent }

@@ -37,7 +37,8 @@ pub struct StoreImporter {
     settings: StoreSettings,
     /// Says whether the node's settings file no longer has `settings`.
     has_old_settings: Box<dyn Fn() -> bool + Send + Sync>,
-    /// Whether an earlier release's store could not be compared with its files, as one was absent.
+    /// Whether an earlier release's store could not be compared with its files, as one was absent or
+    /// the store's disk failed.
     awaits_files: AtomicBool,
     threads: usize,
     /// If this is set, `files` is one file of array genotypes, from which the workers impute the
@@ -220,15 +221,21 @@ impl StoreImporter {
             None => {
                 let store = self.settings.store.display();
                 tracing::info!(%store, "comparing the store with its files");
-                self.with_import(&self.inputs_as_imported()?, |import| import.confirm())
+                self.with_import(&self.inputs_as_imported()?, |import| {
+                    let outcome = import.confirm();
+                    let may_pass =
+                        matches!(outcome, Err(ImportError::Store(StoreError::Io { .. })));
+                    self.awaits_files.store(may_pass, Relaxed);
+                    outcome
+                })
             }
         };
         let problem = "the site declines scans, as an earlier release made its store";
         is_unchecked && confirm().inspect_err(|error| tracing::warn!("{problem}: {error}")).is_ok()
     }
 
-    /// Returns once files that were absent at the node's start are back, and an earlier release's store
-    /// has been compared with them. Otherwise it never returns. It does not block.
+    /// Returns once an earlier release's store has been compared with its files, if an absent file or a
+    /// failing disk prevented that at the node's start. Otherwise it never returns. It does not block.
     pub(crate) async fn confirm_when_files_return(self: Arc<Self>) {
         while self.awaits_files.load(Relaxed) {
             tokio::time::sleep(FILES_CHECK_INTERVAL).await;
@@ -425,8 +432,13 @@ impl StoreImporter {
     }
 
     /// Checks that a freeze may pin the store. An error completes a sentence about the node, and may
-    /// leave the site, so it names no file.
+    /// leave the site, so it names no file. A lost store is imported first.
     pub(crate) fn check_before_freeze(&self) -> Result<(), &'static str> {
+        if matches!(self.open(), Ok(None))
+            && let Err(error) = self.import_if_lost()
+        {
+            tracing::error!("cannot import the store again: {error}");
+        }
         let state = self.check_exclusions().and_then(|()| self.compare(&self.inputs()?, true));
         let cause = match state {
             _ if (self.has_old_settings)() => {

@@ -107,6 +107,8 @@ struct Progress {
     short_scans: u64,
     /// Whether no row set is at risk, and every copy that can be made now has been made.
     is_settled: bool,
+    /// Whether every site that may have a missing batch has said that it has not.
+    is_search_complete: bool,
 }
 
 /// Takes the keeper's messages that arrive on one link. Dropping it ends the link's requests.

@@ -60,8 +60,15 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
 }
 
 impl Keepers {
-    /// Returns whether the charter's present members have the rows that others kept.
+    /// Returns whether the charter's present members have the rows that others kept. However long a site
+    /// is away, it may still have the only copy of a batch that is missing.
     pub(crate) fn is_handed_over(&self) -> bool {
+        let progress = self.progress.borrow();
+        self.is_settled(&progress) && progress.as_ref().is_some_and(|it| it.is_search_complete)
+    }
+
+    /// Returns whether nothing need wait for a removed site any more.
+    pub(crate) fn has_stopped_waiting(&self) -> bool {
         self.is_settled(&self.progress.borrow())
     }
 
@@ -120,6 +127,25 @@ struct Survey {
     awaiting_reports: BTreeSet<SiteName>,
     /// Whether a row set would not survive the loss of as many disks as the log does.
     is_at_risk: bool,
+    /// Whether some site did not answer when a missing batch was last sought.
+    lacks_answers: bool,
+}
+
+impl Survey {
+    /// Takes note of a keeper's copy that lacks batches.
+    fn add_incomplete(&mut self, holding: &Holding) {
+        self.is_copying |= holding.is_awaited();
+        self.lacks_answers |= holding.awaited_since.is_some();
+    }
+
+    fn progress(&self, charter: &CharterChain) -> Progress {
+        Progress {
+            members: charter.site_set(),
+            short_scans: self.short_scans.len() as u64,
+            is_settled: !self.is_copying && !self.is_at_risk && self.awaiting_reports.is_empty(),
+            is_search_complete: !self.lacks_answers,
+        }
+    }
 }
 
 impl Reconciler {
@@ -232,13 +258,7 @@ impl Reconciler {
             // Another site may have taken an emptied one's place, so any unfinished copy counts.
             keeper.is_catching_up &= survey.is_copying || survey.awaiting_reports.contains(site);
         }
-        coordinator.keepers.progress.send_replace(Some(Progress {
-            members: charter.site_set(),
-            short_scans: survey.short_scans.len() as u64,
-            is_settled: !survey.is_copying
-                && !survey.is_at_risk
-                && survey.awaiting_reports.is_empty(),
-        }));
+        coordinator.keepers.progress.send_replace(Some(survey.progress(charter)));
         // The site that is furthest behind goes first, so that running scans starve none.
         let mut work = Vec::from_iter(survey.work);
         work.sort_by_cached_key(|(site, sets)| {
@@ -293,7 +313,9 @@ impl Reconciler {
                 copies += usize::from(!is_behind && !is_failing);
                 let is_available = keeper.has_reported && keeper.link.is_reachable();
                 best_possible_copies += usize::from((!is_behind || retry.is_some()) && !is_failing);
-                survey.is_copying |= is_behind && holding.is_some_and(Holding::is_awaited);
+                if let Some(holding) = holding.filter(|_| is_behind) {
+                    survey.add_incomplete(holding);
+                }
                 let is_postponed = retry.is_some_and(|at| at > Instant::now());
                 if checked >= rows.upto || is_postponed || !is_available {
                     continue;
@@ -323,6 +345,25 @@ async fn transfer(transfer: Transfer<'_>, sets: Vec<Arc<LedgerRows>>) {
             let (site, scan) = (&transfer.link.site, &rows.set.scan);
             tracing::debug!(%site, %scan, "cannot copy rows now: {error}");
             return sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn no_absence_completes_the_hand_over_of_a_missing_batch() {
+        let (keepers, _) = crate::keepers::tests::consortium(3);
+        let unanswered = Holding { awaited_since: Some(Instant::now()), ..Holding::default() };
+        tokio::time::advance(2 * MAX_ABSENCE).await;
+        for (holding, is_complete) in [(unanswered, false), (Holding::default(), true)] {
+            let mut survey = Survey::default();
+            survey.add_incomplete(&holding);
+            keepers.progress.send_replace(Some(survey.progress(&keepers.charter.get())));
+            assert!(keepers.has_stopped_waiting());
+            assert_eq!(keepers.is_handed_over(), is_complete);
         }
     }
 }

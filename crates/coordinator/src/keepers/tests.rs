@@ -43,7 +43,7 @@ impl<'a> ScriptedSite<'a> {
     }
 }
 
-fn consortium(sites: usize) -> (Keepers, SiteSet) {
+pub(super) fn consortium(sites: usize) -> (Keepers, SiteSet) {
     let member = |index: usize| Member::new(&index.to_string(), Identity::generate().public());
     let mut charter = Charter {
         name: "test".into(),
