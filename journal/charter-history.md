@@ -57,7 +57,6 @@ only X25519 between a recording and a future quantum computer.
   every site in a scan's site set, and control of a coordinator, could show a reader forged rows. Sites never act on
   such records.
 - A rotation that was never followed by a revocation leaves the old key usable at a site from which every coordinator
-  withholds the new key's endorsement.
-- A site on an old disk recovers the editions that it had accepted only if it can still connect, which it cannot after its own
-  key or every coordinator's has changed.
+  withholds the new key's endorsement, but [the new key then does not work there](bugs/rotation-can-be-withheld.md).
+- A site on an old disk recovers the editions that it had accepted only if it still has its newest key.
 - If more than half of the sites vanish, or replace lost keys, at once, readers need the new charter file by hand.

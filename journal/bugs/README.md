@@ -6,7 +6,6 @@ They also list some that have no page.
 
 ## Open
 
-- [Some amendments of an old copy are not repeated](branch-changes-not-repeated.md)
 - [A Cox scan and a few logistic ones showed the case who is alone at risk](case-alone-at-risk.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [Some sets of people that have changed are not compared with all others](changed-sets-not-all-compared.md)
@@ -22,11 +21,8 @@ They also list some that have no page.
 - [Under `standard`, some differences of scans still isolate a few people](few-people-in-other-differences.md)
 - [Scans with a site that left under 0.1.0 do not export at first](former-sites-scans-need-old-charter.md)
 - [A frozen coordinator blocks the others of an embedded ledger](frozen-coordinator-blocks-others.md)
-- [A key that is installed while its node is stopped is used at once](key-installed-while-stopped.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
-- [Analysts do not follow the only coordinator to a new address](moved-coordinator-strands-analysts.md)
 - [A copied file blocks freezes at a site whose earlier store lacks another](new-date-blocks-freezes.md)
-- [A site on an old disk may not recover its charter](old-disk-cannot-connect.md)
 - [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)
 - [A scan can fail as "cannot be fitted accurately" if a site's only case has a code for missing values](only-case-has-a-code.md)
 - [Two strata could differ by one carrier among cases, or by one site's term of heterogeneity](options-in-overlapping-strata.md)
@@ -36,8 +32,6 @@ They also list some that have no page.
 - [The first rebuild takes the present files for those of 0.1.0](rebuild-trusts-present-files.md)
 - [A restart ends sign-in links](restart-ends-links.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
-- [A restored coordinator refuses sites that have rotated their keys](restored-coordinator-refuses-sites.md)
-- [A replaced key can work for longer than it should](retired-keys-linger.md)
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
 - [A study's dry run admits rows that are then held](study-dry-run-misses-holds.md)
@@ -117,6 +111,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [One triploid call or an empty record drops a batch's dosages](batch-records-dropped-uncounted.md)
 - [A true batch was taken for a code, and two neighbouring codes for values](batch-taken-for-code.md)
 - [A BCF whose GP or HDS is text gives hard calls](bcf-text-probabilities-skipped.md)
+- [Some amendments of an old copy were not repeated](branch-changes-not-repeated.md)
 - [A busy site counted as failing its checks](busy-site-fails-checks.md)
 - [A busy site confirms writes to files that were cut or overwritten under it](busy-site-misses-overwritten-files.md)
 - [Two links could overwrite a site's note of a cancel](cancel-note-overwritten.md)
@@ -352,6 +347,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A site that joins a reduced scan skips the check of the trait's coding](joining-site-skips-coding-check.md)
 - [Sites that have yet to start block results](joining-sites-block-results.md)
 - [A scan from before the upgrade cannot be reduced if it has the label `NONE`](kept-copy-lacks-declaration.md)
+- [A key that was installed while its node was stopped was used at once](key-installed-while-stopped.md)
 - [A label that nobody has changed the model unnoticed](label-matches-nobody.md)
 - [The labels 2019.1 and 2019.10 become one level](labels-merged-as-numbers.md)
 - [A non-answer was taken for a sex, and -1 never was](labels-of-sex-misjudged.md)
@@ -420,6 +416,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Stores that an earlier release got wrong stayed in use](misread-stores-stay-in-use.md)
 - [A missing document was not called damage](missing-document-not-called-damage.md)
 - [Readers could not follow after most sites left](most-sites-leave.md)
+- [Analysts did not follow the only coordinator to a new address](moved-coordinator-strands-analysts.md)
 - [Batches on two scales of Y or MT are not noticed in a file without calls](mt-batches-on-two-scales.md)
 - [Sites whose names and keys change together count as new](name-and-key-changed-together.md)
 - [A short name was taken for the start of another scan's id](name-taken-for-prefix.md)
@@ -445,6 +442,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [An old consent let a rebuild accept other data](old-consent-accepts-new-data.md)
 - [An edited copy of the charter undid a later revocation](old-copy-undoes-revocation.md)
 - [An old disk's decision cancelled a later, true withdrawal](old-decision-forgets-later-withdrawal.md)
+- [A site on an old disk did not recover its charter](old-disk-cannot-connect.md)
 - [A site on an old disk did not take up the editions that it had signed](old-disk-forgets-acceptance.md)
 - [A site on an old copy of its disk analyses somebody who has withdrawn](old-disk-forgets-withdrawal.md)
 - [An old lease token passes after a restore](old-lease-token-after-restore.md)
@@ -578,11 +576,13 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [`ledger restore` stops at the first damaged entry](restore-stops-at-damage.md)
 - [A restored copy published a damaged batch's variants again](restored-batch-published-twice.md)
 - [A coordinator that went back to the middle of a rotation kept its retired key](restored-coordinator-keeps-retired-key.md)
+- [A restored coordinator refused sites that had rotated their keys](restored-coordinator-refuses-sites.md)
 - [A complete scan exported short from the restored copy of a damaged ledger](restored-damage-exports-part.md)
 - [A resume was ignored while a site's `history_dir` was full](resume-on-full-disk.md)
 - [A cancelled and resumed scan skips the genome-wide checks](resume-skips-checks.md)
 - [A resume under a new key was declined with a remedy that did not work](resume-under-new-key-declined.md)
 - [A cancelled scan that is resumed after an edit waits for its site timeout](resumed-after-edit-waits.md)
+- [A replaced key could work for longer than it should](retired-keys-linger.md)
 - [A retry on another kind of processor shows one site's rounding errors](retry-on-other-processor.md)
 - [A returning disk could still cancel a withdrawal that it had forgotten](returning-disk-cancels-withdrawal.md)
 - [A returning site's proof of a loss is overwritten](returning-witness-overwritten.md)
@@ -602,6 +602,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A rolled-back embedded ledger was served while its disk was full](rollback-served-on-full-disk.md)
 - [An analyst who rotates their key is locked out](rotated-analyst-locked-out.md)
 - [An array site that had rotated its key never recovered from an emptied disk](rotated-array-site-never-imputes.md)
+- [A rotated key still worked at a site from which its replacement was withheld](rotation-can-be-withheld.md)
 - [A rotation on an old copy of the charter was ignored if the member had rotated since](rotation-on-old-copy-ignored.md)
 - [Readers could not follow keys that were rotated while gateways were stopped](rotation-while-stopped-strands-readers.md)
 - [Scans that ran together filled missing dosages with a rounded mean](rounded-mean-in-scan-groups.md)

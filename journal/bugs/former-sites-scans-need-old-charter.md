@@ -1,6 +1,6 @@
 # Scans with a site that left under 0.1.0 do not export at first
 
-**Status.** Open.
+**Status.** A [stated limit](../../docs/limits.md).
 
 **Found by.** A review of this release's fixes.
 
@@ -8,9 +8,9 @@
 
 **Cause.** 0.1.0 kept no former charter, so nothing has those sites' keys or groups.
 
-**Fix.** None is known without the former charter.
+**Fix.** None is possible without the former charter. If readers took the remaining sites' signatures for all, two sites could sign rows in the name of any others.
+The error now names this cause and the step of the upgrade, and not only an altered record.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** None.
 
-**Test.** `tests/known_issues/test_charter_branches.py::test_a_scan_exports_after_its_sites_left_under_the_first_release`, which is expected
-to fail.
+**Test.** `test_scans_go_on_and_earlier_ones_export` checks the error and the remedy, in place of an expected failure that required the export.

@@ -1,6 +1,6 @@
-# A site on an old disk may not recover its charter
+# A site on an old disk did not recover its charter
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A review of this release's fixes.
 
@@ -9,9 +9,10 @@ few other sites have signed.
 
 **Cause.** The site learns what it had accepted only from a coordinator, and its own signature alone could be a thief's.
 
-**Fix.** None yet.
+**Fix.** It asks the unknown key for the charter in [an exchange](restored-coordinator-refuses-sites.md), and takes the editions that it and half of the sites besides have signed.
+No code can bring back the site's own newer secret key, but the log and `doctor` now say that the old one was replaced. An edition that too few others have signed
+still awaits the operator, since one stolen key could otherwise make the site accept anything.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** None.
 
-**Test.** `tests/known_issues/test_charter_branches.py::test_a_site_on_an_old_disk_follows_the_coordinators_new_key`,
-which is expected to fail.
+**Test.** `test_a_site_on_an_old_disk_follows_the_coordinators_new_key`.

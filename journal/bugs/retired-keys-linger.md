@@ -1,6 +1,6 @@
-# A replaced key can work for longer than it should
+# A replaced key could work for longer than it should
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A review of this release's fixes.
 
@@ -10,9 +10,11 @@ the charter has revoked that key.
 
 **Cause.** The custodian hears of editions only from coordinators, and nothing shows that a mistaken key was never installed.
 
-**Fix.** None yet.
+**Fix.** Sites that impute keep the custodian up to date in [exchanges](restored-coordinator-refuses-sites.md). A key that is replaced before it has endorsed anything is abandoned
+at once, and what it signs afterwards is ignored unless a member passes it on. A gateway without either folder has lost its only record of a coordinator's switch, so only a revocation helps there.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** Once the charter has been amended, an imputing gateway asks the custodian every 30 s. A node that switched to a key just before that was replaced, and whose endorsement
+reached nobody, must be restarted with its newest key.
 
-**Test.** `tests/known_issues/test_charter_branches.py::test_the_key_of_a_corrected_rotation_opens_no_connection`,
-which is expected to fail.
+**Test.** `test_the_key_of_a_corrected_rotation_opens_no_connection`, `test_a_custodian_with_no_route_to_a_coordinator_refuses_a_retired_key`,
+and `an_abandoned_key_cannot_put_itself_in_use` in `crates/protocol`.

@@ -3,7 +3,7 @@
 import shutil
 
 from disclosure.cohort import wait_for_sites
-from e2e.cluster import NO_ADMISSION, synth, until
+from e2e.cluster import until
 from e2e.settings import amend
 from faults.test_keepers import (
     copy_of,
@@ -12,37 +12,11 @@ from faults.test_keepers import (
     wait_for_upload,
 )
 from faults.test_ledger_damage import damage
-from faults.test_rollbacks import Consortium, revoke_the_coordinators_key
-from operating.support import restart
 from upgrade.consortia import ARCHIVES, stored_consortium
 
 from .marker import known_issue, require
-from .support import COORDINATOR, HEIGHT, answers_soon, finish, soon
+from .support import HEIGHT, finish, soon
 from .test_serving import require_served
-
-
-def consortium(undo, folder, sites):
-    data = synth(folder / "data", sites=sites, people=400 * sites, variants=200)
-    return undo.enter_context(Consortium(data, folder / "state", NO_ADMISSION))
-
-
-def freezes_soon(cluster):
-    return answers_soon(cluster, "freeze", "--variants", cluster.state / "variants.tsv")
-
-
-@known_issue("a leaving site is shown no later edition, so it refuses the coordinator's new key")
-def test_publishing_goes_on_if_the_coordinators_key_is_revoked_during_a_removal(undo, tmp_path):
-    cluster, leaving = consortium(undo, tmp_path, 7), ["site04", "site05", "site06", "site07"]
-    cluster.finish(*HEIGHT)
-    cluster.kill(COORDINATOR)
-    for site in leaving:
-        own = shutil.copy(cluster.state / "charter.toml", tmp_path / f"{site}.toml")
-        amend(cluster.config(f"{site}-gateway"), charter=own)
-        restart(cluster, f"{site}-gateway")
-    cluster.amend_charter("remove", "--site", ",".join(leaving))
-    revoke_the_coordinators_key(cluster)
-    cluster.start(COORDINATOR)
-    require(freezes_soon(cluster), "nothing is published")
 
 
 @known_issue("a database is refilled only from the sites, and a log is uploaded only whole")

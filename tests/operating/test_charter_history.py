@@ -100,6 +100,9 @@ def test_readers_follow_keys_that_were_rotated_while_the_sites_were_stopped(tmp_
             new = next_key(cluster, site)
             charter("rotate", file, "--site", f"{site},{new}")
             install_key(cluster, site, new)
+        # Without these copies, the old keys can sign no edition.
+        for copy in list(cluster.state.rglob("key-before-*")):
+            copy.unlink()
         cluster.up()
         cofit("verify", cluster.scan("--pheno", "height"), "--charter", first)
 

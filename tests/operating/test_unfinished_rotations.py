@@ -40,9 +40,7 @@ def copies(cluster, node):
     return [path for path in Path(folder).glob("key-before-*") if not path.suffix]
 
 
-def begin_rotation(cluster, node):
-    """Installs a new key that all sites but one accept, and waits until the node has seen it."""
-    earlier = copies(cluster, node)
+def install_next_key(cluster, node):
     if node == COORDINATOR:
         rotate(cluster, COORDINATOR, "coordinator", COORDINATOR, cluster.hub)
     else:
@@ -51,6 +49,12 @@ def begin_rotation(cluster, node):
         install_key(cluster, "site01", new)
     for site in ("site01", "site02"):
         accept(cluster, site, cluster.hub)
+
+
+def begin_rotation(cluster, node):
+    """Installs a new key that all sites but one accept, and waits until the node has seen it."""
+    earlier = copies(cluster, node)
+    install_next_key(cluster, node)
     until(lambda: len(now := copies(cluster, node)) == 1 and now != earlier, "the old key's copy")
 
 
@@ -66,6 +70,21 @@ def test_a_node_may_restart_before_every_site_has_accepted_its_new_key(cluster, 
     replace(Path(settings_of(cluster.profile)["charter"]), cluster.hub)
     until(lambda: SWITCH in cluster.log(node), "the new key")
     assert not copies(cluster, node)
+    finish(cluster, *HEIGHT)
+
+
+@pytest.mark.parametrize("node, rotations", [(GATEWAY, 1), (GATEWAY, 2), (COORDINATOR, 1)])
+def test_a_stopped_node_may_get_a_key_that_a_site_has_yet_to_accept(cluster, node, rotations):
+    cluster.kill(node)
+    for _ in range(rotations):
+        install_next_key(cluster, node)
+    cluster.start(node)
+    until(lambda: "the old key stays in use" in cluster.log(node), "the old key", timeout=60)
+    finish(cluster, *HEIGHT)
+
+    accept(cluster, LATE, cluster.hub)
+    until(lambda: SWITCH in cluster.log(node), "the new key")
+    assert not list(cluster.state.rglob("key-before-*"))
     finish(cluster, *HEIGHT)
 
 

@@ -45,6 +45,9 @@ def test_scans_go_on_and_earlier_ones_export(tmp_path, groups):
             check_export(cluster, "one_group")
 
         # Only the former charter has the keys of the sites that left, and the former groups.
+        export = ("results", SCANS["stopped"]["logistic"]["id"], "--out", tmp_path / "early.tsv")
+        if groups == ["abc"]:
+            assert "charter of its time" in cluster.run("scan", *export, check=False).stderr
         cluster.down()
         present = shutil.copy(file, tmp_path / "present.toml")
         for edition in (former, present):

@@ -7,7 +7,7 @@ use std::time::Duration;
 use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{Reply, Request, RequestError, Response, ScanState};
 use cofit_protocol::{CharterChain, Coordinator};
-use cofit_transport::{HandshakeError, Link, ProxyError, UnexpectedKey, handshake};
+use cofit_transport::{HandshakeError, KeyStanding, Link, ProxyError, UnexpectedKey, handshake};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
@@ -21,6 +21,8 @@ const CONNECTION_ATTEMPT_DELAY: Duration = Duration::from_millis(300);
 /// How long to wait for the answer to a small request before trying another coordinator. One that is
 /// cut off from the ledger takes much longer to report that.
 const SMALL_REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
+/// How long to wait at an address that a coordinator has left, and where usually nothing answers.
+const FORMER_ADDRESS_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl CoordinatorApi for Analyst {
     fn charter(&self) -> &CharterChain {
@@ -35,11 +37,7 @@ impl CoordinatorApi for Analyst {
         let Reply::Charter(shown) = reply else {
             return Err(crate::untrusted("the reply does not match the request"));
         };
-        let trusted = self.charter.following_sites(&shown);
-        if let Some(save) = self.save_charter.as_ref().filter(|_| trusted != *self.charter) {
-            save(&trusted.merged_with(&shown));
-        }
-        self.charter = trusted.into();
+        self.follow(&shown);
         Ok(())
     }
 
@@ -119,6 +117,33 @@ fn confirms_entry(request: &Request, reply: &Reply) -> bool {
 }
 
 impl Analyst {
+    /// Takes in the editions of `shown` that the sites have endorsed.
+    fn follow(&mut self, shown: &CharterChain) {
+        let trusted = self.charter.following_sites(shown);
+        if let Some(save) = self.save_charter.as_ref().filter(|_| trusted != *self.charter) {
+            save(&trusted.merged_with(shown));
+        }
+        self.charter = trusted.into();
+    }
+
+    /// Asks for later editions at the coordinators' former addresses, in case a move was called off.
+    /// Nothing else is asked there, since a machine that was left running has an old ledger.
+    async fn ask_former_addresses(&mut self) {
+        let charter = self.charter.clone();
+        for coordinator in &charter.coordinators {
+            let Some((address, _)) = charter.former_address(coordinator) else { continue };
+            for key in charter.coordinator_keys(coordinator) {
+                let asking = self.dialer.exchange(address, key, charter.root(), String::new());
+                if let Ok(Ok(KeyStanding::Admitted(text))) =
+                    timeout(FORMER_ADDRESS_TIMEOUT, asking).await
+                    && let Ok(shown) = CharterChain::from_toml(&text)
+                {
+                    self.follow(&shown);
+                }
+            }
+        }
+    }
+
     /// Fetches in one round trip the replies to `requests` that are about to be made. Each must name
     /// something that never changes. If any fails, they are all made again in the usual way.
     pub(crate) async fn read_ahead(&mut self, requests: &[Request]) {
@@ -237,6 +262,15 @@ impl Analyst {
     }
 
     async fn connect(&mut self) -> Result<Link, Error> {
+        let (known, link) = (self.charter.clone(), self.connect_as_listed().await);
+        if link.is_ok() || std::mem::replace(&mut self.has_asked_former_addresses, true) {
+            return link;
+        }
+        self.ask_former_addresses().await;
+        if self.charter.extends(&known) { self.connect_as_listed().await } else { link }
+    }
+
+    async fn connect_as_listed(&mut self) -> Result<Link, Error> {
         let (this, count) = (&*self, self.charter.coordinators.len());
         let attempt = |rank: usize| async move {
             let index = (this.preferred + rank) % count;
@@ -283,7 +317,7 @@ impl Analyst {
         let reply = timeout(SMALL_REQUEST_TIMEOUT, link.receiver.recv::<Response>()).await;
         let reply = reply.map_err(|error| unavailable(&error))?;
         let trusted = match reply.map_err(|error| unavailable(&error))? {
-            Ok(Reply::Charter(shown)) => self.charter.following_sites(&shown),
+            Ok(Reply::Charter(shown)) => self.charter.following_sites(&self.charter.screen(&shown)),
             Err(RequestError::Unavailable(reason)) => return Err(unavailable(&reason)),
             _ => return Ok(None),
         };
@@ -296,9 +330,8 @@ impl Analyst {
         let dialled =
             self.dialer.dial_any(address, &self.charter.coordinator_keys(coordinator)).await;
         if let Err(error) = &dialled
-            && let Some(UnexpectedKey { found, .. }) =
-                error.get_ref().and_then(|e| e.downcast_ref())
-            && let Some(link) = self.dial_new_key(address, *found).await?
+            && let Some(found) = UnexpectedKey::found_in(error)
+            && let Some(link) = self.dial_new_key(address, found).await?
         {
             return Ok(link);
         }
@@ -321,7 +354,10 @@ impl Analyst {
                 ))
             }
             ErrorKind::PermissionDenied => Error::Rejected(describe(&error)),
-            _ => Error::Unavailable(format!("{}; is it running?", describe(&error))),
+            _ => Error::Unavailable(format!(
+                "{}; is it running? If it has moved, get the newest charter",
+                describe(&error)
+            )),
         })?;
         handshake(&mut link, Some(self.charter.root())).await.map_err(|error| match error {
             HandshakeError::Version(_) | HandshakeError::Charter { .. } => {

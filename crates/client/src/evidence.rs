@@ -115,8 +115,8 @@ pub enum EvidenceError {
     #[error(transparent)]
     Format(#[from] FormatError),
     /// A batch does not verify.
-    #[error(transparent)]
-    Batch(#[from] VerificationError),
+    #[error("{}", .0.for_reader())]
+    Batch(VerificationError),
     /// It is not what an analyst of the trusted charter signed.
     #[error(
         "it was altered, or its signature is of no analyst in the charter that you trust; if the \
@@ -132,6 +132,12 @@ pub enum EvidenceError {
     /// Its parts contradict each other in this way.
     #[error("{0}")]
     Inconsistent(&'static str),
+}
+
+impl From<VerificationError> for EvidenceError {
+    fn from(error: VerificationError) -> Self {
+        Self::Batch(error)
+    }
 }
 
 /// The rows that an export's evidence proves.

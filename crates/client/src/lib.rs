@@ -100,6 +100,7 @@ pub struct Analyst {
     link: Option<Link>,
     /// Whether the coordinator on `link` has compared the kept position with its ledger.
     is_position_checked: bool,
+    has_asked_former_addresses: bool,
     /// The charter that came with the last reply, until it has been taken up.
     charter_reply: Option<Reply>,
     /// The replies that [`Self::read_ahead`] has fetched, each with its encoded request.
@@ -150,7 +151,7 @@ pub enum Error {
 
 impl From<VerificationError> for Error {
     fn from(error: VerificationError) -> Self {
-        Self::Untrusted(error.to_string())
+        Self::Untrusted(error.for_reader())
     }
 }
 
@@ -196,6 +197,7 @@ impl Analyst {
             report_unpublished: None,
             link: None,
             is_position_checked: false,
+            has_asked_former_addresses: false,
             charter_reply: None,
             early_replies: Vec::new(),
             preferred: 0,

@@ -22,7 +22,7 @@ use cofit_site::gateway::{Gateway, Membership};
 use cofit_site::imputation::{ImputationScheduler, ImputingWorker};
 use cofit_site::ledger_copy::LedgerCopy;
 use cofit_site::worker::Worker;
-use cofit_transport::{Dial, Link, Listener, Live, ProxyRules, TlsDialer};
+use cofit_transport::{CharterExchange, Dial, Link, Listener, Live, ProxyRules, TlsDialer};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 
@@ -124,7 +124,11 @@ pub(crate) fn coordinator(args: &NodeArgs) -> Result<()> {
                 identity.clone(),
             ));
         }
-        let listener = bind(&config.settings.listen).await?.observed_by(observer);
+        let answering = coordinator.clone();
+        let exchange = CharterExchange::new(coordinator.charter().root(), move |key, text| {
+            answering.exchange_charters(key, text)
+        });
+        let listener = bind(address).await?.observed_by(observer).with_exchange(exchange);
         coordinator.run(listener.serve(identity, Arc::new(members))).await;
         Ok(())
     })
@@ -314,12 +318,16 @@ pub(crate) fn custodian(args: &NodeArgs) -> Result<()> {
     serve(args, 2, async {
         let (own, shown) = (files.charter.clone(), custodian.shown_charter.clone());
         let dialer = TlsDialer::new(custodian.identity.clone());
-        tokio::spawn(CharterWatcher { own: own.clone(), path, shown: shown.clone(), dialer }.run());
+        let watcher = CharterWatcher { own: own.clone(), path, shown: shown.clone(), dialer };
+        tokio::spawn(watcher.clone().run());
+        let exchange =
+            CharterExchange::new(own.get().root(), move |key, text| watcher.exchange(key, text));
         let sites = move |key: &PublicKey| {
             cofit_custodian::site_using(&own.get(), &shown.get(), key).is_some()
         };
         drop(files.follow());
-        let arrivals = listen(&settings.listen, custodian.identity.clone().into(), sites).await?;
+        let listener = bind(&settings.listen).await?.with_exchange(exchange);
+        let arrivals = listener.serve(custodian.identity.clone(), Arc::new(sites));
         Ok(custodian.run(arrivals).await?)
     })
 }

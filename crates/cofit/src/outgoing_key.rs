@@ -3,7 +3,11 @@
 //!
 //! Other nodes accept the outgoing key until the new one has signed an edition. The copy is deleted
 //! before that, so it exists only while its key is good. It is encrypted under the new key.
+//!
+//! `cofit key rotate` leaves a first copy beside the key file, since the node may be stopped when that
+//! file is replaced. The node moves it to a folder in which it can certainly delete it.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
@@ -12,10 +16,10 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use cofit_core::durable;
+use cofit_core::{Digest, durable};
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::CharterChain;
-use cofit_transport::{Dial, HandshakeObserver, Link, Live, TlsDialer, is_refusal_of};
+use cofit_transport::{Dial, HandshakeObserver, KeyStanding, Link, Live, TlsDialer, is_refusal_of};
 use futures::future::BoxFuture;
 
 /// How long a key must be turned away, with no link in between. One refusal shows nothing, since a
@@ -25,8 +29,11 @@ const MIN_REFUSED_TIME: Duration = Duration::from_secs(5);
 /// The copy of a node's outgoing key.
 pub(crate) struct OutgoingKey {
     folder: PathBuf,
-    /// The copy that exists, if any.
-    copy: Option<PathBuf>,
+    key_path: PathBuf,
+    /// The copies that exist.
+    copies: BTreeSet<PathBuf>,
+    /// The one that this process has written, if any.
+    written: Option<PathBuf>,
     /// The key that this process took from a copy when it started.
     resumed: Option<PublicKey>,
     /// Whether other nodes keep turning that key away.
@@ -34,55 +41,71 @@ pub(crate) struct OutgoingKey {
 }
 
 impl OutgoingKey {
-    /// Looks in `folder` for a key that `identity` is to replace, and puts it in use if `charter`
-    /// allows that.
-    pub(crate) fn resume(folder: &Path, identity: &Live<Identity>, charter: &CharterChain) -> Self {
-        let installed = identity.get();
-        let path = copy_path(folder, &installed);
-        let sealed = std::fs::read(&path).ok();
-        let outgoing = sealed.as_ref().and_then(|sealed| installed.unseal(sealed));
-        let outgoing = outgoing.filter(|old| charter.user_of(&old.public()).is_some());
-        let resumed = outgoing.as_ref().map(Identity::public);
-        if let Some(outgoing) = outgoing {
-            tracing::info!(
-                "a rotation is unfinished, so the old key stays in use; to start on the new one, \
-                 delete {} while this node is stopped",
-                path.display()
-            );
-            identity.set(outgoing);
+    /// Looks in `folder` and beside the key file for a key that `identity` is to replace, and puts it
+    /// in use if `charter` allows that.
+    pub(crate) fn resume(
+        folder: &Path,
+        key_path: &Path,
+        identity: &Live<Identity>,
+        charter: &CharterChain,
+    ) -> Self {
+        let (mut copies, mut resumed) = (BTreeSet::new(), None);
+        // A key may have been rotated again before it was ever used.
+        let mut newer_keys = vec![Identity::clone(&identity.get())];
+        while let Some(newer) = newer_keys.pop() {
+            for path in [copy_path(folder, &newer), first_copy_path(key_path, &newer)] {
+                let Ok(sealed) = std::fs::read(&path) else { continue };
+                let is_new = copies.insert(path.clone());
+                let Some(old) = newer.unseal(&sealed).filter(|_| is_new) else { continue };
+                if resumed.is_none() && charter.user_of(&old.public()).is_some() {
+                    tracing::info!(
+                        "a rotation is unfinished, so the old key stays in use; to start on the new \
+                         one, delete {} while this node is stopped",
+                        copy_path(folder, &identity.get()).display()
+                    );
+                    resumed = Some(old.public());
+                    identity.set(old.clone());
+                }
+                newer_keys.push(old);
+            }
         }
-        Self {
-            folder: folder.into(),
-            copy: sealed.map(|_| path),
-            resumed,
-            is_refused: false.into(),
-        }
+        let (folder, key_path) = (folder.into(), key_path.into());
+        Self { folder, key_path, copies, written: None, resumed, is_refused: false.into() }
     }
 
     /// Keeps `in_use` for a start with `installed` in the key file.
     pub(crate) fn keep(&mut self, in_use: &Identity, installed: &Identity) -> Result<()> {
         let path = copy_path(&self.folder, installed);
-        if self.copy.as_ref() != Some(&path) {
+        if self.written.as_ref() != Some(&path) {
             durable::write(&path, &installed.seal(in_use)).with_context(|| {
                 format!("cannot write {}, so a restart would switch keys early", path.display())
             })?;
-            let deleted = self.delete();
-            self.copy = Some(path);
-            deleted?;
+            // The folder may only now exist, and so have a canonical name.
+            let path = copy_path(&self.folder, installed);
+            self.copies.extend([path.clone(), first_copy_path(&self.key_path, installed)]);
+            self.written = Some(path);
+            self.delete_others()?;
         }
         Ok(())
     }
 
-    /// Deletes the copy for good.
-    pub(crate) fn delete(&mut self) -> Result<()> {
-        let Some(path) = &self.copy else { return Ok(()) };
-        match std::fs::remove_file(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            removed => removed.and_then(|()| std::fs::File::open(&self.folder)?.sync_all()),
-        }
-        .with_context(|| format!("cannot delete the old key's copy, {}", path.display()))?;
-        self.copy = None;
-        Ok(())
+    /// Deletes for good every copy of a key before `installed`.
+    pub(crate) fn delete(&mut self, installed: &Identity) -> Result<()> {
+        self.copies.insert(first_copy_path(&self.key_path, installed));
+        self.written = None;
+        self.delete_others()
+    }
+
+    fn delete_others(&mut self) -> Result<()> {
+        self.copies.retain(|path| path.exists());
+        let delete = |path: &PathBuf| {
+            std::fs::remove_file(path)
+                .and_then(|()| std::fs::File::open(durable::folder_of(path))?.sync_all())
+                .with_context(|| format!("cannot delete the old key's copy, {}", path.display()))
+        };
+        let others = self.copies.iter().filter(|&path| Some(path) != self.written.as_ref());
+        // One that cannot be deleted does not spare the rest.
+        Vec::from_iter(others.map(delete)).into_iter().collect()
     }
 
     /// Returns whether `key` came from a copy and has been turned away, as when the copy was on an
@@ -120,7 +143,14 @@ impl OutgoingKey {
 /// Several coordinators may share a folder, so the name has the start of the new key.
 fn copy_path(folder: &Path, installed: &Identity) -> PathBuf {
     let [a, b, c, d, ..] = *installed.public().as_bytes();
+    let folder = folder.canonicalize().unwrap_or_else(|_| folder.into());
     folder.join(format!("key-before-{:08x}", u32::from_be_bytes([a, b, c, d])))
+}
+
+/// Returns where `cofit key rotate` leaves the key at `key_path` when it makes the `new` one.
+pub(crate) fn first_copy_path(key_path: &Path, new: &Identity) -> PathBuf {
+    let target = key_path.canonicalize().unwrap_or_else(|_| key_path.into());
+    copy_path(durable::folder_of(&target), new)
 }
 
 /// A dialer that shows its outcomes to an observer.
@@ -134,5 +164,15 @@ impl Dial for ObservedDialer {
             observer(&link);
             link
         })
+    }
+
+    fn exchange(
+        &self,
+        address: &str,
+        peer: PublicKey,
+        root: Digest,
+        text: String,
+    ) -> BoxFuture<'static, io::Result<KeyStanding>> {
+        self.0.exchange(address, peer, root, text)
     }
 }

@@ -71,6 +71,10 @@ impl NodeFiles {
     /// Reads a coordinator's files.
     pub(crate) fn of_coordinator(config: &Loaded<CoordinatorConfig>) -> Result<Self> {
         let files = Self::read(config, &config.settings.charter, &config.settings.key)?;
+        // The endorsements say which of its own keys are in use.
+        if let Some(kept) = file::latest(&files.charter_path) {
+            files.charter.update(|own| own.with_endorsements_of(&kept));
+        }
         let folder = durable::folder_of(&files.charter_path).to_owned();
         Ok(files.resuming_rotation(&folder))
     }
@@ -98,7 +102,8 @@ impl NodeFiles {
     }
 
     fn resuming_rotation(self, folder: &Path) -> Self {
-        let outgoing = OutgoingKey::resume(folder, &self.identity, &self.charter.get());
+        let outgoing =
+            OutgoingKey::resume(folder, &self.key_path, &self.identity, &self.charter.get());
         Self { outgoing: Some(outgoing), ..self }
     }
 
@@ -275,7 +280,7 @@ impl NodeFiles {
         let (installed, in_use) = (Identity::load(&self.key_path)?, self.identity.get());
         let (new, old) = (installed.public(), in_use.public());
         if new == old {
-            return self.outgoing.as_mut().map_or(Ok(()), OutgoingKey::delete);
+            return self.outgoing.as_mut().map_or(Ok(()), |outgoing| outgoing.delete(&installed));
         }
         ensure!(
             self.proposals.is_none() || installed.is_rotation_of(&in_use),
@@ -291,7 +296,7 @@ impl NodeFiles {
             self.outgoing.as_mut().map_or(Ok(()), |outgoing| outgoing.keep(&in_use, &installed))?;
             return Err(why_not);
         }
-        let deleted = self.outgoing.as_mut().map_or(Ok(()), OutgoingKey::delete);
+        let deleted = self.outgoing.as_mut().map_or(Ok(()), |outgoing| outgoing.delete(&installed));
         tracing::info!(key = %new, "switched to the new key");
         self.identity.set(installed);
         deleted

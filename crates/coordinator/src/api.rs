@@ -305,6 +305,12 @@ impl RequestHandler<'_> {
                  `cofit charter accept`; not yet: {behind}"
             )));
         }
+        if let Some(advice) = self
+            .coordinator
+            .advice_on_leaving_sites(&self.coordinator.replication.summary().lagging)
+        {
+            return Err(RequestError::Unavailable(advice));
+        }
         let sites = charter.site_set();
         let not_ready = self.not_ready(&sites);
         if !not_ready.is_empty() {

@@ -62,7 +62,13 @@ impl Coordinator {
             health
         };
         let unreleased_sites = self.unreleased_sites();
+        let unknown = self.sites_with_unknown_key();
         HealthReport {
+            sites_with_unknown_key: shown
+                .clone()
+                .filter(|s| unknown.contains(s))
+                .cloned()
+                .collect(),
             sites_on_another_branch: shown.clone().filter(has_diverged).cloned().collect(),
             reported_genotypes: ready_site
                 .and_then(|site| Some(self.stopped_scans.borrow().get(site)?.genotypes)),
@@ -87,6 +93,7 @@ impl Coordinator {
             LedgerStatus::Verified => self
                 .view
                 .write_error()
+                .or_else(|| self.advice_on_leaving_sites(&self.replication.summary().lagging))
                 .or_else(|| Some(format!("it {}", self.replication.cut_off()?))),
             LedgerStatus::Unverified => Some(format!("it {}", self.replication.obstacle())),
             LedgerStatus::Invalid(reason) => Some(reason.clone()),

@@ -38,6 +38,7 @@ mod charter;
 mod completions;
 mod control;
 mod excerpts;
+mod exchange;
 mod hand_over;
 mod health;
 mod keepers;
@@ -105,6 +106,8 @@ pub struct Coordinator {
     charter: Live<CharterChain>,
     /// The charter that each site last reported.
     site_charters: std::sync::Mutex<BTreeMap<SiteName, CharterChain>>,
+    /// The key that a gateway has last claimed for each site, if no edition listed it.
+    unknown_keys: std::sync::Mutex<BTreeMap<SiteName, PublicKey>>,
     /// The scans that each site last said a withdrawal has stopped.
     stopped_scans: watch::Sender<BTreeMap<SiteName, StoppedScans>>,
     /// Held while a submission takes its place in the ledger.
@@ -181,6 +184,7 @@ impl Coordinator {
             keepers,
             charter,
             site_charters: std::sync::Mutex::default(),
+            unknown_keys: std::sync::Mutex::default(),
             stopped_scans: watch::Sender::default(),
             submitting: tokio::sync::Mutex::default(),
             freezes: FreezeCache::default(),

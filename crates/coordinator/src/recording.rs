@@ -67,10 +67,11 @@ impl Coordinator {
             let obstacle = self.replication.obstacle();
             return Err(RequestError::Unavailable(format!("the coordinator {obstacle}")));
         }
+        let lagging = self.replication.summary().lagging;
         Err(RequestError::Unpublished(format!(
             "the request is recorded, and is confirmed once half of the sites have stored it; \
-             waiting for {}",
-            self.replication.summary().lagging
+             waiting for {lagging}{}",
+            self.advice_on_keys(&lagging).map(|advice| format!(". {advice}")).unwrap_or_default()
         )))
     }
 }

@@ -332,6 +332,14 @@ impl CharterChain {
         chain
     }
 
+    /// Returns this chain without what any of `keys` has signed.
+    pub(crate) fn without_endorsements_by(&self, keys: &[&PublicKey]) -> Self {
+        let mut chain = self.clone();
+        chain.endorsements.retain(|(_, key), _| !keys.contains(&key));
+        chain.successors.retain(|key, _| !keys.contains(&key));
+        chain
+    }
+
     /// Returns `trusted` if it extends this chain, and otherwise this chain, with the endorsements
     /// of both.
     pub fn merged_with(&self, trusted: &Self) -> Self {

@@ -28,6 +28,9 @@ pub struct HealthReport {
     pub reported_genotypes: Option<GenotypeDigests>,
     /// Those of `sites` that have accepted another branch of the charter than the coordinator's.
     pub sites_on_another_branch: SiteSet,
+    /// Those of `sites` that are away, while a gateway under their name has a key from a later edition
+    /// than the coordinator's, which too few sites have signed.
+    pub sites_with_unknown_key: SiteSet,
     /// The reason why the ledger cannot be served or written, if there is one.
     pub ledger_error: Option<String>,
     /// Whether that error only means that the sites follow a coordinator with another database.

@@ -3,7 +3,8 @@
 //! Members accept an edition one by one, so a node cannot change its key at the moment when the
 //! charter does. Its previous key is therefore *retiring*: it stays usable until the new key has
 //! endorsed an edition, or until it is revoked. If a rotation is corrected before its key was ever
-//! used, the key before that one is still retiring too. An analyst's previous key is never retiring.
+//! used, that key is abandoned, and the one before it is still retiring. An analyst's previous key is
+//! never retiring.
 
 use cofit_core::{SiteName, SiteSet};
 use cofit_masking::PublicKey;
@@ -12,7 +13,7 @@ use crate::{Charter, CharterChain, Coordinator, Freeze, Member};
 
 impl CharterChain {
     /// Returns the keys that a site or coordinator may use under the edition with index `at`:
-    /// `key`, and then its retiring ones.
+    /// `key`, and then its retiring one, if it has one.
     ///
     /// The editions say which key replaced which, since a revocation takes a key out of
     /// `former_keys`. No key before a revoked one is retiring, because the revoked one may have
@@ -39,7 +40,7 @@ impl CharterChain {
             else {
                 break;
             };
-            keys.push(replaced);
+            keys = vec![key, replaced];
             if self.is_endorsed_by(1, &replaced) {
                 break;
             }
@@ -66,6 +67,29 @@ impl CharterChain {
         self.holder_of(key)
             .or_else(|| Some(("site", &site()?.name)))
             .or_else(|| Some(("coordinator", &coordinator()?.name)))
+    }
+
+    /// Returns whether any edition has `key` as a member's current key.
+    pub fn has_listed(&self, key: &PublicKey) -> bool {
+        self.editions().iter().any(|edition| edition.charter.holder_of(key).is_some())
+    }
+
+    /// Returns a chain that a peer with no accepted key has `shown`, without the endorsements of keys
+    /// that this chain knows to be out of use. An abandoned key could otherwise put itself in use.
+    pub fn screen(&self, shown: &Self) -> Self {
+        let former = self.node_keys().flat_map(|(_, former)| former);
+        let unusable: Vec<_> = former.filter(|key| self.user_of(key).is_none()).collect();
+        shown.without_endorsements_by(&unusable)
+    }
+
+    /// Returns the address that `coordinator` had before its present one, with the index of the last
+    /// edition that gave it.
+    pub fn former_address(&self, coordinator: &Coordinator) -> Option<(&str, usize)> {
+        self.editions().iter().enumerate().rev().find_map(|(index, edition)| {
+            let mut listed = edition.charter.coordinators.iter();
+            let entry = listed.find(|entry| coordinator.keys().any(|key| *key == entry.key))?;
+            (entry.address != coordinator.address).then_some((entry.address.as_str(), index))
+        })
     }
 
     /// Returns the name of the site that may use `key` now.

@@ -85,6 +85,12 @@ pub enum VerificationError {
     /// The sites that signed are not the sites that the record names, or are not whole groups.
     #[error("a record does not have one signature for each site of whole privacy groups")]
     SiteSet,
+    /// A record of release 0.1.0 fits no edition. That release kept no former charter.
+    #[error(
+        "a record of release 0.1.0 was altered, or its sites or groups changed before the upgrade; \
+         have the organiser enter the charter of its time, as docs/upgrading.md says"
+    )]
+    EarlierCharter,
     /// The request does not carry a valid signature of one of the charter's analysts.
     #[error("a request is not signed by an analyst of the charter")]
     Analyst,
@@ -93,6 +99,19 @@ pub enum VerificationError {
         "a request is signed with a key that has been replaced; make it again with the new key"
     )]
     FormerKey,
+}
+
+impl VerificationError {
+    /// Describes the error to a reader, whose charter may lack an edition that too few sites signed.
+    pub fn for_reader(&self) -> String {
+        match self {
+            Self::Unsigned { .. } | Self::SiteSet | Self::Analyst => format!(
+                "{self}. Your charter may lack an edition that it cannot follow, as when most sites \
+                 have left or replaced lost keys; get the newest from the organiser"
+            ),
+            Self::Format(_) | Self::EarlierCharter | Self::FormerKey => self.to_string(),
+        }
+    }
 }
 
 /// A value with one member's signature. The signature is not checked until a method is asked to.
@@ -441,16 +460,15 @@ impl<T: JobRecord> Certified<T> {
     ) -> Result<R, VerificationError> {
         self.verify_as(&charter.all(), read, sites).or_else(|error| {
             let first = &charter.editions()[0];
-            if self.format > 1
-                || !first.is_from_earlier_release()
-                || self.signatures.len() < MIN_EARLIER_SITES
-            {
+            if self.format > 1 || !first.is_from_earlier_release() {
                 return Err(error);
+            } else if self.signatures.len() < MIN_EARLIER_SITES {
+                return Err(VerificationError::EarlierCharter);
             }
             let alone = |site: &Member| std::iter::once(site.name.as_str().into()).collect();
             let groups = first.charter.sites.iter().map(alone).collect();
             self.verify_as(&[&Charter { groups, ..first.charter.clone() }], read, sites)
-                .or(Err(error))
+                .or(Err(VerificationError::EarlierCharter))
         })
     }
 

@@ -200,8 +200,16 @@ fn a_key_retires_for_good_but_outlasts_a_successor_that_was_never_used() {
             amended(&third, "", |c| c.sites[0].former_keys.truncate(2 - usize::from(is_revoked)));
         String::from_iter("aAB".chars().filter(|&k| last.site_using(&key(k).public()).is_some()))
     };
-    assert_eq!([usable("A", false), usable("", false)], ["AB", "aAB"]);
+    assert_eq!([usable("A", false), usable("", false)], ["AB", "aB"]);
     assert_eq!([usable("A", true), usable("", true)], ["B", "B"]);
+}
+
+#[test]
+fn an_abandoned_key_cannot_put_itself_in_use() {
+    let second = amended(&first(), "", rotate_first_site(&key('A')));
+    let [own, shown] = ["", "A"].map(|by| amended(&second, by, rotate_first_site(&key('B'))));
+    assert!(own.following_sites(&shown).site_using(&key('A').public()).is_some());
+    assert_eq!(own.following_sites(&own.screen(&shown)), own);
 }
 
 #[test]

@@ -24,6 +24,7 @@
 
 mod connection_limit;
 mod error;
+mod exchange;
 mod frame;
 mod handshake;
 mod heartbeat;
@@ -36,6 +37,7 @@ mod tls;
 
 pub use connection_limit::{ConnectionLimit, ConnectionUse};
 pub use error::LinkError;
+pub use exchange::{CharterExchange, KeyStanding};
 pub use frame::Frame;
 pub use handshake::{HandshakeError, handshake, request_health};
 pub use heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT};

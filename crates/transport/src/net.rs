@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cofit_core::Digest;
 use cofit_masking::{Identity, PublicKey};
 use futures::future::BoxFuture;
 use tokio::net::{TcpListener, TcpStream};
@@ -13,7 +14,7 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::tls::{self, KeyFilter, RefusedKey};
-use crate::{AbortOnDrop, Link, Live, ProxyRules, spawn};
+use crate::{AbortOnDrop, CharterExchange, KeyStanding, Link, Live, ProxyRules, exchange, spawn};
 
 /// How long connecting and the TLS handshake may take together. A proxy has as long again to open
 /// its tunnel.
@@ -34,6 +35,23 @@ pub trait Dial: Send + Sync {
     /// Fails if the node cannot be reached in time. If either end rejects the other's key, the
     /// error's kind is [`io::ErrorKind::PermissionDenied`].
     fn dial(&self, address: &str, peer: PublicKey) -> BoxFuture<'static, io::Result<Link>>;
+
+    /// Shows the `text` of a charter to the holder of `peer`, and asks what that node makes of this
+    /// end's key. With an empty text it only asks. See [`CharterExchange`].
+    ///
+    /// # Errors
+    ///
+    /// Fails if the node cannot be reached in time, has another key, or has another first edition
+    /// than `root`. By default it always fails.
+    fn exchange(
+        &self,
+        _address: &str,
+        _peer: PublicKey,
+        _root: Digest,
+        _text: String,
+    ) -> BoxFuture<'static, io::Result<KeyStanding>> {
+        Box::pin(async { Err(io::ErrorKind::Unsupported.into()) })
+    }
 }
 
 impl dyn Dial + '_ {
@@ -75,6 +93,13 @@ pub struct UnexpectedKey {
     pub message: String,
 }
 
+impl UnexpectedKey {
+    /// Returns the key that the peer showed, if `error` is of this type.
+    pub fn found_in(error: &io::Error) -> Option<PublicKey> {
+        error.get_ref()?.downcast_ref::<Self>().map(|unexpected| unexpected.found)
+    }
+}
+
 /// Opens links over TCP with mutual TLS.
 #[derive(Clone)]
 pub struct TlsDialer {
@@ -92,26 +117,48 @@ impl TlsDialer {
     pub fn with_proxy(self, proxy: ProxyRules) -> Self {
         Self { proxy, ..self }
     }
-}
 
-impl Dial for TlsDialer {
-    fn dial(&self, address: &str, peer: PublicKey) -> BoxFuture<'static, io::Result<Link>> {
+    /// Opens a TCP connection, and runs `talk` on it within the time limit of a handshake.
+    fn open<T, F: Future<Output = io::Result<T>> + Send>(
+        &self,
+        address: &str,
+        talk: impl FnOnce(TcpStream, Arc<Identity>) -> F + Send + 'static,
+    ) -> BoxFuture<'static, io::Result<T>> {
         let (address, identity) = (address.to_owned(), self.identity.get());
         let proxy = self.proxy.clone();
         Box::pin(async move {
             let tunnel = proxy.tunnel(&address).await.map_err(io::Error::other)?;
-            let link = with_timeout(async {
+            let outcome = with_timeout(async {
                 let stream = match tunnel {
                     Some(tunnel) => tunnel,
                     None => TcpStream::connect(&address).await?,
                 };
                 stream.set_nodelay(true)?;
-                tls::connect(stream, &identity, peer).await
+                talk(stream, identity).await
             });
-            link.await.map_err(|error| match proxy.describe(&address) {
+            outcome.await.map_err(|error| match proxy.describe(&address) {
                 Some(proxy) => dial_error(error, &format!("{address} through {proxy}")),
                 None => dial_error(error, &address),
             })
+        })
+    }
+}
+
+impl Dial for TlsDialer {
+    fn dial(&self, address: &str, peer: PublicKey) -> BoxFuture<'static, io::Result<Link>> {
+        self.open(address, async move |stream, own| tls::connect(stream, &own, peer).await)
+    }
+
+    fn exchange(
+        &self,
+        address: &str,
+        peer: PublicKey,
+        root: Digest,
+        text: String,
+    ) -> BoxFuture<'static, io::Result<KeyStanding>> {
+        self.open(address, async move |stream, own| {
+            let stream = tls::connect_for_exchange(stream, &own, peer).await?;
+            exchange::request(stream, root, &text).await
         })
     }
 }
@@ -146,6 +193,7 @@ pub async fn listen(
 pub struct Listener {
     socket: TcpListener,
     observer: HandshakeObserver,
+    exchange: Option<Arc<CharterExchange>>,
 }
 
 /// Is shown the outcome of each TLS handshake.
@@ -161,7 +209,13 @@ impl Listener {
     pub async fn bind(address: &str) -> io::Result<Self> {
         let listener = TcpListener::bind(address).await;
         let socket = listener.map_err(|error| in_context(error, "cannot listen on", address))?;
-        Ok(Self { socket, observer: Arc::new(|_| ()) })
+        Ok(Self { socket, observer: Arc::new(|_| ()), exchange: None })
+    }
+
+    /// Also serves exchanges of charters, which are open to any key.
+    #[must_use]
+    pub fn with_exchange(self, exchange: CharterExchange) -> Self {
+        Self { exchange: Some(exchange.into()), ..self }
     }
 
     /// Shows `observer` the outcome of each TLS handshake.
@@ -223,13 +277,13 @@ impl Listener {
                 pending.pop_front();
             }
             let (identity, allowed, links) = (identity.get(), allowed.clone(), links.clone());
-            let observer = self.observer.clone();
+            let (observer, exchange) = (self.observer.clone(), self.exchange.clone());
             pending.push_back(spawn(async move {
                 let link = with_timeout(async {
                     stream.set_nodelay(true)?;
-                    tls::accept(stream, &identity, allowed).await
+                    tls::accept(stream, &identity, allowed, exchange).await
                 });
-                let link = link.await;
+                let Some(link) = link.await.transpose() else { return };
                 observer(&link);
                 match link {
                     Ok(link) => drop(links.send(link).await),
@@ -243,7 +297,7 @@ impl Listener {
     }
 }
 
-async fn with_timeout(handshake: impl Future<Output = io::Result<Link>>) -> io::Result<Link> {
+async fn with_timeout<T>(handshake: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     let late = |_| {
         let seconds = HANDSHAKE_TIMEOUT.as_secs();
         io::Error::new(io::ErrorKind::TimedOut, format!("no handshake within {seconds} seconds"))

@@ -19,9 +19,9 @@ use rustls::{
     Error, PeerIncompatible, ServerConfig, SignatureAlgorithm, SignatureScheme,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
-use crate::{Link, UnexpectedKey};
+use crate::{CharterExchange, Link, UnexpectedKey, exchange};
 
 /// Decides whether a key may connect. It is called at every TLS handshake, so its answers may
 /// change over time.
@@ -46,9 +46,9 @@ pub(crate) async fn connect(
 ) -> io::Result<Link> {
     let pin = KeyPin::new(Arc::new(move |key| *key == peer));
     let config = client_config(pin.clone(), certified_key(identity))?;
-    let name = ServerName::try_from("cofit").expect("a valid name");
     let handshake = async {
-        let mut stream = TlsConnector::from(config).connect(name, buffered(stream)).await?;
+        let mut stream =
+            TlsConnector::from(config).connect(server_name(), buffered(stream)).await?;
         match stream.read_u8().await? {
             KEY_ACCEPTED => Ok(Link::over(stream, peer)),
             _ => Err(io::Error::other("it runs another version of cofit")),
@@ -63,20 +63,47 @@ pub(crate) async fn connect(
     })
 }
 
-/// Runs the server's side of the TLS handshake, and accepts any key that `allowed` does.
+/// Runs the client's side of the handshake for an exchange of charters with the holder of `peer`.
+pub(crate) async fn connect_for_exchange(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    identity: &Identity,
+    peer: PublicKey,
+) -> io::Result<impl AsyncRead + AsyncWrite + Unpin> {
+    let pin = KeyPin::new(Arc::new(move |key| *key == peer));
+    let mut config = client_config(pin, certified_key(identity))?;
+    Arc::make_mut(&mut config).alpn_protocols = vec![exchange::PROTOCOL_NAME.into()];
+    TlsConnector::from(config).connect(server_name(), stream).await
+}
+
+fn server_name() -> ServerName<'static> {
+    ServerName::try_from("cofit").expect("a valid name")
+}
+
+/// Runs the server's side of the TLS handshake, and returns a link with any key that `allowed` accepts.
+/// A client that asks for an `exchange` is served that instead, whatever its key.
 pub(crate) async fn accept(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     identity: &Identity,
     allowed: KeyFilter,
-) -> io::Result<Link> {
+    exchange: Option<Arc<CharterExchange>>,
+) -> io::Result<Option<Link>> {
+    let start = LazyConfigAcceptor::new(Default::default(), buffered(stream)).await?;
+    let asks = start.client_hello().alpn().is_some_and(|names| names.eq([exchange::PROTOCOL_NAME]));
+    if let Some(exchange) = exchange.filter(|_| asks) {
+        let pin = KeyPin::new(Arc::new(|_| true));
+        let mut config = server_config(pin.clone(), certified_key(identity))?;
+        Arc::make_mut(&mut config).alpn_protocols = vec![exchange::PROTOCOL_NAME.into()];
+        let stream = start.into_stream(config).await?;
+        return exchange.serve(stream, pin.accepted()?).await.map(|()| None);
+    }
     let pin = KeyPin::new(allowed);
     let config = server_config(pin.clone(), certified_key(identity))?;
     let handshake = async {
-        let mut stream = TlsAcceptor::from(config).accept(buffered(stream)).await?;
-        let peer = pin.accepted().ok_or_else(|| io::Error::other("it showed no key"))?;
+        let mut stream = start.into_stream(config).await?;
+        let peer = pin.accepted()?;
         stream.write_u8(KEY_ACCEPTED).await?;
         stream.flush().await?;
-        Ok(Link::over(stream, peer))
+        Ok(Some(Link::over(stream, peer)))
     };
     handshake.await.map_err(|error| match pin.refused() {
         Some(key) => wrong_key(format!("its key {key} is not allowed here")),
@@ -183,8 +210,9 @@ impl KeyPin {
         Arc::new(Self { allowed, provider: Arc::new(provider), verdict: OnceLock::new() })
     }
 
-    fn accepted(&self) -> Option<PublicKey> {
-        self.verdict.get()?.ok()
+    fn accepted(&self) -> io::Result<PublicKey> {
+        let key = self.verdict.get().and_then(|verdict| verdict.ok());
+        key.ok_or_else(|| io::Error::other("it showed no key"))
     }
 
     fn refused(&self) -> Option<PublicKey> {
@@ -292,9 +320,9 @@ mod tests {
             let (near, far) = duplex(4096);
             let (dialled, accepted) = tokio::join!(
                 connect(near, &client, expected.public()),
-                accept(far, &server, only(allowed))
+                accept(far, &server, only(allowed), None)
             );
-            for error in [dialled, accepted].map(|link| link.err().unwrap().to_string()) {
+            for error in [dialled.err(), accepted.err()].map(|error| error.unwrap().to_string()) {
                 assert!(error.starts_with("wrong key"), "{error}");
                 assert!(error.contains(&culprit.public().to_string()), "{error}");
             }
@@ -312,7 +340,8 @@ mod tests {
             let config = client_config(KeyPin::new(only(&server)), Arc::new(shown)).unwrap();
             let (near, far) = duplex(4096);
             let dialling = TlsConnector::from(config).connect("cofit".try_into().unwrap(), near);
-            let (_stream, accepted) = tokio::join!(dialling, accept(far, &server, only(&client)));
+            let (_stream, accepted) =
+                tokio::join!(dialling, accept(far, &server, only(&client), None));
             assert_eq!(accepted.is_ok(), admitted);
         }
     }

@@ -116,11 +116,24 @@ pub(crate) fn run_key(command: KeyCommand, output: &Printer) -> Result<()> {
             identity
         }
         KeyCommand::Rotate { old, new } => {
-            let identity = Identity::load(&old)?.rotated();
+            let outgoing = Identity::load(&old)?;
+            let identity = outgoing.rotated();
             identity.save(&new)?;
             // The node must be able to read a key that root has rotated for it.
             let owner = std::fs::metadata(&old)?.uid();
             std::os::unix::fs::lchown(&new, Some(owner), None).ok();
+            let copy = crate::outgoing_key::first_copy_path(&old, &identity);
+            match cofit_core::durable::write(&copy, &identity.seal(&outgoing)) {
+                Ok(()) => eprintln!(
+                    "{} has the old key, encrypted, until its node has switched. An analyst can delete it.",
+                    copy.display()
+                ),
+                Err(error) => eprintln!(
+                    "warning: cannot write {}: {error}; give a node its new key only while it runs",
+                    copy.display()
+                ),
+            }
+            std::os::unix::fs::lchown(&copy, Some(owner), None).ok();
             identity
         }
     };

@@ -45,6 +45,8 @@ pub(crate) struct Review {
     needs_acceptance_of_leaving: SiteSet,
     /// Whether the charter pins another panel model than before.
     has_new_model: bool,
+    /// Whether no coordinator stays at an address that the analysts know.
+    has_only_new_addresses: bool,
     is_dry_run: bool,
 }
 
@@ -80,6 +82,10 @@ impl Review {
             needs_approver: changes_data && has_checks,
             needs_consent_of: if has_checks { changed } else { SiteSet::default() },
             has_new_model: old.model().zip(new.model()).is_some_and(|(old, new)| old != new),
+            has_only_new_addresses: !new
+                .coordinators
+                .iter()
+                .any(|now| old.coordinators.iter().any(|before| before.address == now.address)),
             is_dry_run,
         }
     }
@@ -106,6 +112,13 @@ impl Review {
                  run. Otherwise every analyst and reader must be sent the new charter.",
                 self.needs_acceptance_of_leaving
             ));
+        }
+        if self.has_only_new_addresses {
+            lines.push(
+                "No coordinator keeps its address, so send the analysts the new charter. They follow by \
+                 themselves only if they read results between the sites' acceptance and the move."
+                    .into(),
+            );
         }
         if !self.needs_consent_of.is_empty() {
             lines.push(format!(

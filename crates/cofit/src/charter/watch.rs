@@ -1,21 +1,23 @@
-//! Lets the custodian hear of the charter's later editions from the coordinators, so that it
-//! refuses a site's retired or revoked key without being sent a file.
+//! Lets the custodian hear of the charter's later editions from the coordinators and the sites, so
+//! that it refuses a site's retired or revoked key without being sent a file.
 
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use cofit_masking::PublicKey;
 use cofit_protocol::site::ToSite;
 use cofit_protocol::{CharterChain, Coordinator};
-use cofit_transport::{Dial, Live, TlsDialer, UnexpectedKey, handshake};
+use cofit_transport::{Dial, KeyStanding, Live, TlsDialer, UnexpectedKey, handshake};
 use futures::future::join_all;
 
 use super::file;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-/// Keeps `shown` up to date with what the coordinators show.
+/// Keeps `shown` up to date with what the coordinators and the sites show.
+#[derive(Clone)]
 pub(crate) struct CharterWatcher {
     /// The charter in the node's own file.
     pub own: Live<CharterChain>,
@@ -64,8 +66,7 @@ impl CharterWatcher {
         let mut dialled = self.dialer.dial(address, *key).await;
         // The sites' signatures vouch for what is shown, so a coordinator's new key needs no trust.
         if let Err(error) = &dialled
-            && let Some(&UnexpectedKey { found, .. }) =
-                error.get_ref().and_then(|e| e.downcast_ref())
+            && let Some(found) = UnexpectedKey::found_in(error)
         {
             dialled = self.dialer.dial(address, found).await;
         }
@@ -73,14 +74,40 @@ impl CharterWatcher {
         handshake(&mut link, Some(self.own.get().root())).await?;
         loop {
             let ToSite::Charter(heard) = link.receiver.recv().await? else { continue };
-            let before = self.trusted();
-            let trusted = before.following_sites(&heard);
-            if trusted != before {
-                // Endorsements of editions that are not trusted yet may vouch for earlier ones.
-                let shown = trusted.merged_with(&heard).with_endorsements_of(&self.shown.get());
-                self.shown.set(shown.clone());
-                file::remember(&self.path, &shown)?;
+            self.hear(&heard)?;
+        }
+    }
+
+    /// Takes what the sites have endorsed of a charter that anybody has shown.
+    fn hear(&self, heard: &CharterChain) -> Result<()> {
+        let before = self.trusted();
+        let heard = before.screen(heard);
+        let trusted = before.following_sites(&heard);
+        if trusted == before {
+            return Ok(());
+        }
+        // Endorsements of editions that are not trusted yet may vouch for earlier ones.
+        let both = trusted.merged_with(&heard);
+        let reach = |chain: &CharterChain| self.own.get().following_sites(chain).editions().len();
+        self.shown.update(|shown| match both.with_endorsements_of(shown) {
+            new if reach(&new) >= reach(shown) => new,
+            _ => shown.with_endorsements_of(&both),
+        });
+        file::remember(&self.path, &self.shown.get())
+    }
+
+    /// Answers an [exchange of charters](cofit_transport::CharterExchange).
+    pub(crate) fn exchange(&self, key: PublicKey, text: &str) -> KeyStanding {
+        if let Ok(Err(error)) = CharterChain::from_toml(text).map(|heard| self.hear(&heard)) {
+            tracing::warn!("{error:#}");
+        }
+        let (trusted, shown) = (self.trusted(), self.shown.get());
+        match cofit_custodian::site_using(&self.own.get(), &shown, &key) {
+            Some(_) => KeyStanding::Admitted(trusted.merged_with(&shown).to_toml()),
+            None if trusted.has_listed(&key) && trusted.user_of(&key).is_none() => {
+                KeyStanding::Retired
             }
+            None => KeyStanding::Unknown,
         }
     }
 }

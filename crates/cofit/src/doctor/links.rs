@@ -3,19 +3,18 @@
 //! The other end never mistakes one of these connections for that of a gateway or a worker, so the
 //! checks do not displace a running node.
 
-use std::io::ErrorKind;
+use std::io::{Error, ErrorKind};
 use std::path::Path;
-use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use cofit_client::{Analyst, CoordinatorApi};
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::analyst::{FreezeSummary, SiteHealth};
 use cofit_protocol::{CharterChain, Coordinator, HealthReport};
 use cofit_site::StoreIdentity;
 use cofit_site::worker::messages::{FOREIGN_STORE, ToWorker, WorkerHello};
 use cofit_transport::{
-    Dial, HandshakeError, Link, ProxyError, ProxyRules, TlsDialer, handshake, request_health,
+    Dial, HandshakeError, KeyStanding, Link, ProxyError, ProxyRules, TlsDialer, UnexpectedKey,
+    handshake, request_health,
 };
 
 use super::{CharterMember, Findings};
@@ -27,8 +26,6 @@ const MAX_CLOCK_SKEW: Duration = Duration::from_secs(5);
 /// It reads that file five times a second.
 const MAX_EDITION_TRIES: usize = 10;
 const EDITION_RETRY_PAUSE: Duration = Duration::from_millis(500);
-/// How long an analyst's doctor waits for later editions of the charter. The value is a choice.
-const CHARTER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A node to connect to.
 struct DialTarget<'a> {
@@ -38,6 +35,8 @@ struct DialTarget<'a> {
     proxy: ProxyRules,
     /// What to do if either end does not accept the other's key.
     key_mismatch_remedy: &'a str,
+    /// This member's charter, unless it is a worker.
+    charter: Option<&'a CharterChain>,
 }
 
 const COMPARE_CHARTERS: &str = "the two ends pin different keys; compare fingerprints with \
@@ -56,12 +55,49 @@ impl DialTarget<'_> {
         if let Some(proxy) = self.proxy.describe(self.address) {
             findings.ok("proxy", format!("{proxy} opens a tunnel to {}", self.address));
         }
+        if let Err(error) = &link
+            && error.kind() == ErrorKind::PermissionDenied
+            && let Some((cause, remedy)) = self.explain_keys(dialer, error).await
+        {
+            findings.fail(self.role, format!("{cause} ({error})"), remedy);
+            return None;
+        }
         let remedy = match link.as_ref().map_err(|error| error.kind()).err() {
             Some(ErrorKind::PermissionDenied) => self.key_mismatch_remedy.to_owned(),
             Some(ErrorKind::ConnectionRefused) => format!("start the {}", self.role),
             _ => format!("check the name, and let this machine open TCP to {}", self.address),
         };
         findings.require(self.role, link, remedy)
+    }
+
+    /// Asks the node which end is behind, after a dial in which a key was refused. Returns the cause
+    /// and its remedy, if the answer shows them.
+    async fn explain_keys(&self, dialer: &dyn Dial, error: &Error) -> Option<(&str, &str)> {
+        let (charter, found) = (self.charter?, UnexpectedKey::found_in(error));
+        if found.is_some_and(|key| charter.has_listed(&key) && charter.user_of(&key).is_none()) {
+            let remedy = "have its operator restore its newest key and charter";
+            return Some(("that node uses a key that has been replaced", remedy));
+        }
+        for &key in found.as_ref().map_or(&self.keys[..], std::slice::from_ref) {
+            match dialer.exchange(self.address, key, charter.root(), String::new()).await {
+                Ok(KeyStanding::Retired) => {
+                    return Some((
+                        "that node says that a later edition has replaced or removed your key",
+                        "if this is an old disk, restore the newest key and charter, and restart; if \
+                         that key is lost, replace it as docs/operating.md says under Revoking keys",
+                    ));
+                }
+                Ok(KeyStanding::Admitted(_)) if found.is_some() => {
+                    return Some((
+                        "that node has a key that your editions of the charter do not list",
+                        "get the newest charter from the organiser, and compare its fingerprint; a \
+                         site takes it with `cofit charter accept --from`, even if it is leaving",
+                    ));
+                }
+                _ => {}
+            }
+        }
+        None
     }
 
     /// Returns the result of a handshake, or records why it failed.
@@ -92,7 +128,14 @@ pub(crate) async fn gateway(
     let key_mismatch_remedy = "`gateway_key` must be the site's public key, and the gateway must have been \
                       started with this worker's key in its `worker_keys`";
     let proxy = ProxyRules::default();
-    let peer = DialTarget { role: "gateway", address, keys: vec![key], proxy, key_mismatch_remedy };
+    let peer = DialTarget {
+        role: "gateway",
+        address,
+        keys: vec![key],
+        proxy,
+        key_mismatch_remedy,
+        charter: None,
+    };
     let Some(mut link) = peer.dial(identity, findings).await else { return };
     if peer.require_handshake(handshake(&mut link, None).await, findings).is_none() {
         return;
@@ -137,6 +180,7 @@ pub(crate) async fn custodian(
         keys: vec![key],
         proxy: proxy.clone(),
         key_mismatch_remedy: COMPARE_CHARTERS,
+        charter: Some(charter),
     };
     let Some(mut link) = peer.dial(identity, findings).await else { return };
     if peer.require_handshake(handshake(&mut link, Some(charter.root())).await, findings).is_some()
@@ -184,6 +228,7 @@ async fn check_coordinator(
         keys: charter.coordinator_keys(coordinator),
         proxy: proxy.clone(),
         key_mismatch_remedy: COMPARE_CHARTERS,
+        charter: Some(charter),
     };
     let asked = SystemTime::now();
     let mut link = peer.dial(identity, findings).await?;
@@ -207,7 +252,17 @@ async fn check_coordinator(
             "once every gateway runs, tell the coordinator's operator",
         ),
     }
-    report.sites.iter().for_each(|health| site(name, health, findings));
+    let unknown = &report.sites_with_unknown_key;
+    if !unknown.is_empty() {
+        findings.warn(
+            "site",
+            format!("{name} turns away gateways that claim to be {unknown}, whose keys its charter lacks"),
+            "if those sites confirm that they have new keys, give the coordinator the edition that \
+             lists them, as after a restore from an old backup",
+        );
+    }
+    let others = report.sites.iter().filter(|health| !unknown.contains(&health.name));
+    others.for_each(|health| site(name, health, findings));
     if report.ledger_error.is_none() && !report.sites_without_log.is_empty() {
         findings.warn(
             "ledger",
@@ -273,22 +328,6 @@ async fn require_edition(
         ),
     }
     None
-}
-
-/// Takes in the later editions that an analyst's commands would trust, if they change or remove a
-/// coordinator. One that was only added need not run yet. If no coordinator shows any editions, the
-/// checks that follow say why.
-pub(crate) async fn follow_editions(
-    CharterMember { charter, identity, proxy }: &mut CharterMember,
-) {
-    let dialer = Arc::new(TlsDialer::new(identity.clone()).with_proxy(proxy.clone()));
-    let mut analyst = Analyst::new(charter.clone().into(), identity.clone(), dialer);
-    analyst.retry_timeout = Duration::ZERO;
-    if let Ok(Ok(())) = tokio::time::timeout(CHARTER_TIMEOUT, analyst.update_charter()).await
-        && !charter.coordinators.iter().all(|known| analyst.charter().coordinators.contains(known))
-    {
-        *charter = analyst.charter().clone();
-    }
 }
 
 /// Names the sites that have accepted another branch of the charter. A coordinator fails once they

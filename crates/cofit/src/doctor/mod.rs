@@ -6,6 +6,7 @@
 mod addresses;
 mod earlier_import;
 mod earlier_imputation;
+mod editions;
 mod files;
 mod findings;
 mod ledger_copy;
@@ -141,7 +142,7 @@ async fn analyst(config: &Loaded<AnalystConfig>, findings: &mut Findings) -> Opt
     let AnalystConfig { charter, key, proxy } = &config.settings;
     let member = membership("analyst", &config.path(charter), &config.path(key), findings)?;
     let mut member = member.with_proxy(proxy.as_deref());
-    links::follow_editions(&mut member).await;
+    editions::follow(&mut member, findings).await;
     links::coordinators(&member, findings).await;
     Some(())
 }

@@ -83,7 +83,9 @@ impl Replicator<'_> {
             self.start_serving();
         } else {
             let lagging = self.coordinator.replication.summary().lagging;
-            self.coordinator.replication.set_obstacle(format!("{WAITING}; not ready: {lagging}"));
+            let mut obstacle = format!("{WAITING}; not ready: {lagging}");
+            obstacle.extend(self.coordinator.advice_on_keys(&lagging).map(|it| format!(". {it}")));
+            self.coordinator.replication.set_obstacle(obstacle);
         }
         Ok(())
     }
@@ -224,6 +226,10 @@ impl Replicator<'_> {
                  listed. Put back the newest charter, and repeat in it any revocation that only \
                  the present one has"
             )
+        } else if let Some(advice) =
+            self.coordinator.advice_on_keys(missing).filter(|_| !is_skipped)
+        {
+            advice
         } else if is_skipped && is_minority {
             format!(
                 "They are in `skip_witnesses`, so it starts without them after {SKIPPED_SITES_GRACE:?}"

@@ -4,14 +4,16 @@
 //! verified request outlives the edition under which it was checked.
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::{Arc, OnceLock};
 
 use cofit_masking::Identity;
 use cofit_protocol::site::Reply;
 use cofit_protocol::{CharterChain, Coordinator};
-use cofit_transport::{Dial, Live};
+use cofit_transport::{Dial, Live, UnexpectedKey, spawn};
 use tokio::task::JoinSet;
 
+use super::charter_exchange::Exchanger;
 use super::{GatewayState, session};
 use crate::backoff::Backoff;
 use crate::blocking::run_blocking;
@@ -38,10 +40,31 @@ impl Membership {
     /// Takes the endorsements from a coordinator's charter, and keeps the rest as a proposal. That
     /// may be another branch than the one that this site has accepted.
     pub(super) fn consider(&self, shown: CharterChain) {
+        self.recover_from(&shown);
+        self.propose(shown);
+    }
+
+    /// Does the same for a charter that no coordinator vouches for, but proposes only the editions
+    /// that half of the sites have endorsed.
+    pub(super) fn consider_from_anybody(&self, shown: &CharterChain) {
+        let shown = self.charter.get().screen(shown);
+        self.recover_from(&shown);
+        let accepted = self.charter.get();
+        let endorsed = accepted.following_sites(&shown);
+        if endorsed.extends(&accepted) {
+            self.propose(endorsed);
+        }
+    }
+
+    /// Takes the endorsements in `shown`, and the editions that this site had itself accepted.
+    fn recover_from(&self, shown: &CharterChain) {
         let key = self.identity.get().public();
         self.charter.update(|accepted| {
-            accepted.with_endorsements_of(&shown).following_own_endorsement(&shown, key)
+            accepted.with_endorsements_of(shown).following_own_endorsement(shown, key)
         });
+    }
+
+    fn propose(&self, shown: CharterChain) {
         let accepted = self.charter.get();
         if (shown.includes(&accepted) || shown.diverges_from(&accepted))
             && !self.proposed.get().extends(&shown)
@@ -98,13 +121,16 @@ pub(super) async fn serve_coordinators(
     dialer: Arc<dyn Dial>,
 ) -> Infallible {
     let membership = &site.settings.membership;
+    let exchanger = Exchanger { site: site.clone(), dialer };
     loop {
         let (current, cleared) = (site.credentials.newest(), site.clone());
         run_blocking(move || cleared.delete_unneeded_values()).await;
         let mut sessions = JoinSet::new();
         for coordinator in &current.charter.coordinators {
-            sessions.spawn(keep_connected(site.clone(), coordinator.clone(), dialer.clone()));
+            sessions.spawn(keep_connected(exchanger.clone(), coordinator.clone()));
+            sessions.spawn(exchanger.clone().tell_former_address(coordinator.clone()));
         }
+        sessions.spawn(exchanger.clone().tell_custodian());
         let (edition, key) = (current.charter.fingerprint(), current.identity.public());
         tokio::select! {
             biased;
@@ -116,11 +142,31 @@ pub(super) async fn serve_coordinators(
     }
 }
 
-async fn keep_connected(site: Arc<GatewayState>, coordinator: Coordinator, dialer: Arc<dyn Dial>) {
+async fn keep_connected(exchanger: Exchanger, coordinator: Coordinator) {
+    let Exchanger { site, dialer } = &exchanger;
     let mut backoff = Backoff::new(&coordinator.name);
     let mut was_over_budget = false;
+    let mut mending = None;
     loop {
-        let Err(error) = session::serve(&site, &coordinator, &*dialer, &mut was_over_budget).await;
+        let keys = site.settings.membership.charter.get().coordinator_keys(&coordinator);
+        let Err(error) = match dialer.dial_any(&coordinator.address, &keys).await {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                let found = UnexpectedKey::found_in(&error);
+                if mending.as_ref().is_none_or(|(earlier, _)| *earlier != found) {
+                    let task = spawn(exchanger.clone().mend_keys(coordinator.clone(), found));
+                    mending = Some((found, task));
+                }
+                Err(error.into())
+            }
+            Err(error) => {
+                mending = None;
+                Err(error.into())
+            }
+            Ok(link) => {
+                mending = None;
+                session::serve(site, &coordinator, link, &mut was_over_budget).await
+            }
+        };
         backoff.wait(error.to_string()).await;
     }
 }

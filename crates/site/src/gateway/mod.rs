@@ -23,6 +23,7 @@
 mod accepted;
 mod audit;
 mod cache_file;
+mod charter_exchange;
 mod computing;
 mod context_cache;
 mod copy_check;

@@ -14,7 +14,7 @@ use cofit_protocol::site::{
     AnyId, EpochId, FromSite, Job, JobId, Reply, Resumption, ToSite, epoch_context,
 };
 use cofit_protocol::{Coordinator, ScanId};
-use cofit_transport::{AbortOnDrop, Dial, LinkError, MemoryBudget, Reservation, handshake, spawn};
+use cofit_transport::{AbortOnDrop, Link, LinkError, MemoryBudget, Reservation, handshake, spawn};
 use tokio::sync::mpsc;
 
 use super::GatewayState;
@@ -46,17 +46,15 @@ const MAX_PLAN_JOBS: usize = cofit_protocol::room::MAX_DRIVEN_SCANS;
 /// The memory that is reserved for a job's own future, apart from its sums.
 const JOB_OVERHEAD_BYTES: usize = 32 << 10;
 
-/// Connects to `coordinator`, and handles its messages until the link fails.
+/// Handles the messages of `coordinator` until the link fails.
 ///
 /// `was_over_budget` says whether the last link needed too much memory, which the next one reports.
 pub(super) async fn serve(
     site: &Arc<GatewayState>,
     coordinator: &Coordinator,
-    dialer: &dyn Dial,
+    mut link: Link,
     was_over_budget: &mut bool,
 ) -> Result<Infallible, BoxError> {
-    let keys = site.settings.membership.charter.get().coordinator_keys(coordinator);
-    let mut link = dialer.dial_any(&coordinator.address, &keys).await?;
     link.set_budget(&MemoryBudget::new(site.settings.peer_memory_bytes));
     handshake(&mut link, Some(site.charter().root())).await?;
     tracing::info!(coordinator = %coordinator.name, "connected");
@@ -276,15 +274,10 @@ impl CoordinatorSession {
             return Err("the offers are for no epoch that is waiting for them".into());
         };
         let charter = self.sender.site.settings.membership.charter.get();
-        let context = epoch_context(self.sender.site.charter(), &sites);
-        let key_in_use = |(site_index, name)| {
-            let (site, offer): (_, Option<&Offer>) = (charter.site(name)?, offers.get(site_index));
-            let mut retiring = charter.site_keys(site).into_iter().skip(1);
-            let signer =
-                retiring.find(|&key| offer.is_some_and(|offer| offer.is_from(key, context)));
-            Some(signer.unwrap_or(site.key))
-        };
-        let members: Vec<_> = sites.iter().enumerate().filter_map(key_in_use).collect();
+        // A new key counts only with the endorsement that retires the old one. So a coordinator cannot
+        // withhold that, and have both accepted.
+        let key_in_use = |name| charter.site_keys(charter.site(name)?).pop();
+        let members: Vec<_> = sites.iter().filter_map(key_in_use).collect();
         let paired = exchange.pair(site_index, &members, offers).map_err(|e| e.to_string())?;
         self.sender.reply(id, Reply::KeyShares(paired.shares()));
         self.epochs

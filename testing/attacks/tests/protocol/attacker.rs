@@ -186,7 +186,7 @@ impl MaliciousCoordinator {
         for _ in 0..sites {
             let mut link = self.arrivals.recv().await.unwrap();
             handshake(&mut link, Some(self.testbed.charter.root())).await.unwrap();
-            let site = self.testbed.charter.site_with_key(&link.peer).unwrap();
+            let site = self.testbed.charter.site_using(&link.peer).unwrap();
             link.sender.send(&ToSite::Withdrawals(
                 self.withdrawals.entry(site.to_string()).or_default().clone(),
             ));

@@ -1,12 +1,12 @@
-//! Requests that are signed with a key which its analyst has replaced.
+//! Requests and offers that are signed with a key which its member has replaced.
 
 use cofit_core::Digest;
-use cofit_masking::Identity;
+use cofit_masking::{Identity, KeyExchange};
 use cofit_protocol::analyst::{Request, RequestError, Response, ScanControl};
 use cofit_protocol::history::{
     Approval, Basis, HistoryOutcome, HistoryTask, HistoryUpdate, RebuildRequest, Ruling,
 };
-use cofit_protocol::site::ToSite;
+use cofit_protocol::site::{ToSite, epoch_context};
 use cofit_protocol::{
     ControlRequest, LedgerGeneration, LossAcceptance, LossDecision, ScanId, Signed,
 };
@@ -14,7 +14,7 @@ use cofit_protocol::{
 use crate::access::connect;
 use crate::attacker::{MaliciousCoordinator, signed};
 use crate::run;
-use crate::testbed::{SITES, Testbed, identity};
+use crate::testbed::{SITES, Testbed, identity, site_set};
 
 /// Gives the approver a new key, and returns the old one.
 fn rotate(testbed: &mut Testbed) -> Identity {
@@ -124,4 +124,32 @@ fn sites_honour_an_approval_under_a_former_key_only_if_one_of_them_saw_it_in_tim
             assert!(refusal.contains("has been replaced"), "{refusal}");
         });
     }
+}
+
+/// A coordinator that withholds the new key's endorsement must do without the real site.
+#[test]
+fn a_site_never_accepts_both_keys_of_another() {
+    run(None, async {
+        let (mut testbed, keys) = (Testbed::without_admission(), [SITES[5], "next"].map(identity));
+        testbed.amend(|charter| {
+            charter.sites[5].former_keys.push(keys[0].public());
+            charter.sites[5].key = keys[1].public();
+        });
+        let mut endorsed = Box::new((*testbed.charter).clone());
+        endorsed.endorse(&keys[1]);
+        let context = epoch_context(&endorsed, &site_set(&SITES));
+        let mut attacker = MaliciousCoordinator::new(testbed).await;
+        for expected in [[true, false], [false, true]] {
+            for (key, is_accepted) in keys.iter().zip(expected) {
+                let (id, mut offers) = (attacker.next_id(), Vec::new());
+                for site in &SITES[..5] {
+                    offers.push(attacker.offer(site, id, &SITES).await.unwrap());
+                }
+                offers.push(KeyExchange::begin(key, context).1);
+                attacker.send_to(&SITES[..1], &ToSite::Offers(id, offers));
+                assert_eq!(attacker.receive_reply(SITES[0], id).await.is_ok(), is_accepted);
+            }
+            attacker.send_to(&SITES[..1], &ToSite::Charter(endorsed.clone()));
+        }
+    });
 }
