@@ -250,6 +250,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Another scan's export replaces the last copy of rows that no keeper has](export-replaces-rows-that-no-keeper-has.md)
 - [An export through a symbolic link kept the old index and sidecar](export-through-link.md)
 - [The summary corrupted an export to standard output](export-to-standard-output.md)
+- [An extreme covariate value could end a logistic fit too early](extreme-value-hides-maximum.md)
 - [`ledger check` calls the remains of failed commits damage](failed-commits-called-damage.md)
 - [The remains of failed commits were recovered as a damaged entry](failed-commits-recovered.md)
 - [A passing read error was called damage to the ledger](failed-read-called-damage.md)
@@ -757,6 +758,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [After an upgrade and a rebuild, a repeat gave one person's genotypes](upgrade-moves-one-person.md)
 - [A charter of 0.1.0 with two sites did not load](upgrade-of-two-sites.md)
 - [Consents that 0.2.0 had used stayed valid after the upgrade](used-consent-outlives-upgrade.md)
+- [A vast value rounded a covariate's other values, and rows were wrong](vast-value-rounds-the-others.md)
 - [A VCF that is cut between records is imported](vcf-cut-between-records.md)
 - [`verify` accepted a bgzipped file that hid rows from htslib](verify-ignores-bgzf-size.md)
 - [`verify` accepted a Parquet file with a false footer](verify-ignores-parquet-footer.md)

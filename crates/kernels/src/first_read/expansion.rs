@@ -4,6 +4,7 @@ use cofit_regression::linalg::{add_scaled, dot};
 use cofit_regression::{Expansion, ExpansionVectors, GAMMA_TERMS, PHI_TERMS};
 
 use super::ancestry::DosageFit;
+use super::panel::{Operand, Singles};
 use super::planes::{Plane, RANGED_PLANE, ROUNDED_PLANES};
 use super::recipe::Sum;
 use super::scan::ScanColumns;
@@ -14,6 +15,9 @@ const SIGMAS: f64 = 6.0;
 /// What float32's rounding of h may do to the information, as a share of the part that the covariates
 /// explain. It is an allowance of a few units in the last place, and not a proof.
 const FLOAT32_SHARE: f64 = 3e-7;
+/// The most that float32 changes Σ w h², as a share of it. Derived: no term is negative, and each addition
+/// rounds by at most half a unit in the last place.
+const MAX_SUMMING_ERROR: f64 = Singles::STEPS_PER_SUM as f64 * 0.5 * f32::EPSILON as f64;
 const FACTORIALS: [f64; PHI_TERMS] = [1.0, 1.0, 2.0, 6.0, 24.0, 120.0];
 
 /// The scales of one variant's planes.
@@ -164,7 +168,8 @@ impl RowSums {
                 expansion.gamma_sd[part][j] = self.gamma_sd[part][j] / FACTORIALS[j]
             });
         }
-        expansion.phi_slack[2] = 0.5 * FLOAT32_SHARE * dot(gamma[1], gamma[1]);
+        expansion.phi_slack[2] = 0.5
+            * (FLOAT32_SHARE * dot(gamma[1], gamma[1]) + MAX_SUMMING_ERROR * self.values.phi[2]);
         expansion.largest = self.values.largest;
         self.bound_the_rest(scan, gamma[1], expansion);
     }

@@ -261,7 +261,7 @@ pub(super) struct Singles;
 impl Operand for Singles {
     const PRECISION: Precision = Precision::Single;
     type Item = f32;
-    /// A very rare variant's sum can be off by 5e-7 of itself, but its first read is kept only for a tiny β.
+    /// The slack of a row's information is in proportion to this.
     const STEPS_PER_SUM: usize = 32;
 
     #[inline(always)]

@@ -26,7 +26,7 @@ use crate::cohort::{Cohort, Scan, Variant};
 use crate::consortium::{Batch, Consortium};
 use crate::hostile::{RECIPES, Recipe};
 use crate::oracle::{Expected, Oracle};
-use crate::{faint_proxies, far_levels, rounding};
+use crate::{faint_proxies, far_levels, huge_values, rounding};
 
 /// The promised accuracy of BETA and SE.
 const TOLERANCE: f64 = 1e-6;
@@ -40,6 +40,7 @@ const ROUNDING: [(&str, usize, usize); 2] =
 /// The kind whose features depend on the seed.
 const COMBINED: &str = "combined";
 const FAR_LEVELS: &str = "far levels";
+const HUGE_VALUES: &str = "huge values";
 const FAINT_PROXIES: &str = "faint proxies by Firth";
 
 #[derive(Clone, Default)]
@@ -189,6 +190,8 @@ fn draw(kind: &str, seed: u64, [people, variants]: [Option<usize>; 2]) -> Cohort
     }
     if kind == FAR_LEVELS {
         return far_levels::draw(people.unwrap_or(600), variants.unwrap_or(24), rng);
+    } else if kind == HUGE_VALUES {
+        return huge_values::draw(people.unwrap_or(900), variants.unwrap_or(24), rng);
     } else if kind == FAINT_PROXIES {
         return faint_proxies::draw(people.unwrap_or(300), variants.unwrap_or(32), rng);
     }
@@ -202,7 +205,7 @@ fn draw(kind: &str, seed: u64, [people, variants]: [Option<usize>; 2]) -> Cohort
 fn every_row_of_every_kind_is_the_pooled_fit() {
     let wanted = env::var("COFIT_KINDS").unwrap_or_default();
     let kinds = ROUNDING.iter().map(|it| it.0).chain(RECIPES.iter().map(|it| it.0));
-    let kinds = kinds.chain([COMBINED, FAR_LEVELS, FAINT_PROXIES]);
+    let kinds = kinds.chain([COMBINED, FAR_LEVELS, HUGE_VALUES, FAINT_PROXIES]);
     let kinds =
         Vec::from_iter(kinds.filter(|kind| wanted.split('|').any(|text| kind.contains(text))));
     let jobs = kinds.iter().flat_map(|&kind| seeds().map(move |seed| (kind, seed)));
@@ -253,6 +256,30 @@ fn assert_kind_is_right(kind: &str, seeds: &[u64], min_fitted: usize) {
 #[test]
 fn a_site_covariate_that_marks_only_weightless_people_is_fitted() {
     assert_kind_is_right(FAR_LEVELS, &[7, 17, 55], 3456);
+}
+
+/// Newton-Raphson ended too early with the first and last seed, and the shared pass with the second.
+#[test]
+fn a_huge_value_does_not_hide_how_far_the_maximum_is() {
+    assert_kind_is_right(HUGE_VALUES, &[1, 15, 76], 2304);
+}
+
+#[test]
+fn a_value_that_rounds_the_others_away_gives_no_wrong_row() {
+    let mut cohort = draw(HUGE_VALUES, 1, [None; 2]);
+    let scans = std::mem::take(&mut cohort.scans);
+    for (scan, size) in scans.iter().flat_map(|scan| [3e9, 3e11, 1e12, 3e12].map(|it| (scan, it))) {
+        let mut site_covariates = scan.site_covariates.clone();
+        let codes = site_covariates.iter_mut().flatten().filter(|value| value.abs() > 30.0);
+        codes.for_each(|code| *code = size * code.signum());
+        let plain_site_covariates = Some(site_covariates.clone());
+        if !site_covariates.is_empty() {
+            cohort.scans.push(Scan { site_covariates, plain_site_covariates, ..scan.clone() });
+        }
+    }
+    let tally = check(&cohort, HUGE_VALUES);
+    assert!(tally.wrong.is_empty(), "{} rows are wrong, by {}", tally.wrong.len(), tally.worst);
+    assert_eq!(4 * tally.scans_without_model, 3 * cohort.scans.len());
 }
 
 /// Draws a cohort with far levels, and keeps one of its scans.

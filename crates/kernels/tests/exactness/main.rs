@@ -11,6 +11,7 @@ mod faint_proxies;
 mod far_levels;
 mod hard_rows;
 mod hostile;
+mod huge_values;
 mod oracle;
 mod rounding;
 mod same_bits;

@@ -194,6 +194,34 @@ fn every_sum_is_within_its_stated_deviation_and_every_bound_holds() {
     assert!((10..1000).contains(&without_slopes), "{without_slopes}");
 }
 
+/// Each carrier comes first in a sum of float32, on which the other people's terms all round the same way.
+#[test]
+fn a_very_rare_variants_information_is_within_its_slack() {
+    const ALLOWANCE_OF_VERDICT: f64 = 3e-7;
+    let (rng, people) = (&mut Rng::with_seed(1), 40_000);
+    let mut site = Site::new(people, 0, rng);
+    for gap in (2048..8192).step_by(256) {
+        let code = |person: usize| if person.is_multiple_of(gap) { 16_400 } else { rng.u16(1..3) };
+        let codes = (0..people).map(code).collect();
+        site.variants.push(Dosages::Dense { codes, denominator: 16_384 });
+    }
+    let (log_odds, components) = (Some(-1.0), 0);
+    let kind = ScanKind { log_odds, components, has_other_covariates: false, halves_males: false };
+    let (design, chunk) = (site.design(kind, rng), &site.chunks()[0]);
+    let (basis, task) =
+        (SiteBasis::new(&design), first_read((0..site.variants.len() as u32).collect()));
+    let reply = answer(chunk, &PreparedDesign::new(design.clone()), &task);
+    let Partials::Expansions(all) = reply else { panic!() };
+    for (row, dosages) in site.variants.iter().enumerate() {
+        let (expansion, vectors) = all.row(row);
+        let mut h = genotype(&design, dosages, mean_of(row as u32));
+        add_scaled(&mut h, vectors.tangent[0], &basis.columns[0]);
+        let half: f64 = h.iter().zip(&basis.weights).map(|(h, w)| 0.5 * w * h * h).sum();
+        let excess = ((expansion.phi[2] + half).abs() - expansion.phi_slack[2]) / half;
+        assert!(excess <= ALLOWANCE_OF_VERDICT, "{excess:e} in row {row}");
+    }
+}
+
 #[test]
 fn an_early_read_changes_no_bit() {
     let (site, designs) = hard_site(0.002, &mut Rng::with_seed(5));

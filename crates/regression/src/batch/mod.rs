@@ -23,6 +23,7 @@ mod parts;
 mod projection;
 mod rounding;
 mod series;
+mod settling;
 mod voters;
 
 use cofit_core::{

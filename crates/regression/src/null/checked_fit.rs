@@ -10,7 +10,7 @@ use std::borrow::Cow;
 use cofit_core::{Columns, SecureSum};
 
 use super::basis::Basis;
-use super::codes::{FewestCodes, vast_covariates};
+use super::codes::{FewestCodes, MAX_FITTED_RATIO, MIN_VAST_RATIO, vast_covariates};
 use super::leverage::LeverageMoments;
 use super::newton::{self, MAX_SQUARED_LENGTH, Steps};
 use super::null_columns::NullColumns;
@@ -38,12 +38,10 @@ pub(super) async fn fit_logistic(
     }
     *null = unfitted;
     let basis = null.basis.clone();
-    let error = match search_and_fit(null, data, columns, sum).await {
-        Ok(share) => return Ok(share),
-        Err(error) => error,
-    };
-    let covariates = vast_covariates(&basis, data, columns, sum).await;
-    Err(if covariates.is_empty() { error } else { NullFitError::VastValue { covariates } })
+    let fitted = search_and_fit(null, data, columns, sum).await;
+    let max_ratio = if fitted.is_ok() { MAX_FITTED_RATIO } else { MIN_VAST_RATIO };
+    let covariates = vast_covariates(max_ratio, &basis, data, columns, sum).await;
+    if covariates.is_empty() { fitted } else { Err(NullFitError::VastValue { covariates }) }
 }
 
 /// Fits `null` if a search proves that the likelihood has a maximum.

@@ -18,7 +18,10 @@ use super::{AnalysedData, add};
 const MIN_EXTREME_RATIO: f64 = 5e3;
 /// Extreme values are vast if they widen the range this many times. Measured: see
 /// `journal/bugs/coded-people-left-out.md`.
-const MIN_VAST_RATIO: f64 = 1e9;
+pub(super) const MIN_VAST_RATIO: f64 = 1e9;
+/// Beyond this, centring leaves the other values too few digits for a fit in which the extreme ones have lost
+/// their weight. Measured: see `journal/bugs/vast-value-rounds-the-others.md`.
+pub(super) const MAX_FITTED_RATIO: f64 = 1e10;
 
 /// Looks for a result that does without as many of the coded covariates as possible.
 ///
@@ -97,15 +100,17 @@ pub(super) fn has_vast_site_value(columns: &Columns) -> bool {
     site_ratios(columns).any(|ratio| ratio > MIN_VAST_RATIO)
 }
 
-/// Returns the names of the covariates, of either kind, that have a vast value at any site.
+/// Returns the names of the covariates, of either kind, whose range some site's extreme values widen over
+/// `max_ratio` times.
 pub(super) async fn vast_covariates(
+    max_ratio: f64,
     basis: &Basis,
     data: &AnalysedData<'_>,
     columns: &Columns,
     sum: &mut impl SecureSum,
 ) -> Vec<String> {
     let ratios = shared_ratios(basis, data).chain(site_ratios(columns));
-    let mine = ratios.map(|ratio| f64::from(ratio > MIN_VAST_RATIO)).collect();
+    let mine = ratios.map(|ratio| f64::from(ratio > max_ratio)).collect();
     let sites = add(sum, mine).await;
     let names = basis.covariates().map(|place| &columns.covariates[place].name);
     let names = names.chain(columns.site_covariates.iter().map(|covariate| &covariate.name));

@@ -50,8 +50,8 @@ pub enum NullFitError {
     /// The likelihood may have no maximum, and rounding error hides who is separated.
     #[error(
         "the covariate {} has a value that is a billion or more times the spread of its others, so \
-         rounding error hides whose case status follows exactly from the covariates. Transform it, \
-         as with log() or rint(), or declare the value as missing",
+         rounding error hides their differences, or whose case status follows exactly from the \
+         covariates. Transform it, as with log() or rint(), or declare the value as missing",
         .covariates.join(", ")
     )]
     VastValue {

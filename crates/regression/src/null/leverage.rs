@@ -79,6 +79,11 @@ impl LeverageMoments {
         self.longest_row() <= libm::ldexp(1.0, *LENGTH_EXPONENTS.end() + 1)
     }
 
+    /// Returns an upper bound on the length of any sample's covariates of both kinds.
+    pub(crate) fn longest_covariates(&self) -> f64 {
+        libm::hypot(self.longest, self.longest_own)
+    }
+
     /// Returns an upper bound on the length of any sample's whole row. It uses that `kurtosis` is
     /// at least the intercept's part of the leverage.
     pub(crate) fn longest_row(&self) -> f64 {

@@ -38,7 +38,7 @@ pub(super) async fn holds_at_null(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
 ) -> Result<bool, BatchError> {
     let bounds = &context.model.null.leverage;
-    if libm::hypot(bounds.longest, bounds.longest_own) > MAX_ROW_LENGTH {
+    if bounds.longest_covariates() > MAX_ROW_LENGTH {
         return Ok(false);
     }
     let holds_here = holds_at_site(context.model, context.sum.site_count());

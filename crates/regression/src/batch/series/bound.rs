@@ -17,6 +17,10 @@ use crate::{Expansion, GAMMA_TERMS, PHI_TERMS};
 /// A vector's length in the intercept, and in the other columns together.
 pub(super) type Lengths = [Lanes; 2];
 
+/// The most that anybody's log odds may differ between the model's maximum and the true one. The weights
+/// are bounded only along the model's own step, and beyond it they change by at most this share.
+const MAX_UNSEEN_MOVE: f64 = 0.05;
+
 const INVERSE_FACTORIALS: [f64; PHI_TERMS + 1] =
     [1.0, 1.0, 1.0 / 2.0, 1.0 / 6.0, 1.0 / 24.0, 1.0 / 120.0, 1.0 / 720.0];
 
@@ -72,6 +76,19 @@ pub(super) struct GradientError {
 }
 
 impl GradientError {
+    /// Returns whether the true maximum is so near the model's that the bounds hold. The uploads' rounding
+    /// has moved the shared coefficients by at most `wire_noise`.
+    ///
+    /// Somebody with an extreme covariate can have nearly all of its information, and lose it in a step that
+    /// is far shorter than this error.
+    #[inline(always)]
+    pub(super) fn keeps_weights(&self, scan: &Scan, wire_noise: Lanes) -> [bool; LANES] {
+        let distance = self.inverse * self.squares[0].sqrt();
+        let in_shared = distance * scan.sites.sqrt() + wire_noise;
+        let moves = distance * scan.basis.longest + in_shared * scan.null.leverage.longest;
+        moves.0.each(|moved| scan.is_linear || moved < MAX_UNSEEN_MOVE)
+    }
+
     /// Bounds what it does to the gain, the score and the information, given a [`Position::balance`].
     #[inline(always)]
     pub(super) fn effects(&self, balance: Lanes) -> [Lanes; 3] {
@@ -220,6 +237,7 @@ pub(super) fn errors(
         total_change += changed(y, y);
     }
     let inverse = (1.0 / (1.0 - total_change).max(1e-30)).min(growth * drift);
+    let inverse = inverse / (1.0 - curved * MAX_UNSEEN_MOVE);
     let gradient = GradientError { squares: [value, first, second], inverse, largest };
     bounds.iter_mut().zip(gradient.effects(balance)).for_each(|(bound, more)| *bound += more);
 

@@ -70,7 +70,7 @@ pub(super) fn advance(
         series.receive(fits.len(), &sent.units, &mut totals);
         series.load_paths(&block, buffers);
         let maximum = Maximum::new(scan, &block, &series);
-        let wire = sent.units.errors(scan, maximum.t, &series.vectors);
+        let (wire, wire_noise) = sent.units.errors(scan, maximum.t, &series.vectors);
         let budget = Budget::new(scan, &block, &maximum, &wire);
         let first_slopes = series.vectors.first().map(|vector| vector[1]);
         maximum.move_paths(&mut series);
@@ -79,14 +79,19 @@ pub(super) fn advance(
         if scan.columns > 0 && (round == 0 || budget.is_candidate.contains(&true)) {
             rows.load(&block, &buffers.replies);
             let position = maximum.locate(scan, (&block, &rows), &series, round);
-            let mut errors = bound::errors(scan, &rows.scalars, &position).0;
+            let (mut errors, gradient) = bound::errors(scan, &rows.scalars, &position);
+            let wire_noise = Lanes::ZERO.where_else(block.each(|fit| fit.is_aiming), wire_noise);
+            let is_near = gradient.keeps_weights(scan, wire_noise);
             if round > 0 || scan.is_linear {
                 add_unsent(&mut errors, sent, maximum.t, round);
             }
             let is_small =
                 budget.allows(&errors, Lanes::of(&block, |fit| scan.share(fit.is_at_point)));
             vouches = from_fn(|i| {
-                is_small[i] && sent.is_in_range[i] && rows.scalars.drift.0[i] < MAX_DRIFT
+                is_small[i]
+                    && is_near[i]
+                    && sent.is_in_range[i]
+                    && rows.scalars.drift.0[i] < MAX_DRIFT
             });
         }
 

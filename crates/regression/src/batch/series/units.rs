@@ -94,14 +94,14 @@ impl Units {
     }
 
     /// Returns what the rounding of the uploads adds to the errors after a step `t`. `totals` has the
-    /// shared columns' polynomials.
+    /// shared columns' polynomials. Also returns how far it may have moved the shared coefficients.
     #[inline(always)]
     pub(super) fn errors(
         &self,
         scan: &Scan,
         t: Lanes,
         totals: &[[Lanes; PATH_TERMS]],
-    ) -> [Errors; 3] {
+    ) -> ([Errors; 3], Lanes) {
         let half = 0.5 * scan.sites.sqrt();
         let sd: [[Lanes; PATH_TERMS]; 3] = from_fn(
             #[inline(always)]
@@ -126,7 +126,7 @@ impl Units {
             noise[0] * noise[1],
             noise[1].squared() + noise[0] * noise[2],
         ];
-        from_fn(
+        let errors = from_fn(
             #[inline(always)]
             |derivative| {
                 let factors = powers::<GAIN_TERMS>(t, derivative);
@@ -144,7 +144,8 @@ impl Units {
                 let variance = scalars.chain(vectors).map(Lanes::squared).sum();
                 Errors { bound: bounds[derivative], variance }
             },
-        )
+        );
+        (errors, noise[0])
     }
 }
 

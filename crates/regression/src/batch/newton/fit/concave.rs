@@ -16,6 +16,7 @@ use super::super::precision::Outlook;
 use super::super::system::NewtonSystem;
 use super::{NewtonFit, NewtonPhase, last};
 use crate::batch::calls::GenotypeColumn;
+use crate::batch::settling::Settling;
 use crate::linalg::dot;
 use crate::{NullModel, SiteModel};
 
@@ -59,10 +60,10 @@ impl NewtonFit {
         let (beta, se) = (last(&self.best_point), system.se());
         let change = last(&whitened) * se;
         let decrement = system.decrement();
-        let converged = decrement <= self.tolerated_decrement(system);
+        let converged = self.has_converged(null, system);
         let is_within = (beta + change).abs() <= MAX_ML_BETA_OR_SE && se <= MAX_ML_BETA_OR_SE;
-        let too_flat =
-            se > 1.1 * MAX_ML_BETA_OR_SE * libm::exp(MAX_SE_CHANGE_RATE * decrement * se);
+        let rate = (MAX_SE_CHANGE_RATE * se).max(0.5 * null.leverage.longest_covariates());
+        let too_flat = se > 1.1 * MAX_ML_BETA_OR_SE * libm::exp(rate * decrement);
         if converged && (is_within || self.policy.is_approximate() && !too_flat) {
             self.set_step(system, &system.inverse_factor.transposed_times(&whitened));
             return Some(self.maximum(beta + change, se));
@@ -90,12 +91,25 @@ impl NewtonFit {
     }
 
     /// Chooses the next step of the log-F fit. Returns the maximum if the fit has converged.
-    pub(super) fn log_f(&mut self, system: &NewtonSystem) -> Option<Maximum> {
+    pub(super) fn log_f(&mut self, null: &NullModel, system: &NewtonSystem) -> Option<Maximum> {
         let step = system.inverse_factor.squared_times(&system.score);
-        let decrement = system.length_of(&step) + system.local_decrement;
         self.set_step(system, &step);
-        (decrement <= self.tolerated_decrement(system))
+        self.has_converged(null, system)
             .then(|| self.maximum(last(&self.best_point) + last(&step), system.se()))
+    }
+
+    /// Returns whether the present stage of the fit may end at the point of `system`.
+    fn has_converged(&mut self, null: &NullModel, system: &NewtonSystem) -> bool {
+        let decrement = system.decrement();
+        let is_near = decrement <= self.tolerated_decrement(system);
+        if !is_near || self.policy.is_approximate() {
+            self.settling = Settling::default();
+            return is_near;
+        }
+        let longest = null.leverage.longest_covariates();
+        let may_end = self.settling.allows_end(longest, decrement, system.se());
+        self.settling.record(system.se());
+        may_end
     }
 
     /// Returns the largest share of a step that can be worth trying.

@@ -32,6 +32,7 @@ use super::precision::{Outlook, Precision};
 use super::remainder::{EvaluationRequest, RemainderCorrections};
 use super::system::{self, NewtonSystem};
 use crate::batch::calls::GenotypeColumn;
+use crate::batch::settling::{MIN_HIDING_DECREMENT, Settling};
 use crate::fixed_point::{FixedPointLayout, WordCount};
 use crate::linalg::{PackedTriangle, add_scaled};
 use crate::{Evaluation, NewtonPoint, NullModel, SiteModel};
@@ -62,6 +63,7 @@ pub(crate) struct NewtonFit {
     last_gain: u32,
     /// The step from `best_point` to the point being tried.
     step: Vec<f64>,
+    settling: Settling,
     lbfgs: Lbfgs,
     /// While Firth's fit uses Fisher scoring, this site's information matrix from the last round.
     scoring: Option<PackedTriangle>,
@@ -139,6 +141,7 @@ impl NewtonFit {
             best_se: f64::INFINITY,
             last_gain: 0,
             step: start,
+            settling: Settling::default(),
             lbfgs: Lbfgs::default(),
             scoring: Some(PackedTriangle::default()),
             least_decrement: f64::INFINITY,
@@ -256,7 +259,7 @@ impl NewtonFit {
             }
             NewtonPhase::LogF => {
                 self.phase = NewtonPhase::LogF;
-                self.accept(system, 0.0).and_then(|system| self.log_f(&system))
+                self.accept(system, 0.0).and_then(|system| self.log_f(null, &system))
             }
             NewtonPhase::Penalty => {
                 if let Some(fisher) = self.accept(system, 0.5)
@@ -345,6 +348,7 @@ impl NewtonFit {
         let is_too_coarse = system.is_none_or(|system| {
             let at_end = 0.25 * self.tolerated_decrement(system);
             match self.precision {
+                _ if self.settling.is_in_doubt() && system.rounding > MIN_HIDING_DECREMENT => true,
                 Precision::Adaptive if system.rounding > MAX_COARSE_ROUNDING => true,
                 Precision::Adaptive if self.is_firth() => false,
                 Precision::Adaptive => {
@@ -383,6 +387,7 @@ impl NewtonFit {
         else {
             self.step.iter_mut().for_each(|part| *part *= 0.5);
             self.lbfgs.clear();
+            self.settling = Settling::default();
             return None;
         };
         add_scaled(&mut self.best_point, 1.0, &self.step);
