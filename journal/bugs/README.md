@@ -453,6 +453,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A/T and C/G SNPs that are flipped in one of a site's files are used](one-file-on-other-strand.md)
 - [One halved male costs an imputing site all of X](one-male-costs-array-x.md)
 - [Two ordinary scans gave one man's Y chromosome](one-mans-y-chromosome.md)
+- [Two scans differed in one person at the variants that only one batch has](one-person-of-a-batch.md)
 - [One site may have nearly all the analysed people](one-site-has-the-people.md)
 - [One site can supply nearly all of the offsets](one-site-supplies-offsets.md)
 - [A trait of 1 and 2 runs as a quantity](one-two-trait-as-quantity.md)

@@ -9,13 +9,11 @@ The tester's script later stopped showing it, but only because it declared no se
 
 **Cause.** The distance check compared who is analysed, and the scans differ in all the women. Women have no calls on Y.
 
-**Fix.** If a scan tests variants beyond X, each site reads 64 of them to find who has calls on Y. The distance check is then applied again among those people, against the scans that went beyond X too.
-There, a difference at only one or two sites is held too.
+**Fix.** The distance check is applied again among the people who have calls, by [the rule for batches](one-person-of-a-batch.md). There, a difference at only one or two sites is held too.
 
-We first took for Y every variant that a tenth of some site lacks. An outside test defeated that with cohorts of one sex, and with a batch that lacked MT. The first variants after X now decide.
+We first took for Y every variant that a tenth of some site lacks. An outside test defeated that with cohorts of one sex, and with a batch that lacked MT. Then the first variants after X decided, which missed batches.
 A further column in every scan would have changed all fingerprints, and held scans of the autosomes.
 
-**Cost.** Nothing if the list has no Y. Otherwise an admission takes up to five more rounds, and a hold covers the whole scan, which runs at once with `--region 1-22,X`.
-A variant that only one batch has is not treated like this.
+**Cost.** A hold covers the whole scan, which runs at once with `--region 1-22,X`.
 
 **Test.** `test_a_trait_that_one_man_lacks_is_held_only_for_its_rows_on_y`.

@@ -11,7 +11,8 @@ def with_men(folder, is_male=lambda row: row % 2 == 0, sites=5):
     """The list ends with variants that women have too."""
     study = Study(folder, snps(6) + snps(6, "Y", 5_000_000) + snps(9, "MT", 1000), sites, 600)
     male = is_male(study.table.index)
-    for name, lacking in dict(nearly_all=[0], most=range(0, 3000, 4), not_a=range(600)).items():
+    traits = dict(nearly_all=[0], most=range(0, 3000, 4), not_a=range(600))
+    for name, lacking in dict(traits, not_three=[0, 600, 1200]).items():
         study.table[name] = np.where(male, study.normal(), np.nan)
         study.table.loc[lacking, name] = np.nan
     study.table["of_women"] = np.where(male | (study.table.index % 3 == 0), np.nan, study.normal())
@@ -46,9 +47,22 @@ def test_a_trait_that_one_man_lacks_is_held_only_for_its_rows_on_y(policy, tmp_p
         cluster.scan("--pheno", "y")
 
 
-@pytest.mark.parametrize("is_male", [lambda row: row < 2400, lambda row: row % 12 < 11])
-def test_y_is_found_in_cohorts_of_one_sex_or_of_mostly_men(is_male, tmp_path):
-    with Cluster(with_men(tmp_path, is_male, sites=7), tmp_path / "state", SMALL_GROUPS) as cluster:
-        for trait in ("nearly_all", "not_a"):
-            status = cluster.outcome(cluster.submit("--pheno", trait))
-            assert status["state"] == "held" and "chromosome Y" in status["reason"], status
+def assert_held(cluster, trait):
+    status = cluster.outcome(cluster.submit("--pheno", trait))
+    assert status["state"] == "held" and "chromosome Y" in status["reason"], status
+
+
+def test_y_is_found_in_cohorts_of_mostly_men(tmp_path):
+    data = with_men(tmp_path, lambda row: row % 12 < 11, sites=7)
+    with Cluster(data, tmp_path / "state", SMALL_GROUPS) as cluster:
+        for trait in ("nearly_all", "not_a", "not_three"):
+            assert_held(cluster, trait)
+
+
+def test_cohorts_of_one_sex_give_no_row_on_y_that_differs_in_a_few_men(tmp_path):
+    data = with_men(tmp_path, lambda row: row < 2400, sites=7)
+    for trait in ("nearly_all", "not_a"):
+        with Cluster(data, tmp_path / trait, SMALL_GROUPS) as cluster:
+            assert_held(cluster, "not_three")
+            rows = pd.read_csv(cluster.scan("--pheno", trait), sep="\t")
+            assert list(rows.STATUS) == ["OK"] * 6 + ["WITHHELD"] * 6 + ["OK"] * 9

@@ -27,9 +27,11 @@ mod census;
 pub mod checks;
 mod counts;
 mod groups;
+mod missing_calls;
 
 pub use census::{VariantCounts, VariantEligibility, take_census};
 pub use groups::{PrivacyGroupError, check_groups, dominates, form_groups, is_union_of_groups};
+pub use missing_calls::{MIN_PATTERN_PEOPLE, MissingCalls};
 
 use cofit_core::{DisclosureThresholds, SiteName, SiteSet};
 

@@ -2,7 +2,6 @@
 
 use cofit_core::{
     Analysis, Columns, Covariate, Expression, RiskSets, SiteCovariate, SiteSet, SiteValues,
-    VariantIndex,
 };
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -140,14 +139,6 @@ pub struct ScanDefinition {
     pub sites: SiteSet,
 }
 
-/// The people who have calls on chromosome Y, and who alone are in its rows.
-pub struct CalledOnY {
-    /// The first variant after X. A scan that tests none from there on has no row on Y.
-    pub start: VariantIndex,
-    /// Whether each person has such calls.
-    pub people: Vec<bool>,
-}
-
 /// Computes columns from a site's present files. Every vector has one entry for each person.
 pub trait ColumnSource: Sync {
     /// Returns an id for each person, which is unique within the site.
@@ -173,8 +164,8 @@ pub trait ColumnSource: Sync {
         None
     }
 
-    /// Returns who has calls on Y, if the job may need that. Either all sites return `None`, or none does.
-    fn called_on_y(&self) -> Option<&CalledOnY> {
+    /// Returns the patterns of missing calls, if the job may need them. Either all sites return `None`, or none does.
+    fn missing_calls(&self) -> Option<&crate::MissingCalls> {
         None
     }
 

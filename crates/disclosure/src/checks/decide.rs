@@ -231,10 +231,11 @@ impl Decider<'_> {
             None => Err(NoVoters::TooClose(closeness)),
         };
         let confirm = |voters| {
-            let further =
-                [(&distances.further, Closeness::Near), (&distances.on_y, Closeness::NearOnY)];
-            let mut results =
-                further.into_iter().filter_map(|(all, how)| Some((all.get(&column)?, how)));
+            let further = distances.further.get(&column).map(|it| (it, Closeness::Near));
+            let among_called = distances.among_called.iter().filter(|it| it.0 == column);
+            let mut results = further
+                .into_iter()
+                .chain(among_called.map(|it| (&it.1, Closeness::NearAmongCalled)));
             let failed = results.find(|(result, _)| self.votes_in(result).is_none());
             failed.map_or(Ok(Some(voters)), |(result, closeness)| fail(result, closeness))
         };

@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use cofit_core::{Analysis, Digest, SecureSum, SiteSet};
 use rayon::prelude::*;
 
-use super::column::{CalledOnY, Column, ColumnSource, ColumnSpec, Role, ScanDefinition};
+use super::column::{Column, ColumnSource, ColumnSpec, Role, ScanDefinition};
 use super::digest::{ColumnDigest, Digester, Digests, Pseudonym, analysed_of};
 use super::distance::{Scale, Scope};
 use super::history::{History, HistoryError, Known, Values, View};
@@ -335,9 +335,9 @@ impl<'a> Evaluator<'a> {
         self.source.analysis(&scan.recipe)
     }
 
-    /// Returns who has calls on Y, if the job needs that.
-    pub(crate) fn called_on_y(&self) -> Option<&CalledOnY> {
-        self.source.called_on_y()
+    /// Returns the patterns of missing calls, if the job needs them.
+    pub(crate) fn missing_calls(&self) -> Option<&crate::MissingCalls> {
+        self.source.missing_calls()
     }
 
     /// Returns the columns to which the policy applies the distance check.

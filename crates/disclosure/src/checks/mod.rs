@@ -33,7 +33,7 @@ mod versions;
 
 pub use admit::{Admissions, admit};
 pub use approval::{ApprovedHold, Check, Finding};
-pub use column::{CalledOnY, Column, ColumnSource, Role, ScanDefinition, checked_columns};
+pub use column::{Column, ColumnSource, Role, ScanDefinition, checked_columns};
 pub use evaluate::MAX_SCANS_AT_ONCE;
 pub use freeze::{FreezeVerdict, GenotypeDigests, accept_freeze};
 pub use history::{History, HistoryError, HistoryRecord, agree, fingerprint};

@@ -89,8 +89,25 @@ impl TestedVariants {
         Self { list: self.list, ranges: ranges.collect() }
     }
 
+    /// Returns whether any of the ascending `variants` is among these.
+    pub(crate) fn has_any(&self, variants: &[VariantIndex]) -> bool {
+        self.ranges.iter().any(|range| {
+            let first = variants.get(variants.partition_point(|&it| it < range.start));
+            first.is_some_and(|&first| first < range.end)
+        })
+    }
+
+    /// Says for each variant, up to the last one of the `scans`, whether any of them tests it.
+    pub(crate) fn flags_of_union(scans: &[&Self]) -> Vec<bool> {
+        let mut flags = vec![false; scans.iter().map(|it| it.end()).max().unwrap_or(0) as usize];
+        for range in scans.iter().flat_map(|it| &it.ranges) {
+            flags[range.start as usize..range.end as usize].fill(true);
+        }
+        flags
+    }
+
     /// Returns the index that follows the last of these variants.
-    pub(crate) fn end(&self) -> VariantIndex {
+    fn end(&self) -> VariantIndex {
         self.ranges.last().map_or(0, |last| last.end)
     }
 
@@ -135,9 +152,12 @@ impl Extent {
             || other.is_some_and(|it| self.includes(it) || self.includes(&one.shared_with(it)))
     }
 
-    /// Returns whether the scan tested a variant from `start` on, if it had the list of `variants`.
-    pub(crate) fn reaches(&self, start: VariantIndex, variants: &TestedVariants) -> Option<bool> {
-        (self.longest.list == variants.list).then_some(self.end > start)
+    /// Returns whether the scan is known to have tested none of these ascending `variants` of the list of `other`.
+    pub(crate) fn lacks(&self, variants: &[VariantIndex], other: &TestedVariants) -> bool {
+        let is_complete = self.longest.ranges.len() < MAX_EXTENT_RANGES;
+        self.longest.list == other.list
+            && (variants.first() >= Some(&self.end)
+                || is_complete && !self.longest.has_any(variants))
     }
 }
 

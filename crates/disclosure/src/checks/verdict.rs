@@ -190,8 +190,8 @@ pub enum Cause {
 pub enum Closeness {
     /// It is close to earlier columns.
     Near,
-    /// It is so only among the people who have calls on Y.
-    NearOnY,
+    /// It is so only among the people who have calls at some variants.
+    NearAmongCalled,
     /// A site has lost this earlier set of people.
     Unknown(Box<Earlier>),
     /// This earlier trait had polygenic offsets too, and a site's genotypes have changed since.
@@ -381,14 +381,17 @@ impl fmt::Display for Hold {
                     describe_all(column, *role, others),
                 )
             }
-            Cause::Distance { column, role, others, closeness: Closeness::NearOnY } => write!(
-                f,
-                "{}{} differs from everyone or from earlier scans in only a few men, or in those of one \
-                 or two sites, so the rows on \
-                 chromosome Y could expose them. Limit the scan to the autosomes and X with --region, or {APPROVE}",
-                Check::Distance.heading(),
-                describe_all(column, *role, others),
-            ),
+            Cause::Distance { column, role, others, closeness: Closeness::NearAmongCalled } => {
+                write!(
+                    f,
+                    "{}{} differs from everyone or from earlier scans in only a few people, or at one or two \
+                 sites, at variants that only some people have, such as those of chromosome Y or of one \
+                 batch, so those rows could expose them. Leave such variants out, as --region 1-22,X does \
+                 for Y, or {APPROVE}",
+                    Check::Distance.heading(),
+                    describe_all(column, *role, others),
+                )
+            }
             Cause::Distance { column, role, others, closeness: Closeness::Near } => write!(
                 f,
                 "{}{} is carried by too few people, or differs in too few from a combination of \

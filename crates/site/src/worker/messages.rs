@@ -183,6 +183,8 @@ pub enum ChunkQuery {
     Palindromes(Digest),
     /// Asks about the dosages of some variants in this chunk and in others.
     Matrix(MatrixQuery),
+    /// Asks for the patterns of missing calls in the chunk.
+    MissingCalls,
 }
 
 /// A worker's first message, which says what it can do.
@@ -236,6 +238,8 @@ pub enum TaskOutput {
     Palindromes(Option<Vec<u8>>),
     /// The answer to [`ChunkQuery::Matrix`].
     Matrix(MatrixAnswer),
+    /// The answer to [`ChunkQuery::MissingCalls`].
+    MissingCalls(cofit_disclosure::MissingCalls),
 }
 
 /// Returns how many full-sized requests a worker may have in flight: for each thread one to compute

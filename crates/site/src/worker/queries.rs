@@ -1,6 +1,7 @@
 //! Answers the queries about a chunk's genotypes that need no design.
 
 use cofit_core::Genotype;
+use cofit_disclosure::{MIN_PATTERN_PEOPLE, MissingCalls};
 use cofit_genotypes::{Dosages, VariantSummary};
 use cofit_kernels::limit_carriers;
 use cofit_qc::{MIN_STRAND_CALLS, Survey};
@@ -13,7 +14,10 @@ use crate::BoxError;
 impl ChunkQuery {
     /// Returns whether the query decodes a whole chunk, and so takes one of the worker's threads.
     pub(super) fn computes(&self) -> bool {
-        matches!(self, Self::Summary { .. } | Self::Survey(..) | Self::Matrix(_))
+        matches!(
+            self,
+            Self::Summary { .. } | Self::Survey(..) | Self::Matrix(_) | Self::MissingCalls
+        )
     }
 
     /// Answers the query. This blocks the thread.
@@ -38,6 +42,7 @@ impl ChunkQuery {
                 TaskOutput::Survey(Survey::of_chunk(&records, &layout, among.as_deref())?)
             }
             Self::Matrix(query) => TaskOutput::Matrix(query.answer(source)?),
+            Self::MissingCalls => TaskOutput::MissingCalls(missing_calls(source, chunk)?),
             Self::Dosages(variant) => {
                 let (mut decoded, mut dosages) = (Dosages::default(), Vec::new());
                 source.read(chunk, &[variant])?.decode(variant, &mut decoded)?;
@@ -46,6 +51,27 @@ impl ChunkQuery {
             }
         })
     }
+}
+
+/// Answers [`ChunkQuery::MissingCalls`]. It reads only the records of variants that some people lack.
+fn missing_calls(source: &ChunkSource, chunk: PinnedChunk) -> Result<MissingCalls, BoxError> {
+    let (table, mut found, mut partial) =
+        (source.read(chunk, &[])?, MissingCalls::default(), Vec::new());
+    for (variant, summary) in source.variants_of(chunk).into_iter().zip(table.summary()) {
+        if !summary.present || summary.missing == table.sample_count() {
+            found.add_absent(variant);
+        } else if summary.missing >= MIN_PATTERN_PEOPLE {
+            partial.push(variant);
+        }
+    }
+    let records = source.read(chunk, &partial)?;
+    let (mut decoded, mut dosages) = (Dosages::default(), Vec::new());
+    for variant in partial {
+        records.decode(variant, &mut decoded)?;
+        decoded.to_f64(&mut dosages);
+        found.add_variant(variant, &dosages);
+    }
+    Ok(found)
 }
 
 /// Answers [`ChunkQuery::Summary`]. A chunk's table does not say how much the dosages vary, so this

@@ -10,6 +10,7 @@
 //! Traits and covariates that get no votes are tested in [`combinations`].
 
 mod ballot;
+mod called;
 pub(crate) mod combinations;
 mod factor;
 mod people;
@@ -19,7 +20,6 @@ mod risk_sets;
 mod same_people;
 mod span;
 mod widened;
-mod y_chromosome;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -116,8 +116,8 @@ pub(crate) struct Distances {
     results: Vec<Distance>,
     /// The index of each column's result. Equal columns of one job share the result of the first.
     indices: BTreeMap<usize, usize>,
-    /// The results among the people who have calls on Y, for the columns that need one.
-    pub(crate) on_y: BTreeMap<usize, Distance>,
+    /// The results among the people who have calls, each with its column.
+    pub(crate) among_called: Vec<(usize, Distance)>,
     /// The results of the repeats that have [further variants](widened), and those of new sets against
     /// the people who were scanned before an edit.
     pub(crate) further: BTreeMap<usize, Distance>,
@@ -152,10 +152,7 @@ impl Distances {
         let (tested, indices) = choose_tested(job, pairs, &columns);
         let is_set = |&column: &usize| job.columns[column].spec.role == Role::Analysed;
         let sets = Vec::from_iter(columns.iter().copied().filter(is_set));
-        let on_y = match evaluator.called_on_y() {
-            Some(y) => y_chromosome::sum(job, pairs, &sets, y, evaluator, values, sum).await?,
-            None => BTreeMap::new(),
-        };
+        let among_called = called::sum(job, pairs, &sets, evaluator, values, sum).await?;
         let mut further = widened::sum(job, pairs, &sets, evaluator, values, sum).await?;
         if pairs.changes.has_edited_sets {
             let is_new = |&at: &usize| job.columns[at].scan.is_some() && !is_repeat(job, pairs, at);
@@ -170,7 +167,7 @@ impl Distances {
         if !job.is_strict() {
             let results =
                 people::sum(job, pairs, Comparison::new(&sets, &tested), evaluator, values, sum);
-            return Ok(Self { results: results.await?, indices, on_y, further });
+            return Ok(Self { results: results.await?, indices, among_called, further });
         }
         let mut results = Self::vote(job, pairs, &columns, &tested, evaluator, values, sum).await?;
         let is_changed = |&column: &usize| {
@@ -188,7 +185,7 @@ impl Distances {
                 results[indices[&column]] = counted;
             }
         }
-        Ok(Self { results, indices, on_y, further })
+        Ok(Self { results, indices, among_called, further })
     }
 
     /// Has the sites vote on the `tested` ones of these `columns`, in at most four rounds.

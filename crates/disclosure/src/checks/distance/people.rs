@@ -108,12 +108,20 @@ pub(super) async fn sum(
         }
     }
     sets.terms.iter().for_each(|&term| counts.push(sets.is_lost(term).into()));
+    let first_holders = 2 * candidates.iter().flatten().count() + sets.terms.len();
+    for (&column, candidates) in tested.iter().zip(&candidates) {
+        let flags = candidates.iter().filter_map(|terms| sets.is_differing_holder(column, terms));
+        flags.for_each(|flag| counts.push(flag.into()));
+    }
     let totals = counts.sum(sum).await;
+    let mut holders = (first_holders..).map(|at| totals.get(at));
+    let mut has_rows = || sets.span.among.is_none() || holders.next() >= Some(MIN_SITES);
     let mut fields = (0..).map(|index| [0, 1].map(|field| totals.get(2 * index + field)));
     let mut losses = sets.terms.iter().zip(2 * candidates.iter().flatten().count()..);
     let results = tested.iter().zip(candidates);
-    let results =
-        results.map(|(&column, all)| sets.judge(column, all.into_iter().zip(&mut fields)));
+    let results = results.map(|(&column, all)| {
+        sets.judge(column, all.into_iter().zip(&mut fields).filter(|_| has_rows()))
+    });
     let mut results = Vec::from_iter(results);
     if let Some((&lost, _)) = losses.find(|&(_, at)| totals.get(at) > 0) {
         let far = count_sites(tested.iter().map(|&it| sets.is_far_here(it)).collect(), sum).await;
@@ -158,6 +166,20 @@ impl<'a> Sets<'a> {
 
     fn is_lost(&self, term: Target) -> bool {
         self.digest(term).is_some_and(|digest| self.span.lost.contains(&digest))
+    }
+
+    /// Returns whether this site has calls at the compared variants, and may differ from `terms` among
+    /// everyone. It returns `None` unless the comparison is of some variants only.
+    ///
+    /// Without three such sites, [the pair check](crate::checks::differences) withholds those rows. It does
+    /// not see combinations.
+    fn is_differing_holder(&self, column: usize, terms: &Combination) -> Option<bool> {
+        let has_calls = self.span.among.as_ref()?.iter().any(|&byte| byte != 0);
+        let differs = |term| self.digest(term) != self.digest(Target::Column(column));
+        Some(match terms[..] {
+            [(term, 1)] => has_calls && differs(term),
+            _ => has_calls,
+        })
     }
 
     /// Returns whether this site has all earlier sets, and finds no combination of them near a column.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cofit_core::defence::Defence;
 use cofit_core::format::Stored;
-use cofit_core::{Digest, SecureSum, SiteSet, in_lockstep};
+use cofit_core::{CHUNK_VARIANTS, Digest, SecureSum, SiteSet, in_lockstep};
 use cofit_disclosure::checks::{
     self, Cause, CheckVerdict, History, Hold, ScanDefinition, Submission,
 };
@@ -16,7 +16,7 @@ use super::earlier_plans::EarlierPlans;
 use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
 use super::near_duplicates::{self, Among, Comparisons};
 use super::recipe::{self, ColumnPermission, Rejection};
-use super::{DeclineReason, VerifiedScan, frozen_genotypes, registered};
+use super::{DeclineReason, VerifiedScan, frozen_genotypes, missing_calls, registered};
 use crate::ConsentRequest;
 
 const NEEDS_CARRYING_OVER: &str = "the history of scans is from an earlier release of cofit, and \
@@ -61,6 +61,12 @@ pub(super) async fn decide(
         [alone] => alone.earlier_plans.read_data(site, manifest, alone.scan, &alone.sites).await?.0,
         _ => SiteData::read(site, manifest)?,
     };
+    let is_tested = |chunk: &u32| {
+        let variants = chunk * CHUNK_VARIANTS..(chunk + 1) * CHUNK_VARIANTS;
+        scans.iter().any(|scan| scan.request.variants.overlaps(&variants))
+    };
+    let tested = (0..data.manifest.chunks().len() as u32).filter(is_tested);
+    data.missing_calls = Some(missing_calls::find(site, &data.manifest, tested).await?);
 
     let is_used = |name: &String| {
         scans.iter().any(|scan| registered::is_covariate_of(&scan.request.analysis, name))
@@ -93,8 +99,6 @@ pub(super) async fn decide(
         data.fetch_genotypes(site, &checked.recipe).await?;
         submissions.insert(place, submission(run, applicant, checked));
     }
-    let submitted = Vec::from_iter(submissions.keys().map(|&place| applicants[place].scan));
-    data.called_on_y = super::y_calls::called_on_y(site, &data.manifest, &submitted, sum).await?;
     // The lock is taken only once every site has read its files. The rounds so far show that for all
     // but dosages and consents.
     let has_read_more = |it: &VerifiedCandidate| {

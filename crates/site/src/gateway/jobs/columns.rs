@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use cofit_core::format::Stored;
 use cofit_core::{Analysis, Columns, Covariate, Digest, Expression, NamedVariant, VariantIndex};
-use cofit_disclosure::checks::{CalledOnY, Column, ColumnSource, Role, checked_columns};
+use cofit_disclosure::MissingCalls;
+use cofit_disclosure::checks::{Column, ColumnSource, Role, checked_columns};
 use cofit_phenotypes::columns_with_site_pcs;
 use cofit_protocol::history::Recipe;
 use cofit_protocol::{OnSiteLoss, SeparatedFit};
@@ -29,7 +30,7 @@ pub(super) struct SiteData {
     dosages: BTreeMap<VariantIndex, Vec<f64>>,
     /// The principal components of all who have not withdrawn, if they have been fetched.
     site_pcs: Option<SitePcs>,
-    pub called_on_y: Option<CalledOnY>,
+    pub missing_calls: Option<MissingCalls>,
 }
 
 impl SiteData {
@@ -73,7 +74,7 @@ impl SiteData {
             registered,
             dosages: BTreeMap::new(),
             site_pcs: None,
-            called_on_y: None,
+            missing_calls: None,
         }
     }
 
@@ -273,8 +274,8 @@ impl ColumnSource for SiteData {
         Some(Recipe::from_stored(recipe).ok()?.model.analysis().clone())
     }
 
-    fn called_on_y(&self) -> Option<&CalledOnY> {
-        self.called_on_y.as_ref()
+    fn missing_calls(&self) -> Option<&MissingCalls> {
+        self.missing_calls.as_ref()
     }
 
     fn registered(&self, name: &str, role: Role) -> Result<Vec<f64>, String> {

@@ -156,6 +156,9 @@ async fn take(
     if request.body.layout.autosomes.end > manifest.variants {
         return Err("the request misstates where the autosomes are in its list".into());
     }
+    if site.charter().rules.policy.has_checks() {
+        super::missing_calls::find(site, &manifest, 0..manifest.chunks().len() as u32).await?;
+    }
     let sample_count = manifest.samples.len() as u32;
     let counts = |VariantSummary { present, carriers, missing }| VariantCounts {
         // A site with no calls at a variant adds nothing to its sums, so it cannot hide another

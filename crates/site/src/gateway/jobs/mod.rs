@@ -16,6 +16,7 @@ mod first_choice;
 mod freeze;
 mod heterogeneity;
 mod history;
+mod missing_calls;
 mod model;
 mod near_duplicates;
 mod notices;
@@ -30,7 +31,6 @@ mod site_job;
 mod site_pcs;
 mod strand;
 mod traits;
-mod y_calls;
 
 use std::sync::Arc;
 

@@ -25,6 +25,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use cofit_core::{CHUNK_VARIANTS, ChromosomeLayout, Digest, VariantIndex};
+use cofit_disclosure::MissingCalls;
 use cofit_genotypes::VariantSummary;
 use cofit_protocol::Selection;
 use cofit_protocol::room::Room;
@@ -333,6 +334,16 @@ impl WorkerPool {
             }
         }
         frequencies
+    }
+
+    /// Returns the patterns of missing calls in each of these `chunks`.
+    pub(super) async fn missing_calls(&self, chunks: &[PinnedChunk]) -> Vec<MissingCalls> {
+        let tasks = chunks.iter().map(|&it| (it, TaskKind::Describe(ChunkQuery::MissingCalls)));
+        let outputs = self.submit(self.next_serial(), tasks.collect()).await;
+        Vec::from_iter(outputs.into_iter().map(|output| match output {
+            TaskOutput::MissingCalls(found) => found,
+            _ => unreachable!("the scheduler checks every output against its task"),
+        }))
     }
 
     /// Asks one worker which variants are A/T or C/G SNPs: see [`TaskOutput::Palindromes`].

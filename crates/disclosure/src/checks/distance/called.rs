@@ -1,0 +1,149 @@
+//! Applies the check of [who is analysed](super::people) again, to the people who have calls.
+//!
+//! Two scans that differ in all women and one man differ on Y in that man alone. The same holds for the
+//! variants that only one batch has. So the sites tell each other which variants have the same
+//! [pattern of missing calls](crate::MissingCalls). Those that agree in that at every site are a *class*,
+//! and the check is repeated for each, under either policy.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{BufReader, Read};
+
+use cofit_core::{SecureSum, VariantIndex, in_lockstep};
+use serde_bytes::ByteBuf;
+
+use super::people::{self, Comparison};
+use super::{Distance, has_other_people};
+use crate::checks::TestedVariants;
+use crate::checks::column::Role;
+use crate::checks::evaluate::Evaluator;
+use crate::checks::history::{HistoryError, Values, pack};
+use crate::checks::job::{CheckJob, Target};
+use crate::checks::messages::gather;
+use crate::checks::pair::Pairs;
+use crate::counts::count_sites;
+use crate::{MIN_SITES, MissingCalls};
+
+/// Beyond this many of the largest classes, one is tested only if it has a pattern that no larger one has.
+const MAX_FULLY_TESTED_CLASSES: usize = 64;
+
+// A site's code for a variant is one of the first two, or `FIRST_PATTERN` plus the place of its pattern.
+const ALL_CALLED: u8 = 0;
+const NONE_CALLED: u8 = 1;
+const FIRST_PATTERN: u8 = 2;
+
+/// Each site's code for the variants of a class, and those variants in ascending order.
+type Class = (Vec<u8>, Vec<VariantIndex>);
+
+/// Returns a result for each class of those `sets` of the job that have not passed at their variants before.
+/// It takes one round if no site has a pattern or lacks a variant.
+pub(super) async fn sum(
+    job: &CheckJob<'_>,
+    pairs: &Pairs,
+    sets: &[usize],
+    evaluator: &Evaluator<'_>,
+    values: &Values<'_>,
+    sum: &mut impl SecureSum,
+) -> Result<Vec<(usize, Distance)>, HistoryError> {
+    let Some(missing) = evaluator.missing_calls() else { return Ok(Vec::new()) };
+    let variants = |column| job.scan_of(column).map(|scan| &scan.submission.variants);
+    let mut new = Vec::from_iter(sets.iter().filter_map(|&it| Some((it, variants(it)?))));
+    let passed = new.iter().map(|&(column, own)| has_passed(job, pairs, column, own));
+    let flags = [missing.patterns().next().is_some() || !missing.absent.is_empty()]
+        .into_iter()
+        .chain(passed);
+    let mut totals = count_sites(flags.collect(), sum).await.into_iter();
+    let has_patterns = totals.next() > Some(0);
+    new.retain(|_| has_patterns && totals.next() == Some(0));
+    let Some(&(_, list)) = new.first() else { return Ok(Vec::new()) };
+
+    let classes = find_classes(missing, &Vec::from_iter(new.iter().map(|it| it.1)), sum).await?;
+    let (entries, new) = (&job.view.entries, &new);
+    let results = in_lockstep(classes, sum, |(codes, members), mut sum| async move {
+        let has_rows = |own: &TestedVariants| own.has_any(&members);
+        let columns = sets.iter().copied().filter(|&it| variants(it).is_none_or(has_rows));
+        let columns = Vec::from_iter(columns);
+        let tested = Vec::from_iter(new.iter().map(|it| it.0).filter(|it| columns.contains(it)));
+        let had_none = |&at: &usize| entries[at].extent.is_some_and(|it| it.lacks(&members, list));
+        let code = codes[sum.site_index()];
+        let place = code.checked_sub(FIRST_PATTERN);
+        let pattern = place.and_then(|place| missing.patterns().nth(place.into()));
+        let is_called = |person| pattern.map_or(code == ALL_CALLED, |it| it.is_called(person));
+        let comparison = Comparison {
+            among: Some(pack((0..values.people).map(is_called)).into()),
+            unrelated: (0..entries.len()).filter(had_none).collect(),
+            ..Comparison::new(&columns, &tested)
+        };
+        let results = people::sum(job, pairs, comparison, evaluator, values, &mut sum).await?;
+        Ok(tested.into_iter().zip(results))
+    });
+    let results: Result<Vec<_>, HistoryError> = results.await.into_iter().collect();
+    Ok(results?.into_iter().flatten().collect())
+}
+
+/// Returns whether this site knows that a column's people have passed the check at all these `variants`.
+/// The set of everyone needs no check, since all others are compared with it.
+fn has_passed(job: &CheckJob, pairs: &Pairs, column: usize, variants: &TestedVariants) -> bool {
+    pairs.notable_targets(column).any(|target| {
+        let known = match target {
+            _ if pairs.pair(column, target).differs > 0 => return false,
+            Target::Zero => return true,
+            Target::Column(at) => return job.scan_of(at).is_none(),
+            Target::Entry(at) => &job.view.entries[at],
+        };
+        known.entry.spec.role == Role::Analysed
+            && known.voters().is_some()
+            && (known.scan().is_none() || known.extent.is_some_and(|it| it.includes(variants)))
+            && !has_other_people(job, pairs, column, target)
+    })
+}
+
+/// Returns the classes to test, among the variants of these `scans` that some people lack.
+async fn find_classes(
+    missing: &MissingCalls,
+    scans: &[&TestedVariants],
+    sum: &mut impl SecureSum,
+) -> Result<Vec<Class>, HistoryError> {
+    let is_tested = TestedVariants::flags_of_union(scans);
+    let mut mine = vec![ALL_CALLED; is_tested.len()];
+    let lists = [&missing.absent].into_iter().chain(missing.patterns().map(|it| &it.variants));
+    for (variants, code) in lists.zip(NONE_CALLED..) {
+        let tested = variants.iter().filter(|&&it| is_tested.get(it as usize) == Some(&true));
+        tested.for_each(|&variant| mine[variant as usize] = code);
+    }
+    let mine = zstd::encode_all(&mine[..], 1).expect("memory does not fail to be written");
+    let all = gather(ByteBuf::from(mine), sum).await?;
+    let classes = classify(&all, is_tested.len() as VariantIndex).ok_or(HistoryError::Peer)?;
+
+    let (mut classes, mut seen, mut count) = (Vec::from_iter(classes), BTreeSet::new(), 0);
+    classes.sort_by_key(|(_, members)| Reverse(members.len()));
+    classes.retain(|(codes, _)| {
+        let known = seen.len();
+        seen.extend(codes.iter().copied().enumerate());
+        count += 1;
+        count <= MAX_FULLY_TESTED_CLASSES || seen.len() > known
+    });
+    Ok(classes)
+}
+
+/// Groups this many `variants` by the sites' `compressed` codes.
+fn classify(
+    compressed: &[ByteBuf],
+    variants: VariantIndex,
+) -> Option<BTreeMap<Vec<u8>, Vec<VariantIndex>>> {
+    let mut readers = Vec::new();
+    for bytes in compressed {
+        readers.push(BufReader::new(zstd::Decoder::new(&bytes[..]).ok()?).bytes());
+    }
+    let (mut classes, mut codes) = (BTreeMap::<_, Vec<_>>::new(), vec![0; readers.len()]);
+    for variant in 0..variants {
+        for (code, reader) in codes.iter_mut().zip(&mut readers) {
+            *code = reader.next()?.ok()?;
+        }
+        let holders = codes.iter().filter(|&&code| code != NONE_CALLED).count();
+        if holders >= MIN_SITES && codes.iter().any(|&code| code != ALL_CALLED) {
+            classes.entry(codes.clone()).or_default().push(variant);
+        }
+    }
+    Some(classes)
+}

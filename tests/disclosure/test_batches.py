@@ -1,0 +1,55 @@
+"""Two scans may not differ in a few people at the variants that only one batch has."""
+
+import numpy as np
+import pytest
+from e2e.cluster import SMALL_GROUPS, Cluster
+from known_issues.study import Study, snps
+
+ROW = np.arange(3000)
+
+
+def with_batches(folder, sites="abcde", chance=0.0):
+    """At `sites`, odd people lack a third of chromosome 2, and even people another third."""
+    study = Study(folder, snps(10) + snps(30, "2"), people=600)
+    has_batches = study.at(sites)
+    for place, dosages in enumerate(study.dosages.values()):
+        dosages[has_batches & (place >= 10) & (ROW % 2 == place % 3)] = np.nan
+        dosages[study.random.random(len(ROW)) < chance] = np.nan
+    lacking = dict(
+        even=has_batches & (ROW % 2 == 1) | (ROW == 0),
+        odd=has_batches & (ROW % 4 == 0) | (ROW == 2999),
+        most=ROW % 7 == 0,
+    )
+    for name, people in lacking.items():
+        study.table[name] = np.where(people, np.nan, study.normal())
+    return study.write()
+
+
+def assert_held(cluster, trait):
+    status = cluster.outcome(scan := cluster.submit("--pheno", trait))
+    assert status["state"] == "held" and "one batch" in status["reason"], status
+    return scan
+
+
+@pytest.mark.parametrize(("sites", "chance"), [("abcde", 0.0), ("abc", 0.02)])
+def test_two_scans_do_not_differ_in_one_person_of_a_batch(sites, chance, tmp_path):
+    data = with_batches(tmp_path, sites, chance)
+    with Cluster(data, tmp_path / "state", SMALL_GROUPS) as cluster:
+        cluster.scan("--pheno", "y")
+        cluster.scan("--pheno", "most")
+        cluster.scan("--pheno", "even", "--region", "1")
+        assert_held(cluster, "odd")
+        cluster.approve(held := assert_held(cluster, "even"))
+        cluster.wait(held)
+        for trait in ("y", "most", "even"):
+            cluster.scan("--pheno", trait)
+
+
+def test_sites_that_have_lost_their_patterns_find_them_again(tmp_path):
+    with Cluster(with_batches(tmp_path), tmp_path / "state", SMALL_GROUPS) as cluster:
+        saved = list(cluster.state.rglob("missing-calls"))
+        assert len(saved) == 5
+        for path in saved:
+            path.write_bytes(b"")
+        cluster.scan("--pheno", "y", "--region", "1")
+        assert_held(cluster, "even")
