@@ -36,7 +36,7 @@ The first [has since been closed](closing-leaks.md) without it. The third would 
 
 ## Smaller faults
 
-- A variant that its plan refuses for its carrying sites still counts as an earlier one, so it and its near copy can both be refused.
+- A variant that its plan refuses for its carrying sites counted as an earlier one, so it and its near copy could both be refused. That is [fixed](bugs/refused-variant-blocks-copies.md).
 - A withheld variant that is associated only given the lead does not stop the search. A proxy then takes its place, with a notice. Stopping at every withheld row was rejected, since one rare variant would then cost a whole locus.
 - A logistic `CHISQ` was up to 0.0017 from the pooled one at 193, and exact copies of a variant got 168.726 to 168.728. Their tie is then broken by chance. `PIP` was off by up to 1.1e-4, and that error grows with `CHISQ`.
 - A variant that differs from an earlier one at only one or two sites used to be held, and could be approved. It is now refused. So is a repeat on the later of two near copies that an earlier release admitted. Both follow from the rule.

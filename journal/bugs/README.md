@@ -526,6 +526,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A replicated ledger that is made afresh never gets a replica](refounded-ledger-keeps-term.md)
 - [After a refresh and a rebuild, no set was compared with the people who had been scanned](refresh-forgets-scanned-people.md)
 - [The approval of a refused covariate released it as the trait](refused-covariate-released-as-trait.md)
+- [A refused conditioning variant blocked its near copies](refused-variant-blocks-copies.md)
 - [A newly registered covariate fails scans](register-fails-scans.md)
 - [A registered site covariate can give one site's own scan of it](registered-site-covariate-shows-site.md)
 - [Three remedies for genotype files did not work](remedies-for-x-did-not-work.md)

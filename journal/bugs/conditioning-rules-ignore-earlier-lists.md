@@ -6,8 +6,19 @@
 
 **How it showed.** A conditioning variant was refused, since it differed from an earlier one in five people. Once the list had gained a variant, the same scan ran.
 
-**Cause.** A conditioning variant is compared only with earlier ones of the same list. [The rules](../closing-leaks.md) also ignore covariates, halved males and variants outside their window, which no test shows.
+**Cause.** A conditioning variant was compared only with earlier ones of the same list. [The rules](../closing-leaks.md) also ignored covariates, halved males and variants outside their window.
 
-**Fix.** None yet. Earlier variants could be found in the new list by their positions.
+**Fix.** All four are compared now.
 
-**Test.** `test_a_near_copy_of_a_conditioning_variant_is_still_refused_after_a_new_list` is expected to fail.
+- Earlier variants are found in a new list by their names. One site that has the list's file answers for all.
+- A gateway remembers the first 64 carriers of each earlier variant. A distant variant joins the nearby ones unless those carriers alone show enough differences.
+- A scan that halves the males' dosages is also tested in each sex.
+- A covariate and a conditioning variant of the same people count as versions of one column, so they must differ in nobody or in ten.
+
+Three gaps remain. No site can read a variant that the new list lacks, or one that a modified client named falsely. Keeping its dosages would be a second store of genotypes, which no corrected import would reach.
+A covariate is compared with a variant only singly, and as a count of its minor allele. And an earlier variant is not tested again in each sex against later ones.
+
+**Cost.** A conditional admission takes one more round, and up to three in a list of over 20,000 variants. After a restart, the first one reads every earlier variant once, and needs their chunks to be readable.
+After a new list, it reads the list's file once. No row is withheld.
+
+**Test.** `tests/disclosure/test_earlier_variants.py`. `test_a_near_copy_is_refused_after_the_list_has_lost_the_earlier_variant` is expected to fail.

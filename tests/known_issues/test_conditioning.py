@@ -62,14 +62,3 @@ def test_two_conditioned_rows_do_not_show_one_persons_genotype_at_the_lead(start
     guesses = [np.diff(products_with(cluster, lead, study.table.y))[0] for lead in leads]
     truth = [dosages[lead][PERSON] for lead in leads]
     require(not np.allclose(guesses, truth, atol=0.05), "six genotypes of one person are shown")
-
-
-@known_issue("a variant counts as earlier once it is admitted, although its plan refuses it")
-def test_a_variant_that_was_refused_for_its_sites_does_not_block_its_neighbour(start, tmp_path):
-    study = Study(tmp_path, VARIANTS)
-    study.table["centre"] = np.where(study.at("abc"), 7, 5)
-    study.dosages[ONE] = 1.0 * (~study.at("a") & (ROW % 20 == 1))
-    study.dosages[OTHER] = study.dosages[ONE] + (ROW % 300 < 1)
-    cluster = start(study.write(), STANDARD)
-    assert state(cluster, ONE, "--covar", "centre") == "refused"
-    require(state(cluster, OTHER, "--covar", "centre") == "complete", "both variants are refused")

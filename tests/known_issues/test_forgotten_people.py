@@ -77,16 +77,13 @@ def test_a_rebuild_settles_a_withdrawal_despite_a_conditional_scan_of_an_old_lis
     require(status["state"] == "complete", status["reason"])
 
 
-@known_issue("a conditioning variant is compared only with those of the same list")
-def test_a_near_copy_of_a_conditioning_variant_is_still_refused_after_a_new_list(start, tmp_path):
+@known_issue("no site can read a variant that is no longer listed")
+def test_a_near_copy_is_refused_after_the_list_has_lost_the_earlier_variant(start, tmp_path):
     study, (first, copy) = Study(tmp_path, VARIANTS), VARIANTS[8:10]
     study.dosages[first][::300] = 0
     study.dosages[copy] = study.dosages[first] + (study.table.index % 300 == 0)
     finish(cluster := start(study.write(), STANDARD), *MODEL, *CONDITION)
-
-    def state():
-        return cluster.outcome(cluster.submit(*MODEL, "--condition", variant_id(copy)))["state"]
-
-    assert state() == "refused"
+    del study.dosages[first]
     lengthen_list(cluster, study)
-    require(state() != "complete", "two conditioning variants differ in five people")
+    state = cluster.outcome(cluster.submit(*MODEL, "--condition", variant_id(copy)))["state"]
+    require(state != "complete", "two conditioning variants differ in five people")

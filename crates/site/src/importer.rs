@@ -555,11 +555,6 @@ impl StoreImporter {
         self.settings.list().map_err(failed)
     }
 
-    /// Returns [`palindromes_in`] the list, if its file is readable.
-    pub(crate) fn palindromes(&self, digest: Digest) -> Option<Vec<u8>> {
-        palindromes_in(&self.list().ok()?, digest)
-    }
-
     /// Returns the array from which the store is imputed, after running the test `exclude`.
     fn array<'a>(
         &self,
@@ -586,14 +581,3 @@ impl StoreImporter {
 
 #[cfg(test)]
 mod tests;
-
-/// Returns one bit for each variant, which is set for an A/T or C/G SNP, if `list` has this `digest`.
-pub(crate) fn palindromes_in(list: &VariantList, digest: Digest) -> Option<Vec<u8>> {
-    let mut bits = vec![0; list.len().div_ceil(8) as usize];
-    for (index, variant) in list.iter().enumerate() {
-        let is_palindromic =
-            variant.trimmed().kind() == cofit_genotypes::AlleleKind::PalindromicSnp;
-        bits[index / 8] |= u8::from(is_palindromic) << (index % 8);
-    }
-    (list.digest() == digest).then_some(bits)
-}

@@ -40,6 +40,7 @@ mod imported_files;
 mod importer;
 pub mod imputation;
 pub mod ledger_copy;
+mod list_query;
 mod store_identity;
 mod store_inputs;
 mod store_source;

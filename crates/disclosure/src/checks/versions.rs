@@ -5,7 +5,7 @@
 //! the [share check](super::share) among themselves.
 //!
 //! The first of those rules also applies to a covariate that has been edited, and to the carriers of a
-//! variant on which scans of different people condition.
+//! variant on which scans of different people condition, or which a covariate repeats.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -169,6 +169,11 @@ fn is_candidate(job: &CheckJob, pairs: &Pairs, (column, target): Pair) -> bool {
     let is_comparable = match own.role {
         Role::Analysed => false,
         Role::Outcome => other.role == Role::Outcome,
+        Role::Covariate
+            if other.role == Role::Covariate && own.is_variant() != other.is_variant() =>
+        {
+            has_same_people()
+        }
         _ => own == other && (own.registered || own.is_variant() || has_same_people()),
     };
     // Sites outside the job cannot be asked. They are whole groups, which have their own rule.

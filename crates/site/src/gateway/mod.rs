@@ -153,6 +153,7 @@ struct GatewayState {
     null_fits: null_fits::NullFits,
     site_pcs: site_pcs::SitePcCache,
     computing: computing::LongComputations,
+    first_carriers: jobs::distant_copies::CarrierCache,
     reads: hung_reads::RunningReads,
     recent_records: keeper::RecentRecords,
     /// Lets one model be built at a time, because building takes several times the model's memory.
@@ -218,6 +219,7 @@ impl Gateway {
             instance: GatewayInstance(instance),
             pool,
             ledger_log: LedgerLog::default(),
+            first_carriers: Default::default(),
             audit: AuditLog::new(self.state_dir.join("audit")),
             unwritten_controls: Default::default(),
             history: HistoryLock::new(history),

@@ -179,8 +179,8 @@ pub enum ChunkQuery {
     Copy,
     /// Asks for the rough frequency of every variant in the chunk.
     Frequencies,
-    /// Asks which variants of the whole list with this digest are A/T or C/G SNPs.
-    Palindromes(Digest),
+    /// Asks a question about the whole list with this digest.
+    List(Digest, crate::list_query::ListQuery),
     /// Asks about the dosages of some variants in this chunk and in others.
     Matrix(MatrixQuery),
     /// Asks for the patterns of missing calls in the chunk.
@@ -232,10 +232,8 @@ pub enum TaskOutput {
     Copy(Box<EncodedChunk>),
     /// The answer to [`ChunkQuery::Frequencies`], with `None` for a variant with too few calls.
     Frequencies(Vec<Option<cofit_genotypes::RoughFrequency>>),
-    /// The answer to [`ChunkQuery::Palindromes`], with one bit for each variant, if the worker has
-    /// that list. It is empty if the worker's file is unreadable or has another list, and `None` if its
-    /// settings name no file.
-    Palindromes(Option<Vec<u8>>),
+    /// The answer to [`ChunkQuery::List`], if the worker can read the file of that list.
+    List(Option<Vec<u8>>),
     /// The answer to [`ChunkQuery::Matrix`].
     Matrix(MatrixAnswer),
     /// The answer to [`ChunkQuery::MissingCalls`].

@@ -34,8 +34,8 @@ impl ChunkQuery {
             Self::Frequencies => TaskOutput::Frequencies(
                 source.read(chunk, &[])?.rough_frequencies(MIN_STRAND_CALLS),
             ),
-            Self::Palindromes(list) => TaskOutput::Palindromes(
-                source.importer.as_ref().map(|it| it.palindromes(list).unwrap_or_default()),
+            Self::List(digest, query) => TaskOutput::List(
+                source.importer.as_ref().and_then(|it| query.answer(&it.list().ok()?, digest)),
             ),
             Self::Survey(layout, among) => {
                 let records = source.read(chunk, &source.variants_of(chunk))?;

@@ -149,9 +149,14 @@ impl History {
     /// Returns the recipe of every scan in the history, which a [`ColumnSource`](super::ColumnSource)
     /// may be asked for again. The oldest comes first.
     pub fn recipes(&self) -> impl Iterator<Item = &[u8]> {
+        self.scans().map(|scan| &scan.recipe[..])
+    }
+
+    /// Returns every scan in the history. The oldest comes first.
+    pub fn scans(&self) -> impl Iterator<Item = &super::ScanDefinition> {
         let mut bodies = Vec::from_iter(self.bodies());
         bodies.sort_by_key(|body| body.number);
-        bodies.into_iter().flat_map(|body| &body.scans).map(|scan| &scan.recipe[..])
+        bodies.into_iter().flat_map(|body| &body.scans)
     }
 
     /// Stores a record from the ledger, whose signatures the caller has checked. A record that is

@@ -13,6 +13,7 @@ use cofit_protocol::history::{Basis, Candidate, CheckedScan, Decision, HistoryOu
 
 use super::columns::SiteData;
 use super::earlier_plans::EarlierPlans;
+use super::earlier_variants::conditional_scans;
 use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
 use super::near_duplicates::{self, Among, Comparisons};
 use super::recipe::{self, ColumnPermission, Rejection};
@@ -111,26 +112,24 @@ pub(super) async fn decide(
 
     let has_earlier_scans = run.job.has_earlier_scans || site.has_earlier_history();
     let lacks_earlier_scans = |history: &History| has_earlier_scans && !history.carried_over();
-    let requests = || submissions.keys().map(|&place| (place, &applicants[place].scan.request));
+    let requests =
+        Vec::from_iter(submissions.keys().map(|&place| (place, &applicants[place].scan.request)));
     let compares_variants = near_duplicates::applies(site)
-        && requests().any(|(_, it)| !it.analysis.conditioning.is_empty());
+        && requests.iter().any(|(_, it)| !it.analysis.conditioning.is_empty());
     // Only the history says which earlier variants are needed, and it is released while they are read.
     let mut comparisons = Comparisons::default();
     let (mut history, must_wait) = loop {
         let (history, must_wait) = run.history_and_vote(lacks_earlier_scans, sum).await?;
-        let pairs = match compares_variants && !must_wait {
-            true => near_duplicates::pairs(&history, &data, requests()),
-            false => Vec::new(),
-        };
-        if pairs == comparisons.pairs {
+        let recorded = (compares_variants && !must_wait).then(|| conditional_scans(&history));
+        let Some(recorded) = recorded.filter(|it| comparisons.recorded.as_ref() != Some(it)) else {
             break (history, must_wait);
-        }
+        };
         drop(history);
         let recipe = |place: usize| {
             let takes_part = applicants[place].sites.contains(&site.name);
             prepared[place].as_ref().ok().filter(|_| takes_part).map(|checked| &checked.recipe)
         };
-        comparisons = Comparisons::count(run, &data, pairs, recipe, sum).await?;
+        comparisons = Comparisons::count(run, &data, recorded, &requests, recipe, sum).await?;
     };
     // Who is analysed has not been checked yet, so the variants are first compared among everyone.
     let mut refusals = comparisons.refusals(site, Among::Everyone, |_| true, sum).await;
@@ -152,8 +151,7 @@ pub(super) async fn decide(
         matches!(verdict, Some(CheckVerdict::Admitted(_)))
             && !applicants[place].scan.request.dry_run
     };
-    refusals
-        .extend(comparisons.refusals(site, Among::Analysed(&history, &data), will_run, sum).await);
+    refusals.extend(comparisons.refusals(site, Among::Analysed(&history), will_run, sum).await);
 
     let mut decisions = Vec::new();
     for (place, (applicant, checked)) in applicants.into_iter().zip(prepared).enumerate() {

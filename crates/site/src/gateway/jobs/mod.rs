@@ -11,7 +11,9 @@ mod batch;
 mod carry_over;
 mod columns;
 mod diploid;
+pub(super) mod distant_copies;
 mod earlier_plans;
+mod earlier_variants;
 mod first_choice;
 mod freeze;
 mod heterogeneity;
@@ -31,6 +33,7 @@ mod site_job;
 mod site_pcs;
 mod strand;
 mod traits;
+mod variant_list;
 
 use std::sync::Arc;
 

@@ -8,39 +8,42 @@
 //! The variant is first compared with each earlier one. That finds a near copy, which the refusal offers
 //! instead, and an exact copy, whose place in the order it takes.
 //!
+//! Halving the males' dosages lets the sums of each sex be told apart, so such a scan is also tested in each sex.
+//!
 //! A variant is tested only against those that entered the history before it, so it stays usable. One that fails
 //! the filter itself was refused before any product was opened, so it stands in nobody's way.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cofit_core::format::Stored;
-use cofit_core::{NamedVariant, Policy, SecureSum, VariantIndex};
+use cofit_core::{Columns, NamedVariant, Policy, SecureSum, VariantIndex};
 use cofit_disclosure::checks::{ColumnSource, History};
 use cofit_protocol::history::Recipe;
 use cofit_protocol::{ScanRequest, near_duplicate};
 use cofit_regression::{DosageCounts, FilledDosages, unexplained_people};
 
 use super::columns::SiteData;
+use super::earlier_variants::{ConditionalScan, EarlierVariants, conditional_scans};
 use super::history::HistoryRun;
 use super::site_job::read_dosages;
-use super::{DeclineReason, GatewayState};
+use super::{DeclineReason, GatewayState, distant_copies};
 
 /// The least difference between two dosages by which a person counts.
 const MIN_DOSAGE_DIFFERENCE: f64 = 0.5;
-/// Gateways know no positions, so variants are compared if they are at most this many places apart in the
+/// Gateways know no positions, so variants are always compared if they are at most this many places apart in the
 /// list. That is about 6 Mb in a genome-wide list of nine million.
 const MIN_WINDOW_VARIANTS: u32 = 20_000;
 /// A longer list is divided into this many windows, which keeps them as long.
 const MAX_WINDOW_COUNT: u32 = 500;
 
-/// A conditioning variant of the job's scan number `scan`, and an earlier one nearby.
-#[derive(PartialEq)]
-pub(super) struct VariantPair {
+/// A conditioning variant of the job's scan number `scan`, and an earlier one that may be linked to it.
+struct VariantPair {
     scan: usize,
     variant: NamedVariant,
     earlier: NamedVariant,
     /// Whether the job names `variant` before `earlier`, which then comes first only if that scan is not admitted.
     is_reversed: bool,
+    /// Whether the scan halves the males' dosages of `variant`.
+    is_halved: bool,
 }
 
 impl VariantPair {
@@ -56,34 +59,30 @@ pub(super) fn applies(site: &GatewayState) -> bool {
     rules.policy == Policy::Standard && rules.min_carriers > 0
 }
 
-/// Lists the conditioning variants of the `history`, in the order in which they entered it.
-fn conditioning_variants(history: &History, data: &SiteData) -> Vec<NamedVariant> {
-    let recipes = history.recipes().filter_map(|recipe| Recipe::from_stored(recipe).ok());
-    let recipes = recipes.filter(|recipe| recipe.list == Some(data.manifest.list));
-    let known = recipes.flat_map(|recipe| recipe.model.analysis().conditioning.clone());
-    let mut seen = BTreeSet::new();
-    Vec::from_iter(known.filter(|named| seen.insert(named.variant)))
-}
-
-/// Lists the pairs to compare for these numbered `scans`. The sites must have agreed on the `history`.
-pub(super) fn pairs<'a>(
-    history: &History,
-    data: &SiteData,
-    scans: impl Iterator<Item = (usize, &'a ScanRequest)>,
+/// Lists the pairs of these numbered `scans` that `may_be_linked`, given the `known` variants of the history.
+fn pairs(
+    mut known: Vec<NamedVariant>,
+    scans: &[(usize, &ScanRequest)],
+    may_be_linked: impl Fn(VariantIndex, VariantIndex) -> bool,
 ) -> Vec<VariantPair> {
-    let mut known = conditioning_variants(history, data);
     let recorded = known.len();
-    let window = MIN_WINDOW_VARIANTS.max(data.manifest.variants / MAX_WINDOW_COUNT);
     let mut pairs = Vec::new();
-    for (scan, request) in scans {
+    for &(scan, request) in scans {
         let known_before = known.len();
         for named in &request.analysis.conditioning {
-            let own = place_in(&known, named);
+            let (own, is_halved) =
+                (place_in(&known, named), request.analysis.is_hemizygous(named.variant));
             for (place, earlier) in known.iter().enumerate() {
                 let may_be_earlier = place < own || place > own && own >= recorded;
-                if may_be_earlier && earlier.variant.abs_diff(named.variant) <= window {
+                if may_be_earlier && may_be_linked(named.variant, earlier.variant) {
                     let (variant, earlier) = (named.clone(), earlier.clone());
-                    pairs.push(VariantPair { scan, variant, earlier, is_reversed: place > own });
+                    pairs.push(VariantPair {
+                        scan,
+                        variant,
+                        earlier,
+                        is_reversed: place > own,
+                        is_halved,
+                    });
                 }
             }
             known.extend((own == known.len()).then(|| named.clone()));
@@ -104,7 +103,7 @@ fn place_in(variants: &[NamedVariant], named: &NamedVariant) -> usize {
 pub(super) enum Among<'a> {
     Everyone,
     /// Those whom a scan analyses. The history must have the job's admitted scans by now.
-    Analysed(&'a History, &'a SiteData),
+    Analysed(&'a History),
 }
 
 /// This site's counts for one pair, among one set of people.
@@ -121,9 +120,12 @@ struct PairCounts {
 /// This site's part in the comparison of some pairs, which no round has opened yet.
 #[derive(Default)]
 pub(super) struct Comparisons {
-    pub pairs: Vec<VariantPair>,
-    /// The counts of each pair, for each [`Among`].
-    counts: Vec<[PairCounts; 2]>,
+    /// The history's scans with which the job's were compared, once that has been done.
+    pub recorded: Option<Vec<ConditionalScan>>,
+    earlier: EarlierVariants,
+    pairs: Vec<VariantPair>,
+    /// The counts of each pair among everyone, the analysed people, and their females and males.
+    counts: Vec<[PairCounts; 4]>,
 }
 
 impl Comparisons {
@@ -132,21 +134,49 @@ impl Comparisons {
     pub(super) async fn count<'a>(
         run: &HistoryRun<'_>,
         data: &SiteData,
-        pairs: Vec<VariantPair>,
+        recorded: Vec<ConditionalScan>,
+        scans: &[(usize, &ScanRequest)],
         recipe: impl Fn(usize) -> Option<&'a Recipe>,
         sum: &mut impl SecureSum,
     ) -> Result<Self, DeclineReason> {
+        let earlier = EarlierVariants::agree(run.site, &data.manifest, &recorded, sum).await?;
+        let known = earlier.of(&recorded);
+        let new = BTreeSet::from_iter(
+            scans.iter().flat_map(|it| &it.1.analysis.conditioning).map(|it| it.variant),
+        );
+        let all = BTreeSet::from_iter(known.iter().map(|it| it.variant).chain(new.clone()));
+        let window = MIN_WINDOW_VARIANTS.max(data.manifest.variants / MAX_WINDOW_COUNT);
+        let are_distant = |one: VariantIndex, other| one.abs_diff(other) > window;
+        let copies = distant_copies::find(run.site, data, [&new, &all], are_distant, sum).await?;
+        let pairs = pairs(known, scans, |one, other| {
+            !are_distant(one, other) || copies.contains(&(one, other))
+        });
+        let recorded = Some(recorded);
+        if pairs.is_empty() {
+            return Ok(Self { recorded, ..Self::default() });
+        }
+
         let everyone = Vec::from_iter(data.withdrawn().iter().map(|has_withdrawn| !has_withdrawn));
         // The steps of a search all analyse the same people, so each set is kept and summarised once.
         let (mut sets, mut analysed) = (vec![everyone], BTreeMap::new());
         for pair in &pairs {
             // The checks fail a scan whose columns cannot be computed, so its counts are never used.
             analysed.entry(pair.scan).or_insert_with(|| {
-                let people =
-                    data.columns_without(recipe(pair.scan)?, data.withdrawn()).ok()?.analysed;
-                let set = sets.iter().take_while(|known| **known != people).count();
-                sets.extend((set == sets.len()).then_some(people));
-                Some(set)
+                let columns =
+                    recipe(pair.scan).map(|it| data.columns_without(it, data.withdrawn()));
+                let Some(Ok(Columns { analysed, male, .. })) = columns else { return Vec::new() };
+                let sexes = male.map(|male| {
+                    [0.0, 1.0].map(|sex| {
+                        male.iter().zip(&analysed).map(|it| *it.0 == sex && *it.1).collect()
+                    })
+                });
+                Vec::from_iter([analysed].into_iter().chain(sexes.into_iter().flatten()).map(
+                    |people| {
+                        let set = sets.iter().take_while(|known| **known != people).count();
+                        sets.extend((set == sets.len()).then_some(people));
+                        set
+                    },
+                ))
             });
         }
         let (summaries, rare) = Default::default();
@@ -156,19 +186,19 @@ impl Comparisons {
         // An earlier variant is seldom too rare, so it is cheapest to count again when one is.
         let carriers = pairs.iter().zip(&counts);
         let carriers = carriers.map(|(pair, it)| (pair.earlier.variant, it[0].differences[0]));
-        let (earlier, mine): (Vec<_>, _) = BTreeMap::from_iter(carriers).into_iter().unzip();
+        let (variants, mine): (Vec<_>, _) = BTreeMap::from_iter(carriers).into_iter().unzip();
         let enough = i64::from(run.site.charter().rules.min_carriers);
-        let totals = earlier.into_iter().zip(sum.sum_i64(mine).await);
+        let totals = variants.into_iter().zip(sum.sum_i64(mine).await);
         counter.rare.extend(totals.filter(|it| it.1 < enough).map(|it| it.0));
         if !counter.rare.is_empty() {
             counts = counter.count_all(&pairs).await?;
             sum.sum_i64(vec![0]).await;
         }
-        Ok(Self { pairs, counts })
+        Ok(Self { recorded, earlier, pairs, counts })
     }
 
     /// Returns the refusal of each scan that `is_tested`, and has a variant that is too close to the earlier
-    /// ones. It takes up to two rounds, if any pair is tested.
+    /// ones. It takes up to two rounds for each set of people in which a pair is tested.
     pub(super) async fn refusals(
         &self,
         site: &GatewayState,
@@ -176,16 +206,33 @@ impl Comparisons {
         is_tested: impl Fn(usize) -> bool,
         sum: &mut impl SecureSum,
     ) -> BTreeMap<usize, String> {
-        let (among, order) = match among {
-            Among::Everyone => (0, Vec::new()),
-            Among::Analysed(..) if self.pairs.is_empty() => return BTreeMap::new(),
-            Among::Analysed(history, data) => (1, conditioning_variants(history, data)),
+        let (sets, order) = match among {
+            _ if self.pairs.is_empty() => return BTreeMap::new(),
+            Among::Everyone => (0..1, Vec::new()),
+            Among::Analysed(history) => (1..4, self.earlier.of(&conditional_scans(history))),
         };
-        let tested = self.pairs.iter().zip(&self.counts).filter(|(pair, _)| {
-            let came_first = || place_in(&order, &pair.earlier) < place_in(&order, &pair.variant);
-            is_tested(pair.scan) && (!pair.is_reversed || came_first())
-        });
-        let tested = Vec::from_iter(tested.map(|it| (it.0, it.1[among])));
+        let mut refusals = BTreeMap::new();
+        for set in sets {
+            let tested = self.pairs.iter().zip(&self.counts).filter(|(pair, _)| {
+                let came_first =
+                    || place_in(&order, &pair.earlier) < place_in(&order, &pair.variant);
+                is_tested(pair.scan)
+                    && !refusals.contains_key(&pair.scan)
+                    && (set < 2 || pair.is_halved)
+                    && (!pair.is_reversed || came_first())
+            });
+            let tested = Vec::from_iter(tested.map(|it| (it.0, it.1[set])));
+            refusals.extend(Self::refusals_in_set(site, tested, sum).await);
+        }
+        refusals
+    }
+
+    /// Does the same for one set of people, given this site's counts of the `tested` pairs.
+    async fn refusals_in_set(
+        site: &GatewayState,
+        tested: Vec<(&VariantPair, PairCounts)>,
+        sum: &mut impl SecureSum,
+    ) -> BTreeMap<usize, String> {
         let (rules, mut refusals) = (&site.charter().rules, BTreeMap::new());
         if tested.is_empty() {
             return refusals;
@@ -229,8 +276,8 @@ struct PairCounter<'a> {
     data: &'a SiteData,
     /// The distinct sets of people, starting with everyone.
     sets: Vec<Vec<bool>>,
-    /// The place among `sets` of the people whom each numbered scan analyses here.
-    analysed: BTreeMap<usize, Option<usize>>,
+    /// The places among `sets` of the people whom each numbered scan analyses here, and then of each sex.
+    analysed: BTreeMap<usize, Vec<usize>>,
     summaries: BTreeMap<(VariantIndex, usize), Summary>,
     /// The earlier variants that are known to fail the carrier filter among everyone.
     rare: BTreeSet<VariantIndex>,
@@ -241,7 +288,7 @@ impl PairCounter<'_> {
     async fn count_all(
         &mut self,
         pairs: &[VariantPair],
-    ) -> Result<Vec<[PairCounts; 2]>, DeclineReason> {
+    ) -> Result<Vec<[PairCounts; 4]>, DeclineReason> {
         let mut groups = Vec::from_iter(pairs.chunk_by(VariantPair::has_same_variant).enumerate());
         groups.sort_by_key(|(_, pairs)| pairs[0].variant.variant);
         let widest = groups.iter().map(|it| it.1.len()).max().unwrap_or(0);
@@ -258,15 +305,20 @@ impl PairCounter<'_> {
                 window.insert(earlier, read_dosages(site, &self.data.manifest, earlier).await?);
             }
             let dosages = self.data.dosages(&pairs[0].variant)?;
-            let everyone = self.count_one(dosages, pairs, &window, 0);
-            let analysed = match self.analysed[&pairs[0].scan] {
-                None => vec![PairCounts::default(); pairs.len()],
-                Some(0) => everyone.clone(),
-                Some(set) => self.count_one(dosages, pairs, &window, set),
-            };
-            counts.insert(place, everyone.into_iter().zip(analysed));
+            let sets = [&[0], &self.analysed[&pairs[0].scan][..]].concat();
+            let (mut all, mut by_set) =
+                (vec![[PairCounts::default(); 4]; pairs.len()], BTreeMap::new());
+            for (among, set) in
+                sets.into_iter().enumerate().take(if pairs[0].is_halved { 4 } else { 2 })
+            {
+                let own = by_set
+                    .entry(set)
+                    .or_insert_with(|| self.count_one(dosages, pairs, &window, set));
+                all.iter_mut().zip(own).for_each(|(all, own)| all[among] = *own);
+            }
+            counts.insert(place, all);
         }
-        Ok(counts.into_values().flatten().map(Into::into).collect())
+        Ok(counts.into_values().flatten().collect())
     }
 
     /// Counts the `pairs` of the one variant that has these `dosages`, among a numbered `set`.

@@ -20,6 +20,7 @@ use super::columns::SiteData;
 use super::earlier_plans::{
     EarlierPlans, INPUTS_CHANGED, has_inputs_of, input_pin, withdrawal_pin,
 };
+use super::earlier_variants::{note_refusal, note_use};
 use super::recipe::{self, ColumnPermission, Rejection};
 use super::site_job::{SiteJob, has_columns_from};
 use super::{DeclineReason, GatewayState, VerifiedScan, frozen_genotypes, gather, notices, planes};
@@ -208,6 +209,9 @@ async fn fit(
             return Err(INPUTS_CHANGED.into());
         }
         let refuse = |place: usize| {
+            if pinned.is_none() && known_separations == 0 && *sites == scan.request.sites {
+                note_refusal(site, &scan.request.id().0, &analysis.conditioning);
+            }
             Verdict::Refused(recipe::unusable_for_conditioning(&analysis.conditioning[place]))
         };
         let withheld =
@@ -238,6 +242,9 @@ async fn fit(
         let carries = has_carriers(analysis, data, &fitted)?;
         if let Some(place) = first_with_few_suppliers(&carries, &suppliers, sum).await {
             return Ok(refuse(place));
+        }
+        if !analysis.conditioning.is_empty() {
+            note_use(site, &analysis.conditioning)?;
         }
         data.add_conditioning(analysis, &conditioning_means, &mut fitted)?;
         let fits = match earlier_fit.take().filter(|it| it.conditioning_means == conditioning_means)

@@ -6,10 +6,9 @@ use cofit_core::{SecureSum, SiteSet, VariantIndex};
 use cofit_disclosure::VariantEligibility;
 use cofit_qc::{StrandVariant, StrandVerdict, compare_strands};
 
-use super::{DeclineReason, GatewayState, gather};
-use crate::blocking::run_blocking;
+use super::{DeclineReason, GatewayState, variant_list};
 use crate::gateway::worker_pool::SiteManifest;
-use crate::importer::palindromes_in;
+use crate::list_query::ListQuery;
 
 const REMEDY: &str = "should put its genotype files on the forward strand, or set \
     `exclude_palindromic = true` under `[genotypes]` (if it imputes, name those SNPs in its \
@@ -29,7 +28,11 @@ pub(super) async fn check(
     autosomes: Range<VariantIndex>,
     sum: &mut impl SecureSum,
 ) -> Result<(), DeclineReason> {
-    let palindromes = agree_on_palindromes(site, manifest, sum).await?;
+    if manifest.variants == 0 {
+        return Ok(());
+    }
+    let palindromes = variant_list::ask(site, manifest, ListQuery::Palindromes, sum).await?;
+    let palindromes: Vec<u8> = palindromes.ok_or(NO_LIST)?;
     if palindromes.iter().all(|&byte| byte == 0) {
         return Ok(());
     }
@@ -69,27 +72,4 @@ pub(super) async fn check(
         )
         .into()),
     }
-}
-
-/// Returns one bit for each variant of the list, which is set for an A/T or C/G SNP. A store knows only
-/// the list's digest, so the bits come from the first site that has the list's file.
-///
-/// If no site has it, all decline.
-async fn agree_on_palindromes(
-    site: &GatewayState,
-    manifest: &SiteManifest,
-    sum: &mut impl SecureSum,
-) -> Result<Vec<u8>, DeclineReason> {
-    let (importer, list) = (site.settings.importer.clone(), manifest.list);
-    let given = site.settings.variant_list.as_ref().and_then(|it| palindromes_in(it, list));
-    let own = match run_blocking(move || given.or_else(|| importer?.palindromes(list))).await {
-        Some(own) => Some(own),
-        None => site.pool.palindromes(manifest).await,
-    };
-    let own = own.filter(|bits| !bits.is_empty());
-    let Some(sender) = gather(own.is_some(), sum).await.iter().position(|&has| has) else {
-        return if manifest.variants > 0 { Err(NO_LIST.into()) } else { Ok(Vec::new()) };
-    };
-    let mine = own.filter(|_| sender == sum.site_index()).unwrap_or_default();
-    Ok(sum.all_gather(mine).await.swap_remove(sender))
 }

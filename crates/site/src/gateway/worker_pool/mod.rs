@@ -43,6 +43,7 @@ use task::{PendingTask, TaskKind};
 use worker_state::MAX_TASK_BYTES;
 
 use crate::StoreImporter;
+use crate::list_query::ListQuery;
 use crate::worker::messages::{
     ChunkQuery, FitTask, ModelPart, PartId, PinnedChunk, TaskOutput, ToWorker, Urgency,
 };
@@ -346,14 +347,18 @@ impl WorkerPool {
         }))
     }
 
-    /// Asks one worker which variants are A/T or C/G SNPs: see [`TaskOutput::Palindromes`].
-    pub(super) async fn palindromes(&self, manifest: &SiteManifest) -> Option<Vec<u8>> {
+    /// Asks one worker about the variant list: see [`TaskOutput::List`].
+    pub(super) async fn ask_about_list(
+        &self,
+        manifest: &SiteManifest,
+        query: ListQuery,
+    ) -> Option<Vec<u8>> {
         let task = (
             *manifest.chunks().first()?,
-            TaskKind::Describe(ChunkQuery::Palindromes(manifest.list)),
+            TaskKind::Describe(ChunkQuery::List(manifest.list, query)),
         );
         match self.submit(self.next_serial(), vec![task]).await.pop() {
-            Some(TaskOutput::Palindromes(bits)) => bits,
+            Some(TaskOutput::List(answer)) => answer,
             _ => unreachable!("the scheduler checks every output against its task"),
         }
     }

@@ -92,7 +92,7 @@ impl TaskKind {
         match (self, output) {
             (Self::Describe(ChunkQuery::Survey(..)), TaskOutput::Survey(_))
             | (Self::Describe(ChunkQuery::Frequencies), TaskOutput::Frequencies(_))
-            | (Self::Describe(ChunkQuery::Palindromes(_)), TaskOutput::Palindromes(_))
+            | (Self::Describe(ChunkQuery::List(..)), TaskOutput::List(_))
             | (Self::Describe(ChunkQuery::MissingCalls), TaskOutput::MissingCalls(_))
             | (Self::Describe(ChunkQuery::Copy), TaskOutput::Copy(_))
             | (Self::Describe(ChunkQuery::Summary { .. }), TaskOutput::Summary(_)) => true,

@@ -1,0 +1,40 @@
+//! Lets all sites of a job learn something about the variant list, although only some have its file.
+
+use cofit_core::SecureSum;
+use serde::de::DeserializeOwned;
+
+use super::{DeclineReason, GatewayState, gather};
+use crate::blocking::run_blocking;
+use crate::gateway::worker_pool::SiteManifest;
+use crate::list_query::ListQuery;
+
+/// Returns the answer of the first site that has the list's file, or `None` if none has it.
+pub(super) async fn ask<T: DeserializeOwned>(
+    site: &GatewayState,
+    manifest: &SiteManifest,
+    query: ListQuery,
+    sum: &mut impl SecureSum,
+) -> Result<Option<T>, DeclineReason> {
+    let (importer, list, asked) = (site.settings.importer.clone(), manifest.list, query.clone());
+    let given = site.settings.variant_list.as_ref().and_then(|it| query.answer(it, list));
+    let read = move || given.or_else(|| asked.answer(&importer?.list().ok()?, list));
+    let own = match run_blocking(read).await {
+        Some(own) => Some(own),
+        None => site.pool.ask_about_list(manifest, query).await,
+    };
+    let Some(sender) = gather(own.is_some(), sum).await.iter().position(|&has| has) else {
+        return Ok(None);
+    };
+    let mine = own.filter(|_| sender == sum.site_index()).unwrap_or_default();
+    let answer = sum.all_gather(mine).await.swap_remove(sender);
+    let answer = postcard::from_bytes(&answer);
+    answer
+        .map(Some)
+        .map_err(|_| "another site's description of the variant list is malformed".into())
+}
+
+/// Returns the reason to decline a job for which [`ask`] had no answer.
+pub(super) fn missing() -> DeclineReason {
+    "no site has the file of the frozen variant list, which this scan needs; restore it where `variants` in \
+     a gateway's settings names it".into()
+}
