@@ -8,6 +8,6 @@
 
 **Cause.** Opening a file erased the note of the newest synced line, before the opening line that replaces it was written.
 
-**Fix.** The note is erased only for a new file, and only once its opening line is written.
+**Fix.** The note is erased only for a new file, and only once its opening line is written. The same test found that a check through a link to the folder missed the note, which it now looks for under both names.
 
 **Test.** `the_loss_of_a_synced_line_shows_after_an_opening_line_could_not_be_written` in `crates/site`.

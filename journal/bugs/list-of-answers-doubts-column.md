@@ -1,13 +1,13 @@
 # A list of answers has a sound column with three decimals refused
 
-**Status.** Fixed.
+**Status.** Open.
 
 **Found by.** An outside test of the tables.
 
-**How it showed.** A file had `2.150` in one column, and `1,2` and `1,2,3` in another. The first column was refused, as if its points separated thousands.
+**How it showed.** A file had `2.153` in one column, and `1,2` and `1,2,3` in another. The first column was refused, as if its points separated thousands.
 
-**Cause.** Any `1,2` counted as proof that the file has decimal commas.
+**Cause.** Any `1,2` counts as a sign that the file has decimal commas.
 
-**Fix.** A column that joins three or more whole numbers by a mark says nothing about that mark in other columns. If no list has more than two answers, the file really has two readings, and the refusal stays.
+**Fix.** None. We let a cell such as `1,2,3` cancel its column's evidence, and undid that: one mistyped `24,5,1` among 599 decimal commas then had 3,153 grams read as 3.153, in rows that were `OK`. Counting such cells would be a new guess. The test first used `2.150`, which also fails as a padded label, and so hid this cause.
 
-**Test.** `a_list_of_answers_casts_no_doubt_on_another_column` in `crates/phenotypes`.
+**Test.** `a_list_of_answers_casts_no_doubt_on_another_column` in `crates/phenotypes` is expected to fail. `one_mistyped_number_does_not_hide_a_files_decimal_commas` guards the other side.

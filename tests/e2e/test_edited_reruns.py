@@ -86,6 +86,19 @@ def test_edited_offsets_do_not_reach_a_rerun(cluster, tmp_path):
         assert float(row["BETA"]) == pytest.approx(float(expected[row["ID"]]), abs=1e-6)
 
 
+def test_damaged_offsets_are_read_again_although_an_outsider_has_withdrawn(cluster):
+    for site in (cluster.data / "sites").iterdir():
+        write_predictions(site, "step1")
+    table = read_phenotypes(cluster.folder)
+    write_phenotypes(cluster.folder, table.assign(height=table.height.where(table.index > 0)))
+    state = Path(cluster.node(name=f"{cluster.kept[0]}-gateway")["state_dir"])
+    with planned_and_then_reduced(cluster, Model("height", offsets="step1")) as (id_,):
+        (kept,) = state.glob("columns/*.predictions")
+        kept.write_bytes(kept.read_bytes()[:-801] + bytes(801))
+        (cluster.folder / "withdrawn.txt").write_text(table.IID[0] + "\n")
+    assert cluster.scan_status(id_)["published"] > 100
+
+
 def test_a_withdrawal_stops_a_rerun(cluster):
     with planned_and_then_reduced(cluster, Scan("height")) as (id_,):
         cluster.kill(f"{cluster.lost[0]}-gateway")

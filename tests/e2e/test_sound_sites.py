@@ -56,3 +56,12 @@ def test_a_scan_of_one_ancestry_does_not_accuse_a_sound_site(tmp_path):
     for marker in snps(400)[::10]:
         study.dosages[marker] = 1.0 * study.random.binomial(2, np.where(is_african, 0.3, 0.15))
     assert "wrong sign" not in notices(study, "--stratum", "ancestry=AFR")
+
+
+def test_reversed_alleles_are_named_although_the_stratum_has_few_of_the_sites_people(tmp_path):
+    study = Study(tmp_path, snps(400), people=500)
+    place = study.table.groupby(study.home).cumcount().to_numpy()
+    study.table["smokes"] = 1 * (place < np.where(study.at("a"), 25, 200))
+    for marker in snps(400)[::10]:
+        study.dosages[marker] = 1.0 * study.random.binomial(2, np.where(study.at("a"), 0.85, 0.15))
+    assert "wrong sign" in notices(study, "--stratum", "smokes=1")

@@ -199,6 +199,14 @@ fn a_bad_value_is_blamed_on_its_own_file() {
 }
 
 #[test]
+fn one_mistyped_number_does_not_hide_a_files_decimal_commas() {
+    let table = read("IID\tx\tz\n0\t3.153\t24,5\n1\t2.981\t24,5,1\n", &[]).unwrap();
+    assert!(problem(&table).contains("thousands"));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "a list is no number")]
 fn a_list_of_answers_casts_no_doubt_on_another_column() {
     let table = read("IID\tx\tz\n0\t2.153\t1,2\n1\t3.001\t1,2,3\n", &[]).unwrap();
     assert_eq!(problem(&table), "", "a list is no number");

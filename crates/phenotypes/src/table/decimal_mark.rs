@@ -15,8 +15,6 @@ struct MarkUse {
     is_decimal: bool,
     /// Whether it stands in a number where it can only separate thousands.
     is_grouping: bool,
-    /// Whether it joins a list such as `1,2,3`, so that a `1,2` says nothing about other columns.
-    is_listing: bool,
     /// The index of the first line on which it could be either.
     first_unclear: Option<usize>,
     /// Whether such a number ends in a zero.
@@ -55,13 +53,6 @@ fn grouping_mark(cell: &str) -> Option<usize> {
     (is_number && whole.split(MARKS[mark]).skip(1).all(|group| group.len() == 3)).then_some(mark)
 }
 
-/// Returns which of the [`MARKS`] joins three or more whole numbers.
-fn listing_mark(cell: &str) -> Option<usize> {
-    MARKS.iter().position(|&mark| {
-        cell.matches(mark).nth(1).is_some() && cell.split(mark).all(|it| it.parse::<u32>().is_ok())
-    })
-}
-
 /// Returns the first two of a number's three digits, unless they are equal as in the codes 888 and 998.
 fn uncoded_tens(cell: &str) -> Option<u32> {
     is_three_digits(cell).then(|| cell[..2].parse().ok())?.filter(|tens| tens % 11 != 0)
@@ -76,8 +67,7 @@ impl TableFile {
     /// file `has_semicolons`, as R's `write.csv2` and spreadsheets write it.
     pub(super) fn settle_decimal_mark(&mut self, has_semicolons: bool) {
         let uses = self.mark_uses();
-        let [has_points, has_commas] =
-            [0, 1].map(|mark| uses.iter().any(|it| it[mark].is_decimal && !it[mark].is_listing));
+        let [has_points, has_commas] = [0, 1].map(|mark| uses.iter().any(|it| it[mark].is_decimal));
         let groups = [0, 1].map(|mark| uses.iter().any(|it| it[mark].is_grouping));
         let is_doubted = [
             has_commas || (has_semicolons || groups[0]) && !has_points,
@@ -105,8 +95,6 @@ impl TableFile {
                     continue;
                 } else if let Some(mark) = grouping_mark(cell) {
                     uses[mark].is_grouping = true;
-                } else if let Some(mark) = listing_mark(cell) {
-                    uses[mark].is_listing = true;
                 } else if let Some(tens) = uncoded_tens(cell) {
                     uses.iter_mut().for_each(|it| it.bare_hundreds |= 1 << tens);
                 }

@@ -69,7 +69,9 @@ pub struct ChainReport {
 pub fn check(directory: &Path) -> io::Result<ChainReport> {
     let mut report = ChainReport::default();
     let (mut end, mut unchained) = (ChainEnd::default(), None::<Unchained>);
-    let mut awaited = synced_hash(&std::path::absolute(directory)?);
+    // The note lies beside the gateway's name for the directory, and either name may be a link.
+    let names = [std::path::absolute(directory)?, directory.canonicalize()?];
+    let mut awaited = names.iter().find_map(|name| synced_hash(name));
     for path in log_files(directory)? {
         let (mut reader, mut bytes) = (BufReader::new(File::open(&path)?), Vec::new());
         for number in 1_u64.. {

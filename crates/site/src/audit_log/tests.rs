@@ -144,5 +144,7 @@ fn the_loss_of_a_synced_line_shows_after_an_opening_line_could_not_be_written() 
     log.write("c", "last").and_then(|()| log.sync()).unwrap();
     log.open("2000-01-01", &mut None).unwrap();
     fs::write(path, start).unwrap();
+    std::os::unix::fs::symlink("audit", folder.path().join("link")).unwrap();
+    assert_eq!(check(&folder.path().join("link")).unwrap().breaks.len(), 1);
     assert_eq!(checked(folder.path()).breaks.len(), 1);
 }

@@ -289,6 +289,7 @@ fn an_earlier_store_notices_edits_beside_its_absent_file() {
     assert_eq!(kept_state(&site.importer()), StoreState::Current);
     let forward = Declarations { strand: Some(Strand::Forward), ..Declarations::default() };
     assert_irreplaceable(&site.importer().declaring(&forward), "a declaration");
+    assert_irreplaceable(&site.importer().excluding(Some(site.at("typo")), false), "`exclude`");
     site.write("chr1.fam", "0 q\n");
     assert_irreplaceable(&site.importer(), "chr1.fam");
 }

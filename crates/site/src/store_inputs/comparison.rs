@@ -173,9 +173,8 @@ impl StoreInputs<'_> {
         }
         // Only a file that the import read can have been removed since. Another is a new setting.
         let was_read = |path: &PathBuf| earlier.files.iter().any(|it| it.role == self.role(path));
-        if !is_baseline
-            && exclude.iter().chain(self.sex_files()).any(|path| is_gone(path) && !was_read(path))
-        {
+        let sex_files = self.sex_files().filter(|_| !is_baseline);
+        if exclude.iter().chain(sex_files).any(|path| is_gone(path) && !was_read(path)) {
             return Ok(Some("`exclude` or `sex`".into()));
         }
         let left_behind = self.absent.iter().flat_map(|file| with_sidecar_files(file));

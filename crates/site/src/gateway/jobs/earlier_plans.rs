@@ -96,7 +96,7 @@ impl EarlierPlans {
             let mut kept =
                 SiteData::read_for(site, manifest.clone(), scan, &Vec::from_iter(pinned))?;
             match self.check(site, scan, &mut kept, is_rerun).await {
-                Err(DeclineReason::UntilFixed(_)) => {}
+                Err(DeclineReason::UntilFixed(_) | DeclineReason::Permanent(_)) => {}
                 pin => return Ok((kept, pin?)),
             }
         }

@@ -1,6 +1,6 @@
 //! The job of quality control, in which each site checks its own data against a scan's rows.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::{Columns, SecureSum, SiteSet, SiteWarning};
 use cofit_protocol::QualityVerdicts;
@@ -76,7 +76,10 @@ pub(super) async fn check(
         // The kept survey counts everybody, and the analysed may be of another ancestry than the rest.
         if cofit_qc::frequencies_disagree(&pairs) {
             let survey = site.pool.survey(&manifest, scan.layout(), Some(&columns.analysed)).await;
-            pairs = cofit_qc::frequency_pairs(&survey, digest, analysed);
+            let recounted = cofit_qc::frequency_pairs(&survey, digest, analysed).into_iter();
+            // A variant at which too few of them have a call keeps everybody's frequency.
+            let newest = pairs.into_iter().chain(recounted).map(|pair| (pair.variant, pair));
+            pairs = BTreeMap::from_iter(newest).into_values().collect();
         }
         let share = analysed as f64 / f64::from(null.sample_count());
         let warning = cofit_qc::compare_frequencies(&pairs, share, sum).await;
