@@ -603,6 +603,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A starting coordinator ignores the note of a rollback](rollback-note-ignored-at-start.md)
 - [The note of a rollback can outlive its acceptance](rollback-note-outlives-acceptance.md)
 - [A rolled-back embedded ledger was served while its disk was full](rollback-served-on-full-disk.md)
+- [An import by root left the new chunks to root](root-import-keeps-chunks.md)
 - [An analyst who rotates their key is locked out](rotated-analyst-locked-out.md)
 - [An array site that had rotated its key never recovered from an emptied disk](rotated-array-site-never-imputes.md)
 - [A rotated key still worked at a site from which its replacement was withheld](rotation-can-be-withheld.md)

@@ -10,8 +10,13 @@ imputed file or a model.
 
 **Cause.** Files are opened by their paths, and the system follows every link on the way.
 
-**Fix.** None yet. A link at the name of a record or a charter [no longer misleads root](replacing-files-locked-nodes-out.md), unless it leads to a device
-or its folders change during the command. The rest needs every folder on a path to be opened and checked in turn, and sound setups do keep
-folders behind links. Run commands as the user who owns the folder.
+**Fix.** In part. Root opens each folder on the path in turn, and follows another user's link only to a folder that this user may change. So sound setups can keep
+folders behind links. Records, charters and stores are then written through the last folder's descriptor, which a later swap cannot move.
+Exports, models and imputed files get the same check, also for devices, but are then opened by their paths. Their `.partial` files are made afresh.
 
-**Test.** `test_root_does_not_write_through_another_users_link_to_a_folder` in `tests/known_issues/test_planted_links.py`.
+The ledger's commands, key files, `local`, a panel's release log and a running node's other files have no check yet. SQLite opens its files by path, in a helper process.
+
+**Cost.** Root makes a few more system calls for each folder of a path that it writes. It must name the target of a link that it does not follow, as when the link's owner
+may write there only through a further group or an access control list.
+
+**Test.** `tests/operating/test_planted_links.py`. `test_a_backup_by_root_follows_no_planted_link` in `tests/known_issues` is expected to fail.

@@ -1,25 +1,15 @@
 """Root's commands write nothing where another user's link leads them."""
 
-import shutil
-from pathlib import Path
-
-from e2e.cluster import cofit
-from e2e.settings import amend
-from operating.test_file_access import give_away
+from operating.test_planted_links import plant
 
 from .marker import known_issue, require
+from .support import ledger
 
 
-@known_issue("only a link at the file's own name is checked")
-def test_root_does_not_write_through_another_users_link_to_a_folder(start, tmp_path):
-    cluster = start(workers=1)
-    link, elsewhere = tmp_path / "history/consent", tmp_path / "elsewhere"
-    link.parent.mkdir()
+@known_issue("the ledger's files are opened by their paths")
+def test_a_backup_by_root_follows_no_planted_link(start, tmp_path):
+    cluster, elsewhere = start(workers=1), tmp_path / "elsewhere"
     elsewhere.mkdir(0o700)
-    link.symlink_to(elsewhere)
-    give_away(link)
-    give_away(link.parent)
-    config = shutil.copy(cluster.config("site01-gateway"), tmp_path)
-    amend(Path(config), history_dir=link.parent)
-    cofit("history", "consent", "--config", config, "changes", check=False)
+    plant(tmp_path / "home/backups", elsewhere)
+    ledger(cluster, "backup", tmp_path / "home/backups/today")
     require(not any(elsewhere.iterdir()), "root has written in a folder that the link chose")

@@ -3,14 +3,16 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown, lchown};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::{Condvar, Mutex, PoisonError};
 
 use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
 
+use crate::pinned_path::{MissingFolders, PinnedPath, may_change};
+
 /// The most symbolic links that are followed in a row, which is Linux's own limit.
-const MAX_LINKS: usize = 40;
+pub(crate) const MAX_LINKS: usize = 40;
 /// The extended attribute that holds a file's POSIX access control list.
 const ACL_ATTRIBUTE: &str = "system.posix_acl_access";
 /// Linux's limit on the size of an extended attribute.
@@ -52,7 +54,7 @@ impl Drop for Turn<'_> {
 ///
 /// Returns the first I/O error. The file then has either its old contents or its new ones.
 pub fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    append_or_replace(path, bytes, |file| {
+    append_or_replace(path, bytes, |file, path| {
         keep_access(file, path);
     })
 }
@@ -64,7 +66,7 @@ pub fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
 ///
 /// As for [`write()`].
 pub fn write_public(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    append_or_replace(path, bytes, |file| {
+    append_or_replace(path, bytes, |file, path| {
         if !keep_access(file, path)
             && fs::symlink_metadata(path).is_ok()
             && let Ok(new) = file.metadata()
@@ -82,48 +84,54 @@ pub fn write_public(path: &Path, bytes: &[u8]) -> io::Result<()> {
 ///
 /// As for [`write()`].
 pub fn write_for_node(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let is_missing = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.exists();
-    let missing: Vec<_> = folder_of(path).ancestors().take_while(is_missing).collect();
-    fs::create_dir_all(folder_of(path))?;
-    let owner_for = |path: &Path| {
-        let folder = fs::metadata(folder_of(path)).ok();
-        folder.filter(|folder| is_root() && folder.uid() != 0).map(|it| (it.uid(), it.gid()))
-    };
-    for folder in missing.into_iter().rev() {
-        if let Some((user, group)) = owner_for(folder) {
-            lchown(folder, Some(user), Some(group)).ok();
-        }
-    }
-    replace(path, bytes, |file| {
-        if let Some((user, group)) = owner_for(path) {
-            fchown(file, Some(user), Some(group)).ok();
+    let pinned = PinnedPath::new(path, MissingFolders::CreateForOwner)?;
+    let _turn = Turn::wait_for(path);
+    replace(&pinned, bytes, |file, path| {
+        if let Ok(folder) = fs::metadata(folder_of(path))
+            && is_root()
+            && folder.uid() != 0
+        {
+            fchown(file, Some(folder.uid()), Some(folder.gid())).ok();
         }
         keep_access(file, path);
     })
 }
 
-fn append_or_replace(path: &Path, bytes: &[u8], set_access: impl FnOnce(&File)) -> io::Result<()> {
+fn append_or_replace(
+    path: &Path,
+    bytes: &[u8],
+    set_access: impl FnOnce(&File, &Path),
+) -> io::Result<()> {
     if is_stream(path) {
-        return File::options().append(true).open(path)?.write_all(bytes);
+        return File::options().append(true).open(follow_links(path)?)?.write_all(bytes);
     }
-    fs::create_dir_all(folder_of(path))?;
-    replace(path, bytes, set_access)
+    let pinned = PinnedPath::new(path, MissingFolders::Create)?;
+    let _turn = Turn::wait_for(path);
+    replace(&pinned, bytes, set_access)
 }
 
-fn replace(path: &Path, bytes: &[u8], set_access: impl FnOnce(&File)) -> io::Result<()> {
-    let _turn = Turn::wait_for(path);
+fn replace(path: &Path, bytes: &[u8], set_access: impl FnOnce(&File, &Path)) -> io::Result<()> {
     let partial = path.with_added_extension("partial");
-    // A file that a crash has left may be another user's, or have another mode.
-    fs::remove_file(&partial).ok();
-    let mut file = File::create_new(&partial)?;
-    set_access(&file);
+    let mut file = create_afresh(&partial)?;
+    set_access(&file, path);
     file.write_all(bytes)?;
     file.sync_all()?;
     fs::rename(&partial, path)?;
     File::open(folder_of(path))?.sync_all()
 }
 
-fn is_root() -> bool {
+/// Creates a temporary file under a fixed name. What has that name is removed first, since it may be
+/// another user's link, or a file with another owner or mode that a crash has left.
+///
+/// # Errors
+///
+/// Fails if the file cannot be created.
+pub fn create_afresh(path: &Path) -> io::Result<File> {
+    fs::remove_file(path).ok();
+    File::create_new(path)
+}
+
+pub(crate) fn is_root() -> bool {
     rustix::process::geteuid().is_root()
 }
 
@@ -133,24 +141,28 @@ fn is_root() -> bool {
 /// # Errors
 ///
 /// Fails if the links form a loop, or the system does not let this user follow them. For root it
-/// also fails if a link belongs to another user who owns neither the target nor its directory.
+/// also fails if any link on the way belongs to another user who has no right to its target.
 pub fn follow_links(path: &Path) -> io::Result<PathBuf> {
-    let (mut target, mut link_owners) = (path.to_owned(), Vec::new());
-    if is_stream(path) {
+    let (mut target, mut links) = (path.to_owned(), Vec::new());
+    if is_descriptor(path) {
         return Ok(target);
     }
     for _ in 0..MAX_LINKS {
-        let Ok(next) = fs::read_link(&target) else { break };
-        link_owners.push(fs::symlink_metadata(&target)?.uid());
+        let Some(next) = fs::read_link(&target).ok().filter(|_| !is_descriptor(&target)) else {
+            break;
+        };
+        links.push(fs::symlink_metadata(&target)?);
         match fs::metadata(&target) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => target = folder_of(&target).join(next),
         }
     }
-    let owns = |user, path: &Path| fs::metadata(path).is_ok_and(|it| it.uid() == user);
-    let is_trusted =
-        |&user: &u32| user == 0 || owns(user, &target) || owns(user, folder_of(&target));
-    if is_root() && !link_owners.iter().all(is_trusted) {
+    let is_trusted = |link: &fs::Metadata| {
+        link.uid() == 0
+            || fs::metadata(&target).is_ok_and(|file| may_change(link, &file))
+            || fs::metadata(folder_of(&target)).is_ok_and(|folder| folder.uid() == link.uid())
+    };
+    if is_root() && !links.iter().all(is_trusted) {
         let problem = format!(
             "{} leads through another user's link to {}, which is not that user's; name that file \
              itself if it is meant",
@@ -159,7 +171,10 @@ pub fn follow_links(path: &Path) -> io::Result<PathBuf> {
         );
         return Err(io::Error::new(io::ErrorKind::PermissionDenied, problem));
     }
-    Ok(target)
+    match PinnedPath::new(&target, MissingFolders::Refuse) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Err(error),
+        _ => Ok(if is_stream(path) { path.into() } else { target }),
+    }
 }
 
 /// Gives `file` the owner, group, mode and POSIX access control list of the regular file at `path`,
@@ -201,9 +216,12 @@ pub fn folder_of(path: &Path) -> &Path {
 /// Returns whether `path` is something other than a regular file, such as a pipe or a device, which
 /// must be written to in place and never replaced.
 pub fn is_stream(path: &Path) -> bool {
-    path == Path::new("/dev/stdout")
-        || path.starts_with("/dev/fd")
-        || fs::metadata(path).is_ok_and(|file| !file.is_file())
+    is_descriptor(path) || fs::metadata(path).is_ok_and(|file| !file.is_file())
+}
+
+/// Returns whether `path` names a file that this process already has open.
+fn is_descriptor(path: &Path) -> bool {
+    path == Path::new("/dev/stdout") || path.starts_with("/dev/fd")
 }
 
 /// Checks that writing a command's output to `out` would destroy none of its `inputs`.
@@ -254,6 +272,8 @@ pub fn is_disk_fault(error: &io::Error) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::{lchown, symlink};
+
     use super::*;
 
     #[test]
@@ -291,7 +311,7 @@ mod tests {
         for (link, target) in
             [("first", "other/second"), ("other/second", "../file"), ("loop", "loop")]
         {
-            std::os::unix::fs::symlink(target, path(link)).unwrap();
+            symlink(target, path(link)).unwrap();
         }
         for text in ["created", "replaced"] {
             write(&follow_links(&path("first")).unwrap(), text.as_bytes()).unwrap();
@@ -343,13 +363,27 @@ mod tests {
         let (link, target) = (folder.path().join("link"), folder.path().join("target"));
         fs::write(&target, "precious").unwrap();
         for write in [write, write_public, write_for_node] {
-            std::os::unix::fs::symlink(&target, &link).unwrap();
+            symlink(&target, &link).unwrap();
             if is_root() && lchown(&link, Some(1234), None).is_ok() {
                 assert!(follow_links(&link).is_err());
             }
             write(&link, b"new").unwrap();
             assert_eq!(fs::read_to_string(&target).unwrap(), "precious");
             fs::remove_file(&link).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_folder_that_is_swapped_for_a_link_does_not_move_a_pinned_path() {
+        let top = tempfile::tempdir().unwrap();
+        let [folder, aside, elsewhere] = ["a", "b", "c"].map(|name| top.path().join(name));
+        // Only root can give a folder away, and only root needs the pin.
+        if lchown(top.path(), Some(1234), None).is_ok() {
+            let pinned = PinnedPath::new(&folder.join("file"), MissingFolders::Create).unwrap();
+            fs::create_dir(&elsewhere).unwrap();
+            fs::rename(&folder, &aside).and_then(|()| symlink(&elsewhere, &folder)).unwrap();
+            fs::write(&*pinned, "").unwrap();
+            assert!(aside.join("file").exists() && !elsewhere.join("file").exists());
         }
     }
 }

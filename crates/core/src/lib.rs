@@ -41,6 +41,7 @@ mod model_options;
 mod name_list;
 pub mod optional_field;
 pub mod people;
+pub mod pinned_path;
 mod row;
 mod row_counts;
 pub mod shares;

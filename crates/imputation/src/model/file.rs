@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use cofit_core::durable::{folder_of, follow_links, is_stream, keep_access};
+use cofit_core::durable::{create_afresh, folder_of, follow_links, is_stream, keep_access};
 use cofit_genotypes::{Variant, VariantList, VariantListBuilder};
 use tempfile::{NamedTempFile, TempPath};
 
@@ -189,7 +189,7 @@ impl ModelWriter {
         let name = TempPath::try_from_path(format!("{}.partial", path.display()))
             .map_err(Error::io(path))?;
         let mut partial =
-            NamedTempFile::from_parts(File::create(&name).map_err(Error::io(path))?, name);
+            NamedTempFile::from_parts(create_afresh(&name).map_err(Error::io(path))?, name);
         partial.write_all(MAGIC).map_err(Error::io(path))?;
         Ok(Self { path: path.into(), partial })
     }

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use cofit_core::durable::{folder_of, follow_links, is_stream, keep_access};
+use cofit_core::durable::{create_afresh, folder_of, follow_links, is_stream, keep_access};
 use cofit_genotypes::{ChromosomeKey, DIPLOID_KEY, ImputationOrigin, chromosome_key};
 use rayon::prelude::*;
 
@@ -29,12 +29,13 @@ const MISSING_TEXT: [u8; 8] = *b"\t.\0\0\0\0\0\x02";
 ///
 /// Fails if the model is damaged, or if the output or a scratch file cannot be written.
 pub fn impute_into_vcf(model: &Model, array: &ArrayGenotypes, out: &Path) -> Result<u64, Error> {
-    if is_stream(out) {
-        return write(model, array, out);
-    }
     let out = &follow_links(out).map_err(Error::io(out))?;
+    if is_stream(out) {
+        return write(model, array, File::create(out).map_err(Error::io(out))?, out);
+    }
     let partial = PathBuf::from(format!("{}.partial", out.display()));
-    let written = write(model, array, &partial).and_then(|variants| {
+    let file = create_afresh(&partial).map_err(Error::io(&partial))?;
+    let written = write(model, array, file, &partial).and_then(|variants| {
         let synced = File::open(&partial).inspect(|file| _ = keep_access(file, out));
         let synced = synced.and_then(|file| file.sync_all());
         let renamed = synced.and_then(|()| fs::rename(&partial, out));
@@ -47,8 +48,7 @@ pub fn impute_into_vcf(model: &Model, array: &ArrayGenotypes, out: &Path) -> Res
     written
 }
 
-fn write(model: &Model, array: &ArrayGenotypes, path: &Path) -> Result<u64, Error> {
-    let mut file = File::create(path).map_err(Error::io(path))?;
+fn write(model: &Model, array: &ArrayGenotypes, mut file: File, path: &Path) -> Result<u64, Error> {
     let mut append = |bytes: io::Result<Vec<u8>>| file.write_all(&bytes?);
     append(compress(header(model, array).as_bytes())).map_err(Error::io(path))?;
     let (texts, mut written) = (dosage_texts(), 0);

@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use cofit_core::durable::{folder_of, is_stream, keep_access};
+use cofit_core::durable::{folder_of, follow_links, is_stream, keep_access};
 use tempfile::NamedTempFile;
 
 /// The suffixes of the files that may accompany an export.
@@ -79,7 +79,7 @@ impl<'a> OutputFiles<'a> {
         };
         let attempt = || {
             if is_stream(path) {
-                return fill(&File::options().append(true).open(path)?);
+                return fill(&File::options().append(true).open(follow_links(path)?)?);
             }
             let modes = [self.path, path].into_iter().filter_map(|path| fs::metadata(path).ok());
             let mode = modes.map(|old| old.permissions().mode() & 0o777).reduce(|a, b| a & b);
@@ -181,6 +181,7 @@ fn rename_all(renames: &[(PathBuf, PathBuf)]) -> io::Result<()> {
 
 /// Follows symbolic links, so that a link's target is replaced and the link stays.
 fn resolve(path: &Path) -> io::Result<PathBuf> {
+    follow_links(path)?;
     let in_folder = |folder: PathBuf| folder.join(path.file_name().unwrap_or_default());
     fs::canonicalize(path).or_else(|_| fs::canonicalize(folder_of(path)).map(in_folder))
 }
