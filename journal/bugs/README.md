@@ -18,6 +18,7 @@ They also list some that have no page.
 - [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)
 - [A dry run admits a scan that is then refused](dry-run-admits-refused-scan.md)
 - [An earlier release's ledger with a damaged entry is not served](earlier-ledger-with-damaged-entry.md)
+- [An emptied audit log passes its check after a restart](emptied-audit-log.md)
 - [Under `standard`, some differences of scans still isolate a few people](few-people-in-other-differences.md)
 - [Scans with a site that left under 0.1.0 do not export at first](former-sites-scans-need-old-charter.md)
 - [A frozen coordinator blocks the others of an embedded ledger](frozen-coordinator-blocks-others.md)
@@ -116,6 +117,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A busy site confirms writes to files that were cut or overwritten under it](busy-site-misses-overwritten-files.md)
 - [Two links could overwrite a site's note of a cancel](cancel-note-overwritten.md)
 - [A confirmed cancel or resume was undone](cancel-or-resume-undone.md)
+- [On a full disk, a cancel could return before its status showed it](cancel-returns-before-publication.md)
 - [A cancel under a new key never reached the sites](cancel-under-new-key-lost.md)
 - [The carrier filter's total can show one site's number of carriers](carrier-total-shows-one-site.md)
 - [`ledger check` passed a damaged index of PostgreSQL](check-passes-damaged-index.md)

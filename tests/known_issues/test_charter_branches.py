@@ -1,6 +1,5 @@
 """The history of release 0.1.0 is carried over as it was."""
 
-
 from upgrade.fixture import restore
 from upgrade.test_edited_charters import RELEASE, change_pulse
 

@@ -1,6 +1,5 @@
 """With every node up, a scan completes: after upkeep, and whatever other analysts submit."""
 
-
 import numpy as np
 from e2e.cluster import SMALL_GROUPS
 

@@ -77,8 +77,10 @@ impl Coordinator {
             return Ok(Reply::ControlNumber(scan.controls.next_number()));
         }
         // A retry does the rest again, since the first coordinator may have stopped before it.
+        // A status shows only what is published, so a failure here is reported after the wait for that.
+        let mut revoked = Ok(());
         if matches!(control, ScanControl::Cancel) && scan.state().has_ended() {
-            self.revoke_lease(&lease_name(&scan.id)).await.map_err(unconfirmed)?;
+            revoked = self.revoke_lease(&lease_name(&scan.id)).await.map_err(unconfirmed);
         }
         self.show_latest_control(&scan.id);
         // This covers the scan's last rows too, which must not appear after its cancel is confirmed.
@@ -88,7 +90,7 @@ impl Coordinator {
         if matches!(control, ScanControl::Cancel) && has_ended {
             self.site_connections.broadcast(&ToSite::ScanEnded(scan.request.digest()));
         }
-        confirmed.map(|()| Reply::Done)
+        revoked.and(confirmed).map(|()| Reply::Done)
     }
 
     /// Shows one site the latest cancel or resume of every scan that could still run, once on each
