@@ -68,8 +68,8 @@ pub use heterogeneity::{
     HeterogeneityTest, MIN_HETEROGENEITY_SITES, PublishedEffect, SiteScoreTest, test_heterogeneity,
 };
 pub use null::{
-    DesignChoices, NullFitError, NullModel, Separation, SiteModel, SiteResiduals, fit_null,
-    fit_null_if_shared, leave_out_separated, supplier_sets,
+    DesignChoices, NullFitError, NullModel, Separation, SiteModel, SiteResiduals, count_voters,
+    fit_null, fit_null_if_shared, leave_out_separated, supplier_sets,
 };
 pub use p_value::{normal_log10p, student_log10p};
 pub use scan_options::{PartRules, ScanOptions, VariantPart};

@@ -11,6 +11,7 @@ use super::coverage::approved_distances;
 use super::decide::{CheckTotals, JobVerdicts, decide};
 use super::differences::add_voters;
 use super::distance::{Distances, combinations, polygenic};
+use super::dry_run::{decide_deferred, is_dry_run_of_study};
 use super::evaluate::Evaluator;
 use super::former_sites;
 use super::history::{
@@ -57,6 +58,21 @@ struct ClosingStatement {
 ///
 /// Fails at this site alone if it cannot use its history. The job must then be abandoned.
 pub async fn admit(
+    consortium: &Consortium<'_>,
+    history: &mut History,
+    source: &impl ColumnSource,
+    submissions: &[Submission],
+    sum: &mut impl SecureSum,
+) -> Result<Admissions, HistoryError> {
+    let mut all = check_together(consortium, history, source, submissions, sum).await?;
+    if is_dry_run_of_study(submissions.iter()) {
+        decide_deferred(consortium, history, source, submissions, &mut all.decisions, sum).await?;
+    }
+    Ok(all)
+}
+
+/// Runs every check once on all `submissions`, and records those that are admitted and are no dry runs.
+pub(super) async fn check_together(
     consortium: &Consortium<'_>,
     history: &mut History,
     source: &impl ColumnSource,

@@ -11,6 +11,7 @@ use super::approval::{Check, Finding};
 use super::column::Role;
 use super::coverage;
 use super::distance::{self, Distance, Distances, Scope};
+use super::dry_run::is_dry_run_of_study;
 use super::history::Standing;
 use super::job::{CheckJob, Scan, Target};
 use super::listed_pairs::ListedPairs;
@@ -71,7 +72,7 @@ pub(crate) fn decide(job: &CheckJob, evidence: CheckTotals) -> JobVerdicts {
     let mut decider =
         Decider { job, evidence, standings: built_in.collect(), has_dropped_columns: false };
     let (mut verdicts, mut consent_pairs, mut covered) = (Vec::new(), Vec::new(), Vec::new());
-    let keeps_dry_runs = job.is_dry_run_of_study();
+    let keeps_dry_runs = is_dry_run_of_study(job.scans.iter().map(|scan| scan.submission));
     for scan in &job.scans {
         let pairs = decider.visible_pairs(scan).filter(|_| scan.is_exempt_from(Check::Pair, None));
         consent_pairs

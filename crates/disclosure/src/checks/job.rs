@@ -196,14 +196,6 @@ impl<'a> CheckJob<'a> {
         }
     }
 
-    /// Returns whether the job has only dry runs of one study. They are then compared with each other,
-    /// as the study's scans will be, and still leave nothing in the history.
-    pub(crate) fn is_dry_run_of_study(&self) -> bool {
-        let study = self.scans.first().and_then(|scan| scan.submission.study.as_ref());
-        let is_of_it = |it: &Submission| it.dry_run && it.study.as_ref() == study;
-        study.is_some() && self.scans.iter().all(|scan| is_of_it(scan.submission))
-    }
-
     pub(crate) fn is_strict(&self) -> bool {
         self.consortium.rules.policy == Policy::Strict
     }

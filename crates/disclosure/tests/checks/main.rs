@@ -7,6 +7,7 @@ mod combinations;
 mod consents;
 mod coverage;
 mod damage;
+mod dry_runs;
 mod holds;
 mod membership;
 mod network;

@@ -35,7 +35,7 @@ pub use self::residuals::SiteResiduals;
 use self::segments::ChromosomeOffset;
 pub use self::separation::{Separation, leave_out_separated};
 pub(crate) use self::sharing::{MAX_INFORMATION_SHARE, MIN_VOTERS, offset_votes};
-pub use self::sharing::{fit_null_if_shared, supplier_sets};
+pub use self::sharing::{count_voters, fit_null_if_shared, supplier_sets};
 pub use self::site_model::{DesignChoices, SiteModel};
 use crate::linalg::{PackedTriangle, add_scaled, dot};
 

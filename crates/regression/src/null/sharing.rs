@@ -53,14 +53,7 @@ pub async fn fit_null_if_shared(
     thresholds: &DisclosureThresholds,
     sum: &mut impl SecureSum,
 ) -> Result<NullModel, NullFitError> {
-    let candidates = with_reference_levels(columns);
-    let mut mine: Vec<f64> = votes(columns, &candidates).into_iter().map(f64::from).collect();
-    mine.push(f64::from(columns.analysed_count() > 0));
-    let mut voters = add(sum, mine).await;
-    let sites = voters.pop().unwrap_or(0.0);
-    let too_few = voters.iter().copied().map(are_too_few);
-    refuse(candidates.into_iter().map(|column| column.name.clone()), too_few)?;
-
+    let (mut voters, sites) = count_voters(columns, sum).await?;
     let (mut null, share) = fit_with(columns, None, sum).await?;
     let mut mine = vec![0.0; 1 + columns.covariates.len()];
     if let Some(direction) = dominated_direction(&share) {
@@ -81,6 +74,30 @@ pub async fn fit_null_if_shared(
     voters.extend(add(sum, further.collect()).await);
     null.partly_shared = places_to_count(&voters, covariates, sites, thresholds);
     Ok(null)
+}
+
+/// Applies the first part of the test, which opens only numbers of sites. It returns each shared column's
+/// number of voters, and how many sites analyse anybody.
+///
+/// # Errors
+///
+/// Returns [`NullFitError::NotShared`] if a column has one or two voters.
+///
+/// # Cancel safety
+///
+/// Dropping the future leaves `sum` out of step with the other sites, so it must not be used again.
+pub async fn count_voters(
+    columns: &Columns,
+    sum: &mut impl SecureSum,
+) -> Result<(Vec<f64>, f64), NullFitError> {
+    let candidates = with_reference_levels(columns);
+    let mut mine: Vec<f64> = votes(columns, &candidates).into_iter().map(f64::from).collect();
+    mine.push(f64::from(columns.analysed_count() > 0));
+    let mut voters = add(sum, mine).await;
+    let sites = voters.pop().unwrap_or(0.0);
+    let too_few = voters.iter().copied().map(are_too_few);
+    refuse(candidates.into_iter().map(|column| column.name.clone()), too_few)?;
+    Ok((voters, sites))
 }
 
 /// Returns the places of the sets in which a variant's carrying sites must be counted. `voters` has the

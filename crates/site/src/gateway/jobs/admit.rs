@@ -116,6 +116,7 @@ pub(super) async fn decide(
         Vec::from_iter(submissions.keys().map(|&place| (place, &applicants[place].scan.request)));
     let compares_variants = near_duplicates::applies(site)
         && requests.iter().any(|(_, it)| !it.analysis.conditioning.is_empty());
+    let keeps_dry_runs = checks::is_dry_run_of_study(submissions.values());
     // Only the history says which earlier variants are needed, and it is released while they are read.
     let mut comparisons = Comparisons::default();
     let (mut history, must_wait) = loop {
@@ -129,7 +130,9 @@ pub(super) async fn decide(
             let takes_part = applicants[place].sites.contains(&site.name);
             prepared[place].as_ref().ok().filter(|_| takes_part).map(|checked| &checked.recipe)
         };
-        comparisons = Comparisons::count(run, &data, recorded, &requests, recipe, sum).await?;
+        comparisons =
+            Comparisons::count(run, &data, recorded, &requests, keeps_dry_runs, recipe, sum)
+                .await?;
     };
     // Who is analysed has not been checked yet, so the variants are first compared among everyone.
     let mut refusals = comparisons.refusals(site, Among::Everyone, |_| true, sum).await;

@@ -60,9 +60,11 @@ pub(super) fn applies(site: &GatewayState) -> bool {
 }
 
 /// Lists the pairs of these numbered `scans` that `may_be_linked`, given the `known` variants of the history.
+/// The variants of dry runs count for later scans only if the job `keeps_dry_runs`.
 fn pairs(
     mut known: Vec<NamedVariant>,
     scans: &[(usize, &ScanRequest)],
+    keeps_dry_runs: bool,
     may_be_linked: impl Fn(VariantIndex, VariantIndex) -> bool,
 ) -> Vec<VariantPair> {
     let recorded = known.len();
@@ -87,7 +89,7 @@ fn pairs(
             }
             known.extend((own == known.len()).then(|| named.clone()));
         }
-        if request.dry_run {
+        if request.dry_run && !keeps_dry_runs {
             known.truncate(known_before);
         }
     }
@@ -136,6 +138,7 @@ impl Comparisons {
         data: &SiteData,
         recorded: Vec<ConditionalScan>,
         scans: &[(usize, &ScanRequest)],
+        keeps_dry_runs: bool,
         recipe: impl Fn(usize) -> Option<&'a Recipe>,
         sum: &mut impl SecureSum,
     ) -> Result<Self, DeclineReason> {
@@ -148,7 +151,7 @@ impl Comparisons {
         let window = MIN_WINDOW_VARIANTS.max(data.manifest.variants / MAX_WINDOW_COUNT);
         let are_distant = |one: VariantIndex, other| one.abs_diff(other) > window;
         let copies = distant_copies::find(run.site, data, [&new, &all], are_distant, sum).await?;
-        let pairs = pairs(known, scans, |one, other| {
+        let pairs = pairs(known, scans, keeps_dry_runs, |one, other| {
             !are_distant(one, other) || copies.contains(&(one, other))
         });
         let recorded = Some(recorded);

@@ -11,7 +11,7 @@ use cofit_disclosure::checks::{ColumnSource, fingerprint};
 use cofit_protocol::history::{CheckedScan, Decision, HistoryUpdate, Ruling};
 use cofit_protocol::{Admitted, Certified, InputPin, Plan, SeparatedFit, SourceInputs, Verdict};
 use cofit_regression::{
-    CoxError, CoxNull, DosageCounts, NullFitError, NullModel, dosage_if_no_carriers,
+    CoxError, CoxNull, DosageCounts, NullFitError, NullModel, count_voters, dosage_if_no_carriers,
     first_with_few_suppliers, fit_null, fit_null_if_shared, mean_if_enough_carriers, supplier_sets,
 };
 
@@ -151,10 +151,6 @@ async fn fit(
     let (analysis, was_checked) = (&scan.request.analysis, !checked.fingerprints.is_empty());
     let warnings = data.inputs.warnings(&data.manifest);
     data.inputs.log_left_out(&scan.request.id(), &data.manifest, &checked.recipe.model);
-    if scan.request.dry_run {
-        let notices = notices::gather(site, scan, &data.manifest, warnings, sum).await;
-        return Ok(Verdict::Admissible([checked.recipe.model.notices(), &notices].concat()));
-    }
     let _reservation = data.reserve_columns(&scan.link, checked.recipe.model.column_count())?;
     data.fetch_genotypes(site, &checked.recipe).await?;
     // Offsets are read from their file each time, so the pin is taken from the same reading.
@@ -201,6 +197,14 @@ async fn fit(
         if sum.sum_i64(vec![has_changed.into()]).await != [0] {
             return Ok(Verdict::Failed(SourceInputs::CHANGED.into()));
         }
+    }
+    // All that follows opens exact totals. A dry run is in no history, so nothing would keep two of them
+    // from differing by one person.
+    if scan.request.dry_run {
+        if was_checked && let Err(refusal) = count_voters(&columns?.0, sum).await {
+            return Ok(Verdict::Refused(refusal.to_string()));
+        }
+        return Ok(Verdict::Admissible([checked.recipe.model.notices(), &notices].concat()));
     }
     let known_separations = checked.recipe.separations.len();
     loop {
