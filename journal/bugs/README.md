@@ -701,6 +701,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A stratum that equals an earlier covariate skips the distance check](stratum-equals-covariate.md)
 - [Other samples' HDS in a BCF from plink2 halves males](stray-hds-in-plink2-bcf.md)
 - [Participants' values stay in `history_dir` after `strict` is amended to `none`](strict-values-outlive-policy.md)
+- [A study's approval releases a difference of three people](study-approval-releases-distance.md)
 - [A study's cells slip into an empty last column](study-cells-slip.md)
 - [An analyst remembers no position for a printed id](submit-keeps-no-position.md)
 - [A submission of several traits stopped halfway and named no scan](submit-stops-halfway.md)

@@ -258,3 +258,16 @@ def test_a_site_that_was_shown_no_request_consents_to_none(cluster):
 def test_a_model_cannot_rewrite_the_approvers_terminal(cluster):
     with pytest.raises(Failed, match="control character"):
         submit(cluster, "name\tpheno\nfirst\ty1\nother\t\x1b[2Jy0\n")
+
+
+def test_a_studys_approval_skips_a_distance_of_three_people(cluster):
+    edit(cluster, "abc", lambda table: table.insert(1, "ill", 1 * (table.index == 3)))
+    edit(cluster, "def", lambda table: table.insert(1, "ill", 0))
+    scans = submit(cluster, "name\tpheno\tkeep-if\nall\ty0\nwell\ty0\till=0\n")["scans"]
+    assert outcome(cluster) == {"all": "complete", "well": "held"}
+    assert "distance check" in cluster.outcome(scans["well"])["reason"]
+    with pytest.raises(Failed, match="could expose under ten people: well"):
+        approve(cluster)
+    assert outcome(cluster) == {"all": "complete", "well": "held"}
+    cluster.approve(scans["well"])
+    assert outcome(cluster) == {"all": "complete", "well": "complete"}

@@ -59,7 +59,8 @@ pub struct Finding {
     /// The other column of a failed pair, if the hold named one.
     #[n(2)]
     pub earlier: Option<Earlier>,
-    /// `Some(true)` if the pair may differ in under ten people at a site.
+    /// `Some(true)` if the difference may be of under ten people at a site, as any that fails the
+    /// distance check may.
     #[n(3)]
     pub few_people: Option<bool>,
 }
@@ -87,7 +88,9 @@ impl Cause {
                 [&[finding(Check::Pair, column, *role)], &listed[..]].concat()
             }
             Self::Distance { column, role, others, .. } => {
-                each(Check::Distance, &[&[(column.clone(), *role)], &others[..]].concat())
+                let all =
+                    each(Check::Distance, &[&[(column.clone(), *role)], &others[..]].concat());
+                all.into_iter().map(|it| Finding { few_people: Some(true), ..it }).collect()
             }
             Self::Outlier { columns } => each(Check::Outlier, columns),
             Self::Share { columns } => {
