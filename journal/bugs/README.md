@@ -746,6 +746,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A `!=` filter whose label nobody has left nobody out](unequal-filter-excludes-nobody.md)
 - [A `!=` filter stopped a reduced scan](unequal-filter-stops-rerun.md)
 - [A member that returns with an unfinished founding never starts](unfinished-log-returns.md)
+- [An unfinished restore was served as the whole ledger](unfinished-restore-is-served.md)
 - [A scan that is unfinished at the upgrade is not checked again](unfinished-scan-keeps-old-checks.md)
 - [The union drops the variants of sites with another platform](union-drops-exome-sites.md)
 - [An unknown sex counts as female](unknown-sex-counts-as-female.md)

@@ -375,3 +375,42 @@ def test_results_are_served_before_newly_added_sites_have_started(start, tmp_pat
     cluster.kill(HUB)
     cluster.start(HUB)
     assert cluster.results(scan).read_bytes() == rows
+
+
+def test_a_database_that_is_known_to_lack_entries_passes_no_check_and_no_backup(start):
+    (cluster := start()).lose_every_copy_of_a_scan()
+    cluster.launch(HUB, *GATEWAYS)
+    cluster.refusal()
+    until(lambda: "rolled back" in cluster.ledger("check").stderr, "the check to fail")
+    assert "rolled back" in cluster.ledger("backup", cluster.state.parent / "nightly").stderr
+    cluster.accept_loss()
+    cluster.backup("nightly")
+
+
+@pytest.mark.parametrize("remedy", ["restore", "accept", "sites"])
+def test_an_unfinished_restore_is_not_served(start, remedy):
+    cluster = start()
+    old, scan = cluster.backup("old"), cluster.finish(*DISEASE)
+    rows, whole = cluster.unseen_rows(scan), cluster.backup("whole")
+    cluster.stop(HUB, *GATEWAYS)
+    cluster.roll_back(old)
+    cluster.value("CREATE TRIGGER stop BEFORE INSERT ON entries BEGIN SELECT RAISE(ABORT, ''); END")
+    assert cluster.ledger("restore", whole).returncode
+    cluster.value("DROP TRIGGER stop")
+    if remedy != "sites":
+        cluster.forget(*GATEWAYS)
+    cluster.launch(HUB, *GATEWAYS)
+    if remedy != "sites":
+        assert "restore has not finished" in cluster.refusal()
+    if remedy == "restore":
+        cluster.stop(HUB)
+        cluster.ledger("restore", whole, check=True)
+        cluster.launch(HUB)
+    if remedy == "accept":
+        cluster.accept_loss()
+        cluster.stop(HUB)
+        cluster.launch(HUB)
+        assert scan not in cluster.run("scan", "list").stdout
+    else:
+        assert cluster.results(scan).read_bytes() == rows
+    cluster.ledger("check", check=True)

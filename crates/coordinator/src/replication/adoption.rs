@@ -8,11 +8,10 @@ use std::time::Duration;
 
 use cofit_core::{LedgerPosition, SiteSet};
 use cofit_ledger::LedgerError;
-use cofit_ledger::maintenance::{mark_as_current, unfinished_replacement};
+use cofit_ledger::maintenance::{restored_positions, unfinished_replacement};
 use cofit_protocol::log::MAX_PIECE_BYTES;
 use cofit_protocol::{LedgerGeneration, WitnessedPosition};
 use cofit_replication::Status;
-use futures::TryFutureExt;
 use tokio::time::{Instant, sleep};
 
 use super::decision::Fork;
@@ -191,6 +190,12 @@ impl Replicator<'_> {
             let witness = format!("the database that was set aside in {name}");
             self.coordinator.replication.evidence.add(view.witnessed_form(published), witness);
         }
+        for published in restored_positions(&*view.ledger).await? {
+            if !view.has_position(published).await? {
+                let witness = "the backup whose restore has not finished".into();
+                self.coordinator.replication.evidence.add(view.witnessed_form(published), witness);
+            }
+        }
         let term = self.leader.term().unwrap_or_default();
         if !self.record_loss(term).await? {
             self.restart();
@@ -204,6 +209,7 @@ impl Replicator<'_> {
             let evidence = &self.coordinator.replication.evidence;
             evidence.add(seen, "a site".into());
             evidence.declare_lost(view, seen, "a site");
+            self.mark_as_behind().await?;
             self.yield_lead();
             return Ok(());
         }
@@ -261,8 +267,8 @@ impl Replicator<'_> {
         // The database's term is the higher one if every site has lost its disk.
         let term = ledger.term().await?.max(number);
         self.coordinator.replication.term.store(term, SeqCst);
-        match ledger.begin_term(term).and_then(|_| mark_as_current(&**ledger)).await {
-            Ok(()) | Err(LedgerError::DiskFull(_)) => Ok(()),
+        match ledger.begin_term(term).await {
+            Ok(_) | Err(LedgerError::DiskFull(_)) => Ok(()),
             Err(error) => Err(error),
         }
     }

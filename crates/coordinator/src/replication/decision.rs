@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, SystemTime};
 
 use cofit_core::{LedgerPosition, SiteSet};
+use cofit_ledger::maintenance::forget_restores;
 use cofit_ledger::{Entry, LedgerError};
 use cofit_protocol::analyst::RequestError;
 use cofit_protocol::{LedgerGeneration, LossDecision, Signed, WitnessedPosition};
@@ -277,7 +278,8 @@ impl Replicator<'_> {
         let known = self.links.states().map(|state| state.published_ms).fold(elected, u64::max);
         let shown = self.coordinator.replication.evidence.latest_shown_ms.load(SeqCst);
         let time_ms = self.coordinator.view.ledger.term().await?.max(known).max(shown);
-        self.append_loss(DecidedLoss { decision, lost_upto, given_up, time_ms }.entry()).await
+        self.append_loss(DecidedLoss { decision, lost_upto, given_up, time_ms }.entry()).await?;
+        forget_restores(&*self.coordinator.view.ledger).await
     }
 
     async fn append_loss(&self, entry: Entry) -> Result<(), LedgerError> {

@@ -161,6 +161,8 @@ struct Replicator<'a> {
     yielded_after: Option<Term>,
     /// The view's number of resets and the database's term when that was last marked as behind.
     marked_at: Option<(u64, u64)>,
+    /// The term in which this coordinator has last removed that mark.
+    unmarked_in: Option<Term>,
     sharers: Sharers,
     next_round: Instant,
     next_recheck: Instant,
@@ -189,6 +191,7 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
         doubt: None,
         yielded_after: None,
         marked_at: None,
+        unmarked_in: None,
         sharers: Sharers::new(&coordinator),
         next_round: now,
         next_recheck: now,

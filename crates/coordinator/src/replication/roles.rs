@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cofit_core::{Digest, LedgerPosition, SiteSet};
 use cofit_ledger::LedgerError;
-use cofit_ledger::maintenance::mark_as_behind;
+use cofit_ledger::maintenance::{mark_as_behind, mark_as_current};
 use cofit_protocol::WitnessedPosition;
 use cofit_replication::Status;
 use tokio::time::Instant;
@@ -60,6 +60,9 @@ impl Replicator<'_> {
     async fn act_as_leader(&mut self) -> Result<(), LedgerError> {
         let view = &self.coordinator.view;
         if !self.settle_evidence(true).await? {
+            if self.coordinator.replication.evidence.lost().is_some() {
+                self.mark_as_behind().await?;
+            }
             return Ok(());
         }
         if self.leader.status() != Status::Leading {
@@ -72,6 +75,7 @@ impl Replicator<'_> {
         if self.has_rivals() && self.is_recheck_due() && view.ledger.term().await? < term {
             self.record_term(term).await?;
         }
+        self.mark_as_current().await?;
         let published = self.leader.published();
         if std::mem::replace(&mut self.published, published) != published && published.is_some() {
             let now_ms = self.links.median_clock_ms().unwrap_or_default();
@@ -113,16 +117,27 @@ impl Replicator<'_> {
     }
 
     /// Marks a database that lacks a published entry, so that a backup of it fails until somebody leads
-    /// with it.
-    async fn mark_as_behind(&mut self) -> Result<(), LedgerError> {
+    /// with it and misses nothing.
+    pub(super) async fn mark_as_behind(&mut self) -> Result<(), LedgerError> {
         let view = &self.coordinator.view;
         let state = Some((view.resets(), view.ledger.term().await?));
         if self.marked_at != state {
             match mark_as_behind(&*view.ledger).await {
-                Ok(()) => self.marked_at = state,
+                Ok(()) => (self.marked_at, self.unmarked_in) = (state, None),
                 Err(LedgerError::DiskFull(_)) => {}
                 Err(error) => return Err(error),
             }
+        }
+        Ok(())
+    }
+
+    async fn mark_as_current(&mut self) -> Result<(), LedgerError> {
+        if self.unmarked_in != self.leader.term() {
+            match mark_as_current(&*self.coordinator.view.ledger).await {
+                Ok(()) | Err(LedgerError::DiskFull(_)) => {}
+                Err(error) => return Err(error),
+            }
+            (self.marked_at, self.unmarked_in) = (None, self.leader.term());
         }
         Ok(())
     }

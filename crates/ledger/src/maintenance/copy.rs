@@ -8,7 +8,7 @@ use std::path::Path;
 use cofit_core::{LedgerPosition, LogEntry};
 
 use super::check::check_database;
-use super::marks::{mark_restore, restored_length};
+use super::marks::{RestoreMark, restored_length};
 use super::set_aside::{coverage, require_finished};
 use super::walk::{MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, Walk};
 use super::{
@@ -85,7 +85,7 @@ pub async fn restore(backup: &LedgerCopy, url: &str) -> Result<LedgerPosition> {
     require_another_place(backup, destination)?;
     let target = destination.open().await?;
     if backup.contains(target.head().await?).await? {
-        mark_restore(&*target, backup.0.head().await?.sequence).await?;
+        RestoreMark::of(backup).await?.write(&*target).await?;
     }
     replay(backup, &*target).await?;
     let head = fill_and_check(backup, &*target, destination, "the restored ledger").await;
@@ -164,9 +164,11 @@ pub async fn repair(url: &str, source: &LedgerCopy) -> Result<(usize, CheckRepor
 async fn rebuild(location: Location<'_>, damaged: LedgerCopy, source: &LedgerCopy) -> Result<()> {
     let target = location.start()?;
     let recorded = unless_damaged(damaged.0.recorded_head().await)?.unwrap_or_default();
-    let restored = restored_length(&damaged).await?;
+    let marks = RestoreMark::all_in(&damaged).await?;
     let place = target.set_aside().await?;
-    mark_restore(&*target, restored).await?;
+    for mark in marks {
+        mark.write(&*target).await?;
+    }
     if let (Location::Directory(directory), 1..) = (location, recorded.sequence) {
         record_head(directory, recorded)?;
     }

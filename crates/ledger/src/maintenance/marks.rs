@@ -1,9 +1,12 @@
 //! Marks a database that lacks its end, so that nobody takes it for the whole ledger.
 //!
-//! A mark is the name of a lease, and so is not copied with the entries. A standby's stays until it
-//! leads. A restore's names the backup's length, and lapses when that is reached.
+//! A mark is the name of a lease, and so is not copied with the entries. A coordinator's stays until
+//! one leads with all that is published. A restore's names the backup's length and published position,
+//! and lapses when the database has both, or when an approver gives them up.
 
 use std::time::Duration;
+
+use cofit_core::LedgerPosition;
 
 use super::LedgerCopy;
 use crate::error::unless_damaged;
@@ -27,8 +30,12 @@ pub async fn mark_as_behind(ledger: &dyn Ledger) -> Result<()> {
 ///
 /// Fails if the database cannot be written.
 pub async fn mark_as_current(ledger: &dyn Ledger) -> Result<()> {
-    // Under a standby's name, a backup would find the mark until it is released.
-    match ledger.lease(STANDBY_MARK, "leader", Duration::ZERO).await? {
+    remove_mark(ledger, STANDBY_MARK).await
+}
+
+async fn remove_mark(ledger: &dyn Ledger, name: &str) -> Result<()> {
+    // Under its usual holder, a backup would find the mark until it is released.
+    match ledger.lease(name, "leader", Duration::ZERO).await? {
         Some(mark) => ledger.release(&mark).await,
         None => Ok(()),
     }
@@ -41,23 +48,59 @@ pub async fn mark_as_current(ledger: &dyn Ledger) -> Result<()> {
 /// Returns [`LedgerError::Unsuitable`] if one has.
 pub async fn require_current(copy: &LedgerCopy) -> Result<()> {
     if copy.0.lease_names("standby").await?.iter().any(|name| name == STANDBY_MARK) {
-        let reason = "this is a standby's database, which lacks published rows; use the database of \
-                      the coordinator that leads";
+        let reason = "this is a standby's database or was rolled back, and lacked published entries when \
+                      a coordinator last used it; use the database of the coordinator that leads and \
+                      serves";
         return Err(LedgerError::Unsuitable(reason.into()));
     }
     Ok(())
 }
 
-/// Notes in a database that a restore is to give it `length` entries.
-pub(super) async fn mark_restore(ledger: &dyn Ledger, length: u64) -> Result<()> {
-    ledger.lease(&format!("{RESTORE_PREFIX}{length}"), "restore", Duration::ZERO).await.map(drop)
+/// What a restore is to give a database.
+pub(super) struct RestoreMark {
+    length: u64,
+    published: LedgerPosition,
+}
+
+impl RestoreMark {
+    /// Describes `backup`, even if its end is damaged.
+    pub(super) async fn of(backup: &LedgerCopy) -> Result<Self> {
+        let (head, recorded) = (backup.0.head().await?, backup.0.recorded_head().await);
+        let end =
+            unless_damaged(recorded)?.filter(|it| it.sequence > head.sequence).unwrap_or(head);
+        let published = match unless_damaged(backup.0.witnessed().await)? {
+            Some(0) => LedgerPosition::default(),
+            Some(sequence) => backup.record(sequence).await?.map_or(end, |it| it.position),
+            None => end,
+        };
+        Ok(Self { length: head.sequence, published })
+    }
+
+    fn name(&self) -> String {
+        let LedgerPosition { sequence, hash } = self.published;
+        format!("{RESTORE_PREFIX}{}/{sequence}/{hash}", self.length)
+    }
+
+    fn parse(name: &str) -> Option<Self> {
+        let mut parts = name.strip_prefix(RESTORE_PREFIX)?.split('/');
+        let (length, sequence) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
+        let published = LedgerPosition { sequence, hash: parts.next()?.parse().ok()? };
+        Some(Self { length, published })
+    }
+
+    pub(super) async fn write(&self, ledger: &dyn Ledger) -> Result<()> {
+        ledger.lease(&self.name(), "restore", Duration::ZERO).await.map(drop)
+    }
+
+    pub(super) async fn all_in(copy: &LedgerCopy) -> Result<Vec<Self>> {
+        let names = unless_damaged(copy.0.lease_names("restore").await)?.unwrap_or_default();
+        Ok(names.iter().filter_map(|name| Self::parse(name)).collect())
+    }
 }
 
 /// Returns the most entries that any restore was to give `copy`.
 pub(super) async fn restored_length(copy: &LedgerCopy) -> Result<u64> {
-    let names = unless_damaged(copy.0.lease_names("restore").await)?.unwrap_or_default();
-    let lengths = names.iter().filter_map(|name| name.strip_prefix(RESTORE_PREFIX)?.parse().ok());
-    Ok(lengths.max().unwrap_or(0))
+    Ok(RestoreMark::all_in(copy).await?.iter().map(|mark| mark.length).max().unwrap_or(0))
 }
 
 /// Says what `copy` lacks, if a restore into it has not finished.
@@ -66,4 +109,30 @@ pub(super) async fn unfinished_restore(copy: &LedgerCopy) -> Result<Option<Strin
     Ok(head.is_some_and(|head| head.sequence < length).then(|| {
         format!("a restore has not finished, so the backup's last entry, {length}, is missing (run it again)")
     }))
+}
+
+async fn restore_marks(ledger: &dyn Ledger) -> Result<Vec<RestoreMark>> {
+    let Some(location) = ledger.location() else { return Ok(Vec::new()) };
+    RestoreMark::all_in(&LedgerCopy::open_at(location).await?).await
+}
+
+/// Returns the newest published entry of each backup whose restore into `ledger` was begun.
+///
+/// # Errors
+///
+/// Fails if the database cannot be reached.
+pub async fn restored_positions(ledger: &dyn Ledger) -> Result<Vec<LedgerPosition>> {
+    Ok(restore_marks(ledger).await?.iter().map(|mark| mark.published).collect())
+}
+
+/// Forgets what any restore was to give `ledger`, once an approver has given up the rest.
+///
+/// # Errors
+///
+/// Fails if the database cannot be written.
+pub async fn forget_restores(ledger: &dyn Ledger) -> Result<()> {
+    for mark in restore_marks(ledger).await? {
+        remove_mark(ledger, &mark.name()).await?;
+    }
+    Ok(())
 }

@@ -16,7 +16,9 @@ use cofit_core::{LedgerPosition, LogEntry};
 
 pub use check::{CheckReport, check, check_complete, scrub};
 pub use copy::{backup, repair, replay, restore};
-pub use marks::{mark_as_behind, mark_as_current, require_current};
+pub use marks::{
+    forget_restores, mark_as_behind, mark_as_current, require_current, restored_positions,
+};
 pub use set_aside::{Coverage, SetAside, salvage, set_aside_databases, unfinished_replacement};
 
 use crate::claims::StoredClaims;
