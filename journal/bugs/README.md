@@ -554,6 +554,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A repeat of an earlier release's scan did not note its dominated group](repeat-keeps-old-group-counts.md)
 - [A repeated approval was confirmed before it was published](repeated-approval-unpublished.md)
 - [Repeated rounds hid a hung site after another site's restart](repeated-rounds-hide-hang.md)
+- [A charter's only coordinator denied its replacement's scans](replaced-coordinator-denies-scans.md)
 - [A replaced coordinator that wakes ends its successor's scans](replaced-coordinator-ends-scans.md)
 - [A revocation through a link, or as root, had no effect](replaced-file-loses-link-and-owner.md)
 - [A key that had been replaced still approved scans](replaced-key-approves.md)

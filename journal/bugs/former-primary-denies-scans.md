@@ -18,6 +18,6 @@ verdict that the ledger was rolled back. The commits, the timers and the wait at
 
 **Cost.** With several coordinators, a request takes a round trip to the sites, and adds a line to each audit log. Simultaneous requests share one round, and pages of
 rows need none. Nothing is answered while most sites are away or, having restarted, do not count yet. `cofit doctor` and `cofit_ledger_ok` show that.
-The only coordinator of a charter asks nobody, so it must be stopped before a replacement starts.
+[A charter's only coordinator](replaced-coordinator-denies-scans.md) asks less often. Giving several the same rule was rejected: one that is cut off would serve an analyst whom another has revoked.
 
 **Test.** `tests/faults/test_former_primary.py`, and the simulation with `--former-primary`. Its first 300 schedules pass, and 24 of the first 48 fail without the round.

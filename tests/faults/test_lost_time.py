@@ -147,7 +147,7 @@ def test_a_scan_is_not_reduced_to_sites_that_cannot_publish(tmp_path):
             words = (*LINEAR, *REDUCE, "--request-key", "only")
             command = [COFIT, "scan", "submit", *words, "--profile", rig.cluster.profile]
             with subprocess.Popen(map(str, command)) as waiting:
-                listed = lambda: rig.cluster.run("scan", "list", "--json").stdout
+                listed = lambda: rig.cluster.run("scan", "list", "--json", check=False).stdout
                 until(lambda: "cannot go on alone" in listed(), "the scan to stop")
                 waiting.kill()
         scan = submit(rig, *words)

@@ -75,6 +75,7 @@ fn is_small(request: &Request) -> bool {
         | Request::Status(_)
         | Request::Remembered(_)
         | Request::List
+        | Request::KnownScans
         | Request::Snapshot(_)
         | Request::Submit(_)
         | Request::ControlNumber(_)

@@ -354,6 +354,11 @@ impl Analyst {
         Ok(ask!(self, Request::List, List))
     }
 
+    /// Does what [`Analyst::list`] does, but may lack the newest scans while most sites are away.
+    pub async fn known_scans(&mut self) -> Result<Vec<ScanStatus>, Error> {
+        Ok(ask!(self, Request::KnownScans, List))
+    }
+
     /// Cancels, resumes or reprioritises a scan. The change takes effect once, however often it is
     /// sent, and a cancelled scan gets no more rows once this has returned.
     ///

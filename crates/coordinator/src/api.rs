@@ -54,16 +54,12 @@ pub(crate) async fn answer(
         request => request,
     };
     let (has_effect, resets) = (request.has_effect(), coordinator.view.resets());
-    if coordinator.replication.lost().is_some() {
+    if coordinator.has_rivals() && coordinator.replication.lost().is_some() {
         coordinator.wait_until_current().await?;
     }
     let answer = async {
         handler.check_ledger_status()?;
-        // These name what they want by its digest or position, so no later entry changes the answer.
-        if !matches!(
-            request,
-            Request::Batches { .. } | Request::Document(_) | Request::Variants(..)
-        ) {
+        if coordinator.needs_confirmation(&request) {
             coordinator.wait_until_current().await?;
         }
         coordinator.view.catch_up().await.map_err(request_error)?;
@@ -181,7 +177,9 @@ impl RequestHandler<'_> {
                 let (scan, upto) = self.published_part(&recorded);
                 Reply::Status(Box::new(self.status(scan, upto).await.map_err(request_error)?))
             }
-            Request::List => Reply::List(self.list().await.map_err(request_error)?),
+            Request::List | Request::KnownScans => {
+                Reply::List(self.list().await.map_err(request_error)?)
+            }
             Request::Study(name) => {
                 let scans = view.registry.borrow().study(&name);
                 if let Some(last) = scans.iter().map(|scan| scan.submitted).max() {
@@ -254,6 +252,7 @@ impl RequestHandler<'_> {
             | Request::PutListPart(_)
             | Request::Status(_)
             | Request::List
+            | Request::KnownScans
             | Request::ControlNumber(_)
             | Request::Snapshot(_)
             | Request::Batches { .. }

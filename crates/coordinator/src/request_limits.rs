@@ -93,6 +93,7 @@ pub(crate) async fn answer(
         // These grow with the history of scans, so only a site's silence ends their jobs.
         Request::Freeze(..) | Request::Rebuild(_) => Duration::from_secs(24 * 3600),
         Request::List
+        | Request::KnownScans
         | Request::Document(_)
         | Request::Variants(..)
         | Request::AcceptLoss(..)

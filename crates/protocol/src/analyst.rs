@@ -91,6 +91,9 @@ pub enum Request {
     Confirm,
     /// Asks whether the database lacks published rows of any scan.
     LacksRows,
+    /// Asks for the status of the scans that this coordinator has. Unlike [`Request::List`], it gets an
+    /// answer from a charter's only coordinator while the sites cannot confirm that those are all.
+    KnownScans,
 }
 
 /// A change to a scan that was already submitted.
@@ -118,7 +121,7 @@ pub enum Reply {
     Overview(Overview),
     /// The result of [`Request::Status`].
     Status(Box<ScanStatus>),
-    /// The result of [`Request::List`] or [`Request::Study`].
+    /// The result of [`Request::List`], [`Request::KnownScans`] or [`Request::Study`].
     List(Vec<ScanStatus>),
     /// The result of [`Request::Snapshot`].
     Snapshot(Box<Snapshot>),
@@ -191,6 +194,7 @@ impl Request {
             | Self::Traits(_)
             | Self::Status(_)
             | Self::List
+            | Self::KnownScans
             | Self::ControlNumber(_)
             | Self::Snapshot(_)
             | Self::Batches { .. }

@@ -86,7 +86,7 @@ async fn download_token(State(state): State<Arc<AppState>>, client: LocalClient)
 }
 
 async fn consortium(State(state): State<Arc<AppState>>, mut client: LocalClient) -> ApiResult {
-    let (overview, scans) = (client.overview().await?, client.list().await?);
+    let (overview, scans) = (client.overview().await?, client.known_scans().await?);
     let steps =
         scans.iter().filter(|scan| scan.name.as_deref().is_some_and(stepwise::is_scan_name));
     Ok(Json(json!({
@@ -101,7 +101,8 @@ async fn consortium(State(state): State<Arc<AppState>>, mut client: LocalClient)
 
 /// Returns the strongest variant, the number of loci and the inflation of each indexed scan, by id.
 async fn traits(State(state): State<Arc<AppState>>, mut client: LocalClient) -> ApiResult {
-    let (scans, genes) = (state.with_indexes(client.list().await?).await?, state.genes.clone());
+    let (scans, genes) =
+        (state.with_indexes(client.known_scans().await?).await?, state.genes.clone());
     let headlines = move || {
         let headlines = scans.into_iter().filter_map(|(status, index)| {
             let mut headline = serde_json::from_str::<Value>(&index?.head.headline).ok()?;

@@ -37,7 +37,7 @@ async fn index_newest_first(
     mut client: LocalClient,
     failures: &mut BTreeMap<IndexKey, Instant>,
 ) -> Result<(), HttpError> {
-    let scans = state.with_indexes(client.list().await?).await?;
+    let scans = state.with_indexes(client.known_scans().await?).await?;
     let ids = scans.iter().map(|(status, _)| status.id.clone()).collect();
     let indexes = state.cache.indexes.clone();
     state.compute(move || indexes.keep_only(&ids)).await?;

@@ -60,6 +60,11 @@ impl LocalClient {
         Ok(scans)
     }
 
+    pub(crate) async fn known_scans(&mut self) -> Result<Vec<ScanStatus>, Error> {
+        let Reply::List(scans) = self.ask(Request::KnownScans).await? else { unreachable!() };
+        Ok(scans)
+    }
+
     pub(crate) async fn status(&mut self, id: &ScanId) -> Result<ScanStatus, Error> {
         let request = Request::Status(id.clone());
         let Reply::Status(status) = self.ask(request).await? else { unreachable!() };

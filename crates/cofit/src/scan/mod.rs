@@ -16,7 +16,7 @@ use anyhow::{Result, bail};
 use clap::Subcommand;
 use cofit_client::Analyst;
 use cofit_protocol::ScanId;
-use cofit_protocol::analyst::{ScanControl, ScanState};
+use cofit_protocol::analyst::{ScanControl, ScanState, ScanStatus};
 
 pub(crate) use follow::follow;
 pub(crate) use list_file::ListFile;
@@ -91,7 +91,7 @@ pub(crate) async fn run(
     let (scan, control) = match command {
         ScanCommand::Submit(args) => return submit::run(analyst, &args, output).await,
         ScanCommand::Wait { scans } => return wait(analyst, &scans, output).await,
-        ScanCommand::List => return status::list(&analyst.list().await?, output),
+        ScanCommand::List => return list(analyst, output).await,
         ScanCommand::Results(args) => return export::results(analyst, args, output).await,
         ScanCommand::Report(args) => return export::report(analyst, args, output).await,
         ScanCommand::Loci(args) => return loci::run(analyst, args, output).await,
@@ -160,11 +160,15 @@ pub(crate) async fn full_id(analyst: &mut Analyst, start: &str) -> Result<ScanId
     if start.len() >= ScanId::DIGITS && start.bytes().all(|byte| byte.is_ascii_hexdigit()) {
         return Ok(ScanId(start.into()));
     }
-    let mut scans = analyst.list().await?;
-    scans.retain(|scan| {
-        // A dry run has no variants, and has the name of the scan that it tried out.
+    // A dry run has no variants, and has the name of the scan that it tried out.
+    let is_meant = |scan: &ScanStatus| {
         scan.id.has_prefix(start) || (scan.name.as_deref() == Some(start) && scan.variants > 0)
-    });
+    };
+    let mut scans = analyst.known_scans().await?;
+    if !scans.iter().any(is_meant) {
+        scans = analyst.list().await?;
+    }
+    scans.retain(is_meant);
     match &scans[..] {
         [scan] => Ok(scan.id.clone()),
         [] => bail!(
@@ -176,5 +180,18 @@ pub(crate) async fn full_id(analyst: &mut Analyst, start: &str) -> Result<ScanId
             "{} scans are named {start} or have an id that starts so; give more of the id from `cofit scan list`",
             scans.len()
         ),
+    }
+}
+
+/// Lists every scan. If the sites cannot confirm the list, it shows the known ones and fails.
+async fn list(analyst: &mut Analyst, output: &Printer) -> Result<()> {
+    match analyst.list().await {
+        Err(error @ cofit_client::Error::Unavailable(_)) => {
+            analyst.retry_timeout = std::time::Duration::ZERO;
+            let Ok(known) = analyst.known_scans().await else { return Err(error.into()) };
+            status::list(&known, output)?;
+            bail!("this list may be out of date, since {error}")
+        }
+        scans => status::list(&scans?, output),
     }
 }

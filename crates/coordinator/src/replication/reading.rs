@@ -1,13 +1,15 @@
 //! Has the sites confirm, before each answer, that no other coordinator has published more.
 //!
-//! The database cannot show that. It may be a standby's, or a former primary that still commits.
+//! The database cannot show that. It may be a standby's, or a former primary that still commits. Even
+//! a charter's only coordinator may have been replaced by another machine with its key.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use cofit_core::{LedgerPosition, SiteSet};
 use cofit_ledger::LedgerError;
-use cofit_protocol::analyst::RequestError;
+use cofit_protocol::ScanId;
+use cofit_protocol::analyst::{Request, RequestError, ScanState};
 use cofit_replication::ReadRound;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
@@ -33,14 +35,37 @@ pub(super) struct PendingRead {
 }
 
 impl Coordinator {
+    /// Returns whether the answer to `request` must wait for [`Self::wait_until_current`].
+    ///
+    /// A charter's only coordinator waits only before it says that something does not exist, that a list
+    /// is whole, or that a scan has stopped short. So while most sites are away, it still gives a
+    /// complete scan's rows, and says what an unfinished one is waiting for.
+    pub(crate) fn needs_confirmation(&self, request: &Request) -> bool {
+        let is_absent_or_stopped = |id: &ScanId| {
+            let registry = self.view.registry.borrow();
+            registry.scans.get(id).is_none_or(|recorded| {
+                let state = self.view.published().part_of(recorded).state();
+                state.has_ended() && state != ScanState::Complete
+            })
+        };
+        match request {
+            // These name what they want by its digest or position, so no later entry changes the answer.
+            Request::Batches { .. } | Request::Document(_) | Request::Variants(..) => false,
+            _ if self.has_rivals() => true,
+            Request::List | Request::Study(_) => true,
+            Request::Overview => self.view.published().registry.freeze.is_none(),
+            Request::Status(id)
+            | Request::Snapshot(id)
+            | Request::ControlNumber(id)
+            | Request::Approve(id, _) => is_absent_or_stopped(id),
+            Request::ScanControl(control) => is_absent_or_stopped(&control.body.scan),
+            _ => false,
+        }
+    }
+
     /// Waits until the view has published all that any coordinator had before this call. If the ledger
     /// has lost a position, it only makes sure that nobody has published since.
-    ///
-    /// The only coordinator of a charter asks nobody, since nobody else publishes.
     pub(crate) async fn wait_until_current(&self) -> Result<(), RequestError> {
-        if !self.has_rivals() {
-            return Ok(());
-        }
         let (reader, outcome) = oneshot::channel();
         let replication = &self.replication;
         lock(&replication.readers).retain(|earlier| !earlier.is_closed());
