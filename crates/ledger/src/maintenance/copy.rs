@@ -8,7 +8,7 @@ use std::path::Path;
 use cofit_core::{LedgerPosition, LogEntry};
 
 use super::check::check_database;
-use super::marks::{RestoreMark, restored_length};
+use super::marks::{RestoreMark, mark_as_current, restored_length};
 use super::set_aside::{coverage, require_finished};
 use super::walk::{MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, Walk};
 use super::{
@@ -84,10 +84,13 @@ pub async fn restore(backup: &LedgerCopy, url: &str) -> Result<LedgerPosition> {
     let destination = Location::parse(url)?;
     require_another_place(backup, destination)?;
     let target = destination.open().await?;
-    if backup.contains(target.head().await?).await? {
+    let held = target.head().await?;
+    if backup.contains(held).await? {
         RestoreMark::of(backup).await?.write(&*target).await?;
     }
-    replay(backup, &*target).await?;
+    if replay(backup, &*target).await? != held {
+        mark_as_current(&*target).await?;
+    }
     let head = fill_and_check(backup, &*target, destination, "the restored ledger").await;
     require_finished(&LedgerCopy::open_at(destination).await?).await?;
     let head = head?;
@@ -190,7 +193,10 @@ async fn finish_rebuild(
     source: &LedgerCopy,
 ) -> Result<()> {
     let sources = Vec::from_iter(old.iter().chain([source]));
-    Chain::new(&sources, target.head().await?, u64::MAX).await?.copy_to(target).await?;
+    let held = target.head().await?;
+    if Chain::new(&sources, held, u64::MAX).await?.copy_to(target).await? != held {
+        mark_as_current(target).await?;
+    }
     fill(target, &target.missing_bodies(0, usize::MAX).await?, &sources).await
 }
 

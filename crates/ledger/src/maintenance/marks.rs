@@ -1,8 +1,9 @@
 //! Marks a database that lacks its end, so that nobody takes it for the whole ledger.
 //!
 //! A mark is the name of a lease, and so is not copied with the entries. A coordinator's stays until
-//! one leads with all that is published. A restore's names the backup's length and published position,
-//! and lapses when the database has both, or when an approver gives them up.
+//! one leads with all that is published, or a restore or a repair adds entries. A restore's names the
+//! backup's length and published position, and lapses when the database has both, or when an approver
+//! gives them up.
 
 use std::time::Duration;
 

@@ -76,11 +76,11 @@ impl Witnessing {
         last.unwrap()
     }
 
-    /// Returns what an analyst is told who asks for the list of scans.
+    /// Returns what an analyst is told who asks for the known scans.
     async fn serves(&self) -> Result<(), Error> {
         let mut analyst = self.testbed.analyst("analyst");
         analyst.retry_timeout = Duration::ZERO;
-        analyst.list().await.map(drop)
+        analyst.known_scans().await.map(drop)
     }
 
     async fn reports_a_rollback(&self) -> bool {
