@@ -416,6 +416,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A merged batch that has only HDS in some records was missing there](merged-batch-loses-hds.md)
 - [Males of a merged batch without calls were halved on X](merged-batch-without-calls-halved.md)
 - [-9 in a categorical covariate drops people with no warning](minus-nine-level-unreported.md)
+- [A later history passed for older than an accepted loss](misdated-histories.md)
 - [Stores that an earlier release got wrong stayed in use](misread-stores-stay-in-use.md)
 - [A missing document was not called damage](missing-document-not-called-damage.md)
 - [Readers could not follow after most sites left](most-sites-leave.md)

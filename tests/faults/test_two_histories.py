@@ -8,16 +8,18 @@ from types import SimpleNamespace
 
 import pytest
 from e2e.cluster import NO_ADMISSION, SMALL_GROUPS, synth, until
+from e2e.settings import amend
 from operating.support import restart
 
 from .test_ledger_damage import failure, stop_coordinator, wait_until_uploaded
 from .test_rollbacks import DISEASE, GATEWAYS, HEIGHT, HUB, Consortium
+from .test_true_causes import restart_with_clock
 
 OTHER = "coordinator-2"
 TERM = "SELECT term FROM watermark"
 
 
-def lose_a_scan(cluster, backup):
+def lose_a_scan(cluster, backup, accept=Consortium.accept_loss):
     cluster.results(cluster.finish(*HEIGHT))
     cluster.stop(HUB, *GATEWAYS)
     cluster.roll_back(backup)
@@ -25,11 +27,11 @@ def lose_a_scan(cluster, backup):
     cluster.forget(*GATEWAYS)
     cluster.launch(HUB, *GATEWAYS)
     cluster.refusal()
-    cluster.accept_loss()
+    accept(cluster)
 
 
 @contextmanager
-def forked(tmp_path, rules, follows_loss=False, **options):
+def forked(tmp_path, rules, follows_loss=False, accept=Consortium.accept_loss, **options):
     """The scan `first` is only in a backup and on one site's former disk. All nodes have `second`."""
     data = synth(tmp_path / "data", sites=3, people=1200, variants=200)
     with Consortium(data, tmp_path / "state", rules, **options) as cluster:
@@ -37,7 +39,7 @@ def forked(tmp_path, rules, follows_loss=False, **options):
             cluster.kill(OTHER)
         old = cluster.backup("old")
         if follows_loss:
-            lose_a_scan(cluster, old)
+            lose_a_scan(cluster, old, accept)
         first = cluster.finish(*DISEASE)
         rows, backup = {first: cluster.unseen_rows(first)}, cluster.backup("newer")
         wait_until_uploaded(cluster)
@@ -149,6 +151,40 @@ def test_an_analyst_alone_remembers_a_history_that_is_later_than_the_acceptance(
         assert re.search("rolled back: analyst .* remembers", cluster.refusal())
         cluster.accept_loss()
         check_that_only(fork.first, fork)
+
+
+def test_one_fast_clock_of_two_does_not_make_an_acceptance_pass_for_later(tmp_path):
+    def accept(cluster):
+        restart_with_clock(cluster, GATEWAYS[1], "+1h")
+        until(lambda: "rolled back" in cluster.refusal(), "the alarm")
+        cluster.kill(GATEWAYS[2])
+        amend(cluster.config(HUB), skip_witnesses=["site03"])
+        restart(cluster, HUB)
+        until(lambda: "rolled back" in cluster.refusal(), "the start without that site")
+        cluster.accept_loss()
+        cluster.start(GATEWAYS[2])
+
+    with forked(tmp_path, NO_ADMISSION, follows_loss=True, accept=accept) as fork:
+        wait_until_uploaded(fork.cluster)
+        swap_the_disk(fork)
+        until(lambda: "two histories" in fork.cluster.refusal(), "the site's report")
+
+
+def test_a_later_history_that_is_restored_into_an_old_database_is_not_given_up(tmp_path):
+    with forked(tmp_path, NO_ADMISSION, follows_loss=True) as fork:
+        later = (cluster := fork.cluster).backup("later")
+        cluster.stop(HUB, *GATEWAYS)
+        shutil.rmtree(tmp_path / "lost")
+        cluster.roll_back(tmp_path / "old")
+        with closing(sqlite3.connect(cluster.state / "ledger/ledger.sqlite")) as db, db:
+            db.execute("UPDATE watermark SET term = 1")
+        cluster.ledger("restore", later, check=True)
+        cluster.forget(*GATEWAYS)
+        cluster.forget_position()
+        fork.disk.rename(cluster.copy_at(GATEWAYS[0]))
+        cluster.launch(HUB, *GATEWAYS)
+        until(lambda: "two histories" in cluster.refusal(), "the choice")
+        assert not (cluster.state / "ledger/set-aside").exists()
 
 
 def test_an_approver_can_keep_the_sites_history_instead(fork):

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, SystemTime};
 
 use cofit_core::{LedgerPosition, SiteSet};
-use cofit_ledger::maintenance::forget_restores;
+use cofit_ledger::maintenance::{forget_restores, restored_positions};
 use cofit_ledger::{Entry, LedgerError};
 use cofit_protocol::analyst::RequestError;
 use cofit_protocol::{LedgerGeneration, LossDecision, Signed, WitnessedPosition};
@@ -158,10 +158,11 @@ impl Replicator<'_> {
         let view = &self.coordinator.view;
         let known = self.coordinator.replication.evidence.known_entries(view).await?;
         let seen = view.witnessed_form(view.position_at(known).await?);
-        // A restored backup has no term, so nothing shows that it is older than any decision.
+        // No term dates a backup's entries, so nothing shows that they are older than any decision.
+        let is_restored = !restored_positions(&*view.ledger).await?.is_empty();
         let mut time_ms = match view.ledger.term().await? {
-            0 => self.leader.term().unwrap_or_default().number,
-            term => term,
+            term @ 1.. if !is_restored => term,
+            _ => self.leader.term().unwrap_or_default().number,
         };
         for state in self.links.states().filter(|state| state.generation == seen.generation.0) {
             if view.has_position(state.published).await? {

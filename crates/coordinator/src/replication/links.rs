@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use cofit_core::{Digest, LedgerPosition, SiteName, SiteSet};
 use cofit_ledger::LedgerError;
@@ -149,13 +149,19 @@ impl Links {
     }
 
     /// Returns the median of the sites' clocks, in milliseconds since 1970.
+    ///
+    /// No single clock may date anything ahead. So this machine's decides between two middle ones, and
+    /// bounds a lone one.
     pub(super) fn median_clock_ms(&self) -> Option<u64> {
         let readings = self.open.values().filter_map(|link| link.clock);
         let mut clocks = Vec::from_iter(
             readings.map(|(then, at)| then.saturating_add(at.elapsed().as_millis() as u64)),
         );
         clocks.sort_unstable();
-        clocks.get(clocks.len() / 2).copied()
+        let upper = *clocks.get(clocks.len() / 2)?;
+        let lower = if clocks.len() == 1 { 0 } else { clocks[(clocks.len() - 1) / 2] };
+        let own = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        Some(own.clamp(lower, upper))
     }
 
     pub(super) fn doubted(&self) -> SiteSet {

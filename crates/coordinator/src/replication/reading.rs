@@ -45,7 +45,7 @@ impl Coordinator {
             let registry = self.view.registry.borrow();
             registry.scans.get(id).is_none_or(|recorded| {
                 let state = self.view.published().part_of(recorded).state();
-                state.has_ended() && state != ScanState::Complete
+                state.has_ended() && !matches!(state, ScanState::Complete | ScanState::Held)
             })
         };
         match request {

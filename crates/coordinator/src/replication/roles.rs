@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use cofit_core::{Digest, LedgerPosition, SiteSet};
 use cofit_ledger::LedgerError;
-use cofit_ledger::maintenance::{mark_as_behind, mark_as_current};
+use cofit_ledger::maintenance::{forget_restores, mark_as_behind, mark_as_current};
 use cofit_protocol::WitnessedPosition;
 use cofit_replication::Status;
+use futures::TryFutureExt;
 use tokio::time::Instant;
 
 use super::sharing::Sharers;
@@ -133,7 +134,8 @@ impl Replicator<'_> {
 
     async fn mark_as_current(&mut self) -> Result<(), LedgerError> {
         if self.unmarked_in != self.leader.term() {
-            match mark_as_current(&*self.coordinator.view.ledger).await {
+            let ledger = &*self.coordinator.view.ledger;
+            match mark_as_current(ledger).and_then(|()| forget_restores(ledger)).await {
                 Ok(()) | Err(LedgerError::DiskFull(_)) => {}
                 Err(error) => return Err(error),
             }

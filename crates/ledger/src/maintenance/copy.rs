@@ -193,6 +193,7 @@ async fn finish_rebuild(
     source: &LedgerCopy,
 ) -> Result<()> {
     let sources = Vec::from_iter(old.iter().chain([source]));
+    RestoreMark::default().write(target).await?;
     let held = target.head().await?;
     if Chain::new(&sources, held, u64::MAX).await?.copy_to(target).await? != held {
         mark_as_current(target).await?;

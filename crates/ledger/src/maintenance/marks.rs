@@ -2,8 +2,8 @@
 //!
 //! A mark is the name of a lease, and so is not copied with the entries. A coordinator's stays until
 //! one leads with all that is published, or a restore or a repair adds entries. A restore's names the
-//! backup's length and published position, and lapses when the database has both, or when an approver
-//! gives them up.
+//! backup's length and published position, and stays until a coordinator leads with that position, or
+//! an approver gives it up. It also shows that the database's term does not date all of its entries.
 
 use std::time::Duration;
 
@@ -58,6 +58,7 @@ pub async fn require_current(copy: &LedgerCopy) -> Result<()> {
 }
 
 /// What a restore is to give a database.
+#[derive(Default)]
 pub(super) struct RestoreMark {
     length: u64,
     published: LedgerPosition,
@@ -126,7 +127,8 @@ pub async fn restored_positions(ledger: &dyn Ledger) -> Result<Vec<LedgerPositio
     Ok(restore_marks(ledger).await?.iter().map(|mark| mark.published).collect())
 }
 
-/// Forgets what any restore was to give `ledger`, once an approver has given up the rest.
+/// Forgets what any restore was to give `ledger`, once it leads with all of that, or an approver has
+/// given up the rest.
 ///
 /// # Errors
 ///
