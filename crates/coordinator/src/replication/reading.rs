@@ -52,7 +52,15 @@ impl Coordinator {
             // These name what they want by its digest or position, so no later entry changes the answer.
             Request::Batches { .. } | Request::Document(_) | Request::Variants(..) => false,
             _ if self.has_rivals() => true,
-            Request::List | Request::Study(_) => true,
+            Request::List => true,
+            Request::Study(name) => {
+                let scans = self.view.registry.borrow().study(name);
+                let place = scans.first().and_then(|scan| scan.request.body.study());
+                place.is_none_or(|place| place.rows as usize != scans.len())
+                    || scans
+                        .iter()
+                        .any(|scan| scan.request.body.dry_run || is_absent_or_stopped(&scan.id))
+            }
             Request::Overview => self.view.published().registry.freeze.is_none(),
             Request::Status(id)
             | Request::Snapshot(id)
