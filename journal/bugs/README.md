@@ -195,6 +195,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A declared label such as null is missing](declared-label-taken-for-missing.md)
 - [Declaring an unknown sex holds the scan that asked for it](declared-sex-holds-scan.md)
 - [A declining site's timeout stood still while the pass waited for admissions](decline-uncounted-while-pass-waits.md)
+- [Each scan that a site declined delayed every sound scan by a second](declined-scans-delay-sound-ones.md)
 - [Men who are diploid beside haploid ones are read as women](diploid-men-read-as-women.md)
 - [A scan that had lost its slot blamed a site that was back](displaced-scan-blames-sound-site.md)
 - [An approval of the distance check outlived its data](distance-approval-outlives-data.md)

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
-use cofit_core::{Analysis, SiteSet};
+use cofit_core::{Analysis, Digest, SiteSet};
 use cofit_protocol::room::{MAX_SLOTS, Room};
 use cofit_protocol::{OnSiteLoss, ScanId};
 
@@ -34,8 +34,8 @@ pub(crate) const WAITS_FOR_SLOT: &str =
 pub(crate) struct Slots {
     /// The open scans that got no slot.
     left_out: Mutex<BTreeSet<ScanId>>,
-    /// What keeps the chosen scans waiting.
-    waits: Mutex<Vec<SiteWait>>,
+    /// What keeps the chosen scans waiting, each with the freeze of its scan.
+    waits: Mutex<Vec<(SiteWait, Digest)>>,
     /// How many more columns a plan had than its request, by its categorical covariates. Only the
     /// sites know their levels, and these are much the same for every trait.
     further_columns: Mutex<BTreeMap<Vec<String>, usize>>,
@@ -69,8 +69,7 @@ impl Slots {
             BTreeSet::from_iter(open.iter().map(|it| &it.request.body.analysis.categorical));
         lock(&self.further_columns).retain(|categorical, _| in_use.contains(categorical));
 
-        let is_declined =
-            |scan: &mut &RegisteredScan| scan.waits.iter().any(|w| w.cause.is_decline());
+        let is_declined = |scan: &mut &RegisteredScan| scan.is_declined();
         let declined: Vec<_> = open.extract_if(.., is_declined).take(MAX_DECLINED_SCANS).collect();
         let is_finishing = |scan: &mut &RegisteredScan| finishing.contains(&scan.id);
         let finishing: Vec<_> =
@@ -124,10 +123,11 @@ impl Slots {
         lock(&self.left_out).contains(scan)
     }
 
-    /// Notes what the scans with a slot wait for. Only each site's longest wait is kept.
-    pub(crate) fn note_waits(&self, mut waits: Vec<SiteWait>) {
-        waits.sort_by_key(|wait| (wait.site.clone(), Reverse(wait.waited)));
-        waits.dedup_by(|a, b| a.site == b.site);
+    /// Notes what the scans with a slot wait for. Only the longest wait of each site and freeze is kept.
+    pub(crate) fn note_waits(&self, mut waits: Vec<(SiteWait, Digest)>) {
+        waits.sort_by_key(|(wait, _)| (wait.site.clone(), Reverse(wait.waited)));
+        let mut seen = BTreeSet::new();
+        waits.retain(|(wait, freeze)| seen.insert((wait.site.clone(), *freeze)));
         *lock(&self.waits) = waits;
     }
 
@@ -137,10 +137,10 @@ impl Slots {
         let has_slot = !self.is_left_out(&scan.id);
         // Only a driver renews a scan's waits, so these may name a site that has long been back.
         waits.retain(|wait| has_slot || wait.cause.is_decline());
-        for ahead in lock(&self.waits).iter() {
+        for (ahead, freeze) in lock(&self.waits).iter() {
             let mut wait = ahead.clone();
-            let is_behind =
-                if wait.cause.is_decline() { scan.awaits_admission() } else { !has_slot };
+            let shares_admission = scan.awaits_admission() && *freeze == scan.request.body.freeze;
+            let is_behind = if wait.cause.is_decline() { shares_admission } else { !has_slot };
             if is_behind
                 && scan.request.body.sites.contains(&wait.site)
                 && waits.iter().all(|own| own.site != wait.site)

@@ -187,7 +187,10 @@ impl Supervisor {
         let running = || wanted.iter().filter_map(|id| registry.scans.get(id));
         let waits = Vec::from_iter(running().flat_map(|it| self.passed_on(it, &self.waits_of(it))));
         // The status shows only what is recorded, so that its text does not change at every look.
-        let recorded = running().flat_map(|scan| self.passed_on(scan, &scan.waits));
+        let recorded = running().flat_map(|scan| {
+            let waits = self.passed_on(scan, &scan.waits);
+            waits.into_iter().map(|wait| (wait, scan.request.body.freeze))
+        });
         self.coordinator.slots.note_waits(recorded.collect());
         self.queued.charge(queued.iter().map(|(&id, scan)| (id, &scan.request.body.sites)), &waits);
         let awaited = BTreeSet::from_iter(waits.iter().map(|wait| &wait.site));

@@ -3,7 +3,7 @@
 //! This works like a database's group commit. The first driver to take a site set's turn submits
 //! every waiting scan of that site set, and the other drivers find their decisions in the ledger.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -34,14 +34,33 @@ const MAX_GATHERING_TIME: Duration = Duration::from_secs(6);
 const MAX_WAIT_FOR_OUTSIDERS: Duration = Duration::from_secs(60);
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// A lock for each site set, which its drivers take in turn. Site sets do not share one, so a site
-/// that hangs delays only the scans that include it.
+/// A queue for each site set. Site sets do not share one, so a site that hangs delays only the scans
+/// that include it.
 #[derive(Default)]
-pub(crate) struct AdmissionQueues(Mutex<BTreeMap<SiteSet, Arc<tokio::sync::Mutex<()>>>>);
+pub(crate) struct AdmissionQueues {
+    queues: Mutex<BTreeMap<SiteSet, Arc<AdmissionQueue>>>,
+    /// The undecided scans that have already waited for other submissions. None does so twice.
+    gathered: Mutex<BTreeSet<ScanId>>,
+}
+
+#[derive(Default)]
+struct AdmissionQueue {
+    turn: tokio::sync::Mutex<()>,
+    /// A scan that a site has declined takes this first, so at most one of those is ahead of any other scan.
+    retry: tokio::sync::Mutex<()>,
+}
+
+impl AdmissionQueue {
+    /// Waits for the turn of `scan`, which lasts until the result is dropped.
+    async fn turn_of(&self, scan: &RegisteredScan) -> impl Send + use<'_> {
+        let retry = if scan.is_declined() { Some(self.retry.lock().await) } else { None };
+        (self.turn.lock().await, retry)
+    }
+}
 
 impl AdmissionQueues {
-    fn of(&self, sites: &SiteSet) -> Arc<tokio::sync::Mutex<()>> {
-        let mut queues = lock(&self.0);
+    fn of(&self, sites: &SiteSet) -> Arc<AdmissionQueue> {
+        let mut queues = lock(&self.queues);
         queues.retain(|_, queue| Arc::strong_count(queue) > 1);
         queues.entry(sites.clone()).or_default().clone()
     }
@@ -80,7 +99,7 @@ impl Applicant<'_> {
                     return Ok(Err(reason));
                 }
             } else {
-                let _turn = queue.lock().await;
+                let _turn = queue.turn_of(&scan).await;
                 self.take_turn().await?;
                 view.catch_up().await?;
             }
@@ -94,7 +113,7 @@ impl Applicant<'_> {
         separated: Option<Certified<Plan>>,
     ) -> Result<Option<String>, RunError> {
         let queue = self.coordinator.admissions.of(self.sites);
-        let _turn = queue.lock().await;
+        let _turn = queue.turn_of(&self.registered()?).await;
         let scan = self.registered()?;
         let basis = match (separated, scan.admission.admitted.get(self.sites)) {
             (Some(plan), _) => Basis::Separation(plan),
@@ -164,10 +183,13 @@ impl Applicant<'_> {
     /// Waits until submissions pause, and returns the scans that can be checked with this one.
     async fn gather(&self) -> Result<Vec<RegisteredScan>, LedgerError> {
         let (began, mut count) = (Instant::now(), 0);
+        let gathered = &self.coordinator.admissions.gathered;
         loop {
             self.coordinator.view.catch_up().await?;
             let scans = self.waiting_scans()?;
-            let is_new = |scan: &RegisteredScan| scan.admission.hold.is_none();
+            let is_new = |scan: &RegisteredScan| {
+                scan.admission.hold.is_none() && !lock(gathered).contains(&scan.id)
+            };
             let is_full = scans.len() >= MAX_CANDIDATES;
             let new = scans.iter().filter(|scan| is_new(scan)).count();
             if new <= count
@@ -175,6 +197,11 @@ impl Applicant<'_> {
                 || self.is_lone_look_up(&scans)
                 || began.elapsed() > MAX_GATHERING_TIME
             {
+                let registry = self.coordinator.view.registry.borrow();
+                let mut gathered = lock(gathered);
+                gathered
+                    .retain(|id| registry.scans.get(id).is_some_and(|it| it.awaits_admission()));
+                gathered.extend(scans.iter().map(|scan| scan.id.clone()));
                 return Ok(scans);
             }
             count = new;

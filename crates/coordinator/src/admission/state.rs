@@ -148,6 +148,11 @@ impl RegisteredScan {
             && !self.request.is_from_earlier_release()
     }
 
+    /// Returns whether the scan's recorded waits include a site's decline.
+    pub(crate) fn is_declined(&self) -> bool {
+        self.waits.iter().any(|wait| wait.cause.is_decline())
+    }
+
     fn decide(&mut self, sites: SiteSet, result: Decided, is_current: bool) {
         // Another coordinator may have planned the scan while this decision was made.
         if self.site_sets.contains(&sites) {

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::network::Tap;
 use crate::run;
-use crate::testbed::{SAMPLES_PER_SITE, SITES, Testbed};
+use crate::testbed::{SAMPLES_PER_SITE, SITES, Testbed, dosage};
 
 #[test]
 fn a_pass_does_not_wait_for_a_scan_that_has_ended_in_its_admission() {
@@ -135,4 +135,41 @@ fn scans_that_wait_for_their_last_rows_keep_no_other_from_starting() {
         let states = analyst.list().await.unwrap().into_iter().map(|scan| scan.state);
         assert_eq!(Vec::from_iter(states), [ScanState::Running; SLOTS + 1]);
     });
+}
+
+/// Returns how long a scan of a new freeze takes beside `declined` scans of the old one.
+async fn time_beside_declined_scans(declined: usize) -> Duration {
+    let mut testbed = Testbed::with_admission(8);
+    testbed.start_sites();
+    let (_coordinator, mut analyst) = (testbed.honest_coordinator(), testbed.analyst("analyst"));
+    let old = analyst.freeze(&testbed.list).await.unwrap().digest;
+    testbed.stop("d");
+    let mut outdated = Vec::new();
+    for _ in 0..declined {
+        let mut request = testbed.request(old, "height");
+        request.site_timeout = Duration::from_secs(3600);
+        outdated.push(analyst.submit(request).await.unwrap());
+    }
+    testbed.write_store("d", SAMPLES_PER_SITE, |sample, variant| dosage("d", sample + 1, variant));
+    testbed.start("d");
+    sleep(Duration::from_secs(5)).await;
+    let new = testbed.analyst("approver").freeze(&testbed.list).await.unwrap().digest;
+
+    let began = Instant::now();
+    let sound = analyst.submit(testbed.request(new, "disease")).await.unwrap();
+    let status =
+        analyst.wait(&sound, |status| assert_eq!(status.unwrap().reason, None)).await.unwrap();
+    let time = began.elapsed();
+    assert_eq!(status.state, ScanState::Complete);
+    for scan in outdated {
+        let status = analyst.status(&scan).await.unwrap();
+        assert!(!status.state.has_ended() && status.reason.unwrap().contains("site d declined"));
+    }
+    time
+}
+
+#[test]
+fn scans_that_a_site_declines_do_not_delay_a_sound_one() {
+    let [alone, beside] = [0, 60].map(|declined| run(None, time_beside_declined_scans(declined)));
+    assert!(beside < alone + Duration::from_secs(2), "{beside:?} against {alone:?}");
 }
