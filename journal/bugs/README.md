@@ -453,6 +453,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [An old lease token passes after a restore](old-lease-token-after-restore.md)
 - [An old `.sample` gives a new BGEN's people the traits of others](old-sample-file-renames-people.md)
 - [A site forgets a lost position when it is given an older one](older-lost-position-overwrites.md)
+- [Two ordinary scans gave one control's genotypes](one-controls-genome.md)
 - [One call that differs between two batches costs a site the variant](one-discordant-call-costs-variant.md)
 - [A/T and C/G SNPs that are flipped in one of a site's files are used](one-file-on-other-strand.md)
 - [One halved male costs an imputing site all of X](one-male-costs-array-x.md)
@@ -512,6 +513,8 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [PostgreSQL's exceeded quota counted as damage](quota-counts-as-damage.md)
 - [An `exclude` list from R excluded nothing](quoted-exclude-list.md)
 - [R's `<NA>` becomes a level](r-missing-level-is-a-level.md)
+- [With `--rint-residuals`, a further covariate gave one site's scan](ranked-residuals-give-one-sites-scan.md)
+- [With `rint()`, three corrections needed no consent](ranks-hide-few-corrections.md)
 - [An error names the site at which one person has a rare label](rare-label-names-site.md)
 - [Under `standard`, a rare trait may be analysed at only three or four sites](rare-trait-at-few-sites.md)
 - [A coordinator removed an analyst who had been added again](readded-analyst-removed-again.md)
@@ -702,6 +705,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Strata give the sums of a site that has left or joined](strata-show-changed-members.md)
 - [A scan of one ancestry says that a sound site's alleles are reversed](stratum-accuses-sound-site.md)
 - [A stratum that equals an earlier covariate skips the distance check](stratum-equals-covariate.md)
+- [A stray file among the history's values made a site decline new scans](stray-file-in-history.md)
 - [Other samples' HDS in a BCF from plink2 halves males](stray-hds-in-plink2-bcf.md)
 - [Participants' values stay in `history_dir` after `strict` is amended to `none`](strict-values-outlive-policy.md)
 - [A study's approval releases a difference of three people](study-approval-releases-distance.md)

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::column::{ColumnSource, Role};
+use super::controls;
 use super::coverage::approved_distances;
 use super::decide::{CheckTotals, JobVerdicts, decide};
 use super::differences::add_voters;
@@ -123,7 +124,7 @@ pub(super) async fn check_together(
     let columns = passing_columns(&job, evidence);
     let outliers = find_outliers(&job, &pairs, columns, evaluator.values.as_ref(), sum).await;
     evidence.outliers = Some(&outliers);
-    let (shares, unequal) = {
+    let (shares, mut unequal) = {
         let (job, pairs, evaluator, weighed) =
             (&job, &pairs, &evaluator, &columns_to_weigh(&job, evidence));
         side_by_side(
@@ -137,6 +138,7 @@ pub(super) async fn check_together(
         .await
     };
     let weighed = columns_to_weigh(&job, evidence);
+    controls::add_isolating(&job, &pairs, &weighed, &evaluator, &mut unequal, sum).await;
     let mut options = repeated_options::isolating(&job, &pairs, &weighed, &evaluator, sum).await;
     options.retain(|pair, _| !unequal.few_sites.contains(pair));
     let isolating = unequal.few_sites.iter().chain(&unequal.few_people).chain(options.keys());

@@ -1,7 +1,9 @@
 //! Finds the people in whom two columns differ at one site.
 
+use super::column::Role;
 use super::distance::MIN_DIFFERING_PEOPLE;
 use super::history::Vector;
+use super::outlier::Spread;
 
 /// Two columns are alike if over this share of the values of one, zeros aside, is in the other too.
 const MIN_UNCHANGED_SHARE: f64 = 0.9;
@@ -11,8 +13,13 @@ const MIN_SAMPLED_VALUES: usize = 64;
 const BLOCK_PEOPLE: usize = 512;
 /// A person whose difference is under this share of the largest at the site does not hide that one.
 pub(crate) const MIN_SHARE_OF_LARGEST: f64 = 0.1;
-/// A person whose two values differ by this share of the larger always counts, whatever the others do.
+/// A person whose two values differ by this share of the larger counts whatever the others do, unless the
+/// difference is small and neither is zero.
 const MIN_SHARE_OF_OWN_VALUE: f64 = 0.5;
+/// A difference of up to this many of the columns' standard deviations is *small*.
+const MAX_SMALL_DEVIATIONS: f64 = 0.1;
+/// Two columns are also alike if their difference has under this share of the variation of either.
+const MAX_VARIATION_LEFT: f64 = 0.1;
 
 /// Returns the positions of the people who carry the difference of two columns.
 ///
@@ -20,10 +27,35 @@ const MIN_SHARE_OF_OWN_VALUE: f64 = 0.5;
 /// changes do not count, since the difference of the scans still follows that person's genotypes.
 pub(crate) fn differing_people(one: &[f64], other: &[f64]) -> impl Iterator<Item = usize> {
     let largest = one.iter().zip(other).map(|(a, b)| (a - b).abs()).fold(0.0, f64::max);
+    let small = MAX_SMALL_DEVIATIONS * deviation(one, other);
     (0..one.len()).filter(move |&person| {
         let (a, b) = (one[person], other[person]);
-        are_far_apart(a, b) || (a - b).abs() > MIN_SHARE_OF_LARGEST * largest
+        are_far_apart(a, b) && (a * b == 0.0 || (a - b).abs() > small)
+            || (a - b).abs() > MIN_SHARE_OF_LARGEST * largest
     })
+}
+
+/// Counts the [`differing_people`] up to the number that is enough, but those with a small difference only by
+/// its square. It also returns whether anybody's is larger.
+pub(crate) fn weighted_count(one: &[f64], other: &[f64], people: &[usize]) -> (usize, bool) {
+    let small = MAX_SMALL_DEVIATIONS * deviation(one, other);
+    let mut weights = people.iter().map(|&at| ((one[at] - other[at]) / small).powi(2).min(1.0));
+    let count = weights.clone().sum::<f64>() as usize;
+    (count.min(MIN_DIFFERING_PEOPLE), weights.any(|it| it == 1.0))
+}
+
+/// Counts the people of a set that has eight to a byte, up to the number that is enough.
+pub(crate) fn count_people(mut bits: impl Iterator<Item = u8>) -> usize {
+    let add = |sum, byte: u8| {
+        Some(sum + byte.count_ones() as usize).filter(|&it| it < MIN_DIFFERING_PEOPLE)
+    };
+    bits.try_fold(0, add).unwrap_or(MIN_DIFFERING_PEOPLE)
+}
+
+/// Returns the lesser standard deviation of two columns, zeros aside.
+fn deviation(one: &[f64], other: &[f64]) -> f64 {
+    let of = |values| Spread::of(Role::Outcome, values, values).deviation;
+    of(one).min(of(other))
 }
 
 /// Returns whether most of one column cancels when the other is subtracted, or all but a few people do.
@@ -42,20 +74,28 @@ pub(crate) fn are_alike(one: &Vector, other: &Vector, people: usize) -> bool {
         }
     }
     let (one, other) = (one.to_vec(people), other.to_vec(people));
+    let both = one.iter().zip(&other).filter(|&(&a, &b)| a != 0.0 && b != 0.0);
+    let (shared, squares) = both.fold((0, 0.0), |(n, sum), (a, b)| (n + 1, sum + (a - b).powi(2)));
+    let variation = shared as f64 * deviation(&one, &other).powi(2);
+    let is_most = |people: usize| {
+        people >= MIN_DIFFERING_PEOPLE
+            && people as f64 > MIN_UNCHANGED_SHARE * sampled[0].min(sampled[1]) as f64
+    };
+    if is_most(shared) && squares < MAX_VARIATION_LEFT * variation {
+        return true;
+    }
     let differing = Vec::from_iter(differing_people(&one, &other));
     let unchanged = sampled[0] - differing.iter().filter(|&&at| one[at] != 0.0).count();
     if differing.len() < MIN_DIFFERING_PEOPLE {
         return unchanged >= differing.len().max(1);
     }
-    unchanged >= MIN_DIFFERING_PEOPLE
-        && unchanged as f64 > MIN_UNCHANGED_SHARE * sampled[0].min(sampled[1]) as f64
+    is_most(unchanged)
 }
 
 fn nonzero(values: &[f64]) -> usize {
     values.iter().filter(|&&x| x != 0.0).count()
 }
 
-/// Returns whether a person with these two values is among the [`differing_people`] in any case.
 fn are_far_apart(a: f64, b: f64) -> bool {
     (a - b).abs() > MIN_SHARE_OF_OWN_VALUE * a.abs().max(b.abs())
 }

@@ -5,6 +5,7 @@ mod approval;
 mod changes;
 mod column;
 mod column_difference;
+mod controls;
 mod coverage;
 mod decide;
 mod differences;

@@ -14,7 +14,7 @@ use rayon::prelude::*;
 
 use super::approval::Check;
 use super::column::Role;
-use super::column_difference::{are_alike, differing_people};
+use super::column_difference::{are_alike, differing_people, weighted_count};
 use super::coverage::repeated_entries;
 use super::digest::ColumnDigest;
 use super::distance::MIN_DIFFERING_PEOPLE;
@@ -26,7 +26,8 @@ use super::share::are_dominated;
 use crate::MIN_SITES;
 use crate::counts::count_sites;
 
-type Pair = (usize, Target);
+/// A column of the job, and one before it.
+pub(crate) type Pair = (usize, Target);
 
 /// The pairs of a column and a version of it that pass only by consent.
 #[derive(Default)]
@@ -39,7 +40,7 @@ pub(crate) struct IsolatingVersions {
 
 /// What one site finds when it compares two columns.
 #[derive(Clone, Copy, PartialEq)]
-enum Likeness {
+pub(crate) enum Likeness {
     Unrelated,
     Alike,
     /// The values of the earlier column are lost.
@@ -64,16 +65,23 @@ pub(crate) async fn isolating(
     if versions.is_empty() {
         return found;
     }
-    let measured = versions.par_iter().map(|it| measure(job, evaluator, it.pair));
-    let (mut people, weights): (Vec<i64>, Vec<f64>) = measured.unzip();
+    let measured: Vec<Measured> =
+        versions.par_iter().map(|it| measure(job, evaluator, it.pair)).collect();
+    let counts = versions.iter().zip(&measured).flat_map(|(version, it)| {
+        let approved = approved_people(job, evaluator, approved_distances, version.pair);
+        [it.people as i64, it.weighted as i64, it.has_large.into(), approved]
+    });
+    let totals = sum.sum_i64(counts.collect()).await;
+    let are_few = |people: i64| (1..MIN_DIFFERING_PEOPLE as i64).contains(&people);
     let (mut weighed, mut mine) = (Vec::new(), Vec::new());
-    let approved = |it: &Version| approved_people(job, evaluator, approved_distances, it.pair);
-    people.extend(versions.iter().map(approved));
-    let totals = sum.sum_i64(people).await;
-    let are_few = |at: usize| (1..MIN_DIFFERING_PEOPLE as i64).contains(&totals[at]);
-    let unapproved = versions.iter().zip(weights).enumerate();
-    for (at, (version, weight)) in unapproved.filter(|it| !are_few(versions.len() + it.0)) {
-        if are_few(at) || version.is_evident && version.is_lost {
+    let all = versions.iter().zip(measured).zip(totals.as_chunks().0);
+    for ((version, Measured { weight, .. }), &[people, weighted, with_large, approved]) in all {
+        if are_few(approved) {
+            continue;
+        } else if are_few(people)
+            || with_large > 0 && are_few(weighted)
+            || version.is_evident && version.is_lost
+        {
             found.few_people.insert(version.pair);
         } else if version.is_evident && job.columns[version.pair.0].spec.role == Role::Outcome {
             weighed.push(version.pair);
@@ -128,15 +136,25 @@ pub(crate) struct Version {
 /// A column shows nothing new, and has no versions, if some site has it among its `repeats`.
 pub(crate) async fn find(
     job: &CheckJob<'_>,
-    mut candidates: Vec<Pair>,
+    candidates: Vec<Pair>,
     repeats: &BTreeSet<usize>,
     evaluator: &Evaluator<'_>,
+    sum: &mut impl SecureSum,
+) -> Vec<Version> {
+    find_by(candidates, repeats, |pairs| compare(job, evaluator, pairs), sum).await
+}
+
+/// Does the same with another way to `compare` pairs.
+pub(crate) async fn find_by(
+    mut candidates: Vec<Pair>,
+    repeats: &BTreeSet<usize>,
+    compare: impl FnOnce(&[Pair]) -> Vec<Likeness>,
     sum: &mut impl SecureSum,
 ) -> Vec<Version> {
     // In this order, each earlier column is read once.
     candidates.sort_by_key(|&(column, target)| (target, column));
     let new = Vec::from_iter(candidates.iter().copied().filter(|it| !repeats.contains(&it.0)));
-    let found = new.iter().copied().zip(compare(job, evaluator, &new));
+    let found = new.iter().copied().zip(compare(&new));
     let found = BTreeMap::from_iter(found.filter(|it| it.1 != Likeness::Unrelated));
 
     // The first round has a flag for each column, so that the second needs few for pairs.
@@ -176,10 +194,13 @@ fn is_candidate(job: &CheckJob, pairs: &Pairs, (column, target): Pair) -> bool {
         }
         _ => own == other && (own.registered || own.is_variant() || has_same_people()),
     };
-    // Sites outside the job cannot be asked. They are whole groups, which have their own rule.
-    is_comparable
-        && pairs.pair(column, target).counts >= MIN_SITES
-        && pairs.counting_outside_job(target) < MIN_SITES
+    is_comparable && differs_only_in_job(pairs, (column, target))
+}
+
+/// Returns whether a pair differs at enough sites, and those can be asked. Sites outside the job are whole
+/// groups, which have their own rule.
+pub(crate) fn differs_only_in_job(pairs: &Pairs, (column, target): Pair) -> bool {
+    pairs.pair(column, target).counts >= MIN_SITES && pairs.counting_outside_job(target) < MIN_SITES
 }
 
 /// Compares the `pairs`, which are sorted by their targets.
@@ -225,11 +246,21 @@ fn values(job: &CheckJob, evaluator: &Evaluator, target: Target) -> Option<Vecto
     Some(Vector::Reals(dosages.into_iter().zip(analysed).map(minor).collect()))
 }
 
-/// Returns in how many of this site's people a pair differs, up to the number that is enough, and the
-/// sum of squares of their differences. Pending withdrawals hide nothing, and a lost column counts as one.
-fn measure(job: &CheckJob, evaluator: &Evaluator, (column, target): Pair) -> (i64, f64) {
+/// One site's part of the difference of two versions. People are counted up to the number that is enough.
+#[derive(Default)]
+struct Measured {
+    people: usize,
+    /// Their [`weighted_count`], which says how well they hide a large difference at another site.
+    weighted: usize,
+    has_large: bool,
+    /// The sum of squares of their differences.
+    weight: f64,
+}
+
+/// Measures the difference of a pair. Pending withdrawals hide nothing, and a lost column counts as one person.
+fn measure(job: &CheckJob, evaluator: &Evaluator, (column, target): Pair) -> Measured {
     if !Comparer::new(job, column).compare(target)[1] {
-        return (0, 0.0);
+        return Measured::default();
     }
     let withdrawn = evaluator.withdrawn();
     let read = |target| Some(values(job, evaluator, target)?.to_vec(withdrawn.len()));
@@ -238,7 +269,7 @@ fn measure(job: &CheckJob, evaluator: &Evaluator, (column, target): Pair) -> (i6
     let Some((own, other)) =
         read(Target::Column(column)).zip(read(target)).filter(|_| !is_replaced)
     else {
-        return (1, 0.0);
+        return Measured { people: 1, weighted: 1, ..Measured::default() };
     };
     // Somebody whom one version leaves out weighs what is expected, so that no total shows their value.
     let nonzero = || own.iter().chain(&other).filter(|&&x| x != 0.0);
@@ -248,5 +279,7 @@ fn measure(job: &CheckJob, evaluator: &Evaluator, (column, target): Pair) -> (i6
         false => (own[at] - other[at]).powi(2),
     };
     let people = Vec::from_iter(differing_people(&own, &other).filter(|&at| !withdrawn[at]));
-    (people.len().min(MIN_DIFFERING_PEOPLE) as i64, people.into_iter().map(square).sum())
+    let (weighted, has_large) = weighted_count(&own, &other, &people);
+    let weight = people.iter().copied().map(square).sum();
+    Measured { people: people.len().min(MIN_DIFFERING_PEOPLE), weighted, has_large, weight }
 }

@@ -14,7 +14,12 @@ use crate::{six_sites, summary};
 type Row<'a> = BTreeMap<&'a str, f64>;
 
 /// Adds a column by a `formula`, and raises it by one for this many of each site's first `people`.
-fn derive(network: &mut Network, name: &str, people: [usize; 6], formula: impl Fn(Row) -> f64) {
+pub(crate) fn derive<const SITES: usize>(
+    network: &mut Network,
+    name: &str,
+    people: [usize; SITES],
+    formula: impl Fn(Row) -> f64,
+) {
     let all = Vec::from_iter(network.sites.iter().map(|site| site.files.columns.clone()));
     network.add(name, |_, site, person| {
         let row = all[site].iter().map(|(name, values)| (&name[..], values[person]));

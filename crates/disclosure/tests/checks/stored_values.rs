@@ -150,3 +150,13 @@ fn a_new_set_is_compared_with_the_people_who_were_scanned_before_a_refresh() {
         assert_eq!(network.approve(&Model::of("z")), "admitted");
     }
 }
+
+#[test]
+fn a_stray_file_beside_the_values_is_left_alone() {
+    let mut network = six_sites(Standard);
+    assert_eq!(network.check(&Model::of("y")), "admitted");
+    let stray = network.sites[0].directory.join("values/.DS_Store");
+    std::fs::write(&stray, []).unwrap();
+    assert_eq!(network.check(&Model::of("height")), "admitted");
+    assert!(stray.exists());
+}

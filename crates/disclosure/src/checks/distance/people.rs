@@ -20,6 +20,7 @@ use super::span::{Among, Scope, Span, update_span};
 use super::{Distance, usual_bytes};
 use crate::MIN_SITES;
 use crate::checks::column::Role;
+use crate::checks::column_difference::count_people;
 use crate::checks::digest::ColumnDigest;
 use crate::checks::evaluate::Evaluator;
 use crate::checks::history::{HistoryError, Values, Vector};
@@ -350,9 +351,7 @@ impl<'a> Sets<'a> {
         if let [(other, 1)] = terms[..]
             && let Some(((left, _), (right, _))) = bits((set, 1)).zip(bits((other, 1)))
         {
-            let mut bytes = left.iter().zip(&right[..]).map(|(a, b)| (a ^ b).count_ones() as usize);
-            let add = |sum, more| Some(sum + more).filter(|&sum| sum < MIN_DIFFERING_PEOPLE);
-            return bytes.try_fold(0, add).unwrap_or(MIN_DIFFERING_PEOPLE);
+            return count_people(left.iter().zip(&right[..]).map(|(a, b)| a ^ b));
         }
         let terms = terms.iter().copied().chain([(set, -1)]);
         let Some(terms) = terms.map(bits).collect::<Option<Vec<_>>>() else {

@@ -157,7 +157,9 @@ impl ValueCache {
         if read_file(&path).is_err() {
             write_file(&path, people.as_flattened().into())?;
         }
-        for other in list(&self.root)?.into_iter().filter(|other| *other != directory) {
+        for other in
+            list(&self.root)?.into_iter().filter(|other| *other != directory && other.is_dir())
+        {
             convert(&other, &directory, &people)?;
             fs::remove_dir_all(&other).map_err(io_error(&other))?;
         }
@@ -219,6 +221,12 @@ impl Values<'_> {
             values.into_iter().map(|x| if x.is_nan() { mean } else { x }).collect()
         };
         Ok(bits.map_or_else(|| Vector::Reals(reals()), Vector::Bits))
+    }
+
+    /// Reads a column if it has only zeros and ones. One that is known to have other values is not read.
+    pub(crate) fn read_bits(&self, digest: ColumnDigest) -> Option<Arc<[u8]>> {
+        let known = self.cache.memory().intact.get(&digest).cloned();
+        known.unwrap_or_else(|| Some(self.read(digest).ok()?.as_bits()?.into()))
     }
 
     /// Reads a column as it was written, but for the people who are `left_out` or have left the genotypes.
