@@ -1,6 +1,6 @@
 # Some sets of people that have changed are not compared with all others
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** Attacking [the fix for rebuilds](rebuild-skips-distance-check.md) on paper.
 
@@ -22,10 +22,15 @@ Under `standard`, [a changed set no longer excuses another trait's stratum](held
 
 `strict` now also applies the test of `standard` to a changed set, beside its votes. That compares it with later sets, and tests one that was first admitted by consent.
 
-The rest is open. Testing everyone could hold every scan of a complete trait after a routine withdrawal.
+A changed set is now also compared with the others as they were scanned, so one that was not scanned again excuses nothing. A combination that was already close to its last scanned version is passed over, since it adds only the edit.
+Scans whose sites differ by one or two, as after a site has joined a group, are subtracted like scans of the same sites.
+
+A scan of everyone is still not tested, and by reading needs no test. If a rebuild adds people to strata, those strata have changed, and each is tested against the new everyone. If it adds them to none, the scan shows just
+the addition, to which the site has consented.
 
 **Cost.** Nothing changes without a consent. In the test of routine rebuilds after a consent, none of 48 repeats is held, before or after. If
 [men are held for a consented scan of women](consented-stratum-holds-other.md), women can now be held with them, and an approval releases each until the next rebuild.
 
 **Test.** `an_earlier_consent_does_not_excuse_a_stratum_that_a_rebuild_has_changed` in `crates/disclosure/tests/checks/changes.rs`.
-`a_changed_stratum_is_compared_with_later_ones_under_strict` is there too.
+`a_changed_stratum_is_compared_with_later_ones_under_strict` is there too, as is `a_changed_stratum_is_not_excused_by_its_complement_that_was_not_scanned_again`.
+`the_strata_of_a_group_do_not_leave_the_site_that_has_joined_it` is in `membership.rs`.

@@ -50,3 +50,14 @@ def test_only_a_later_rebuild_takes_a_new_tie_for_an_edit(is_first, sites, state
             cluster.wait(repeat)
             cluster.rebuild()
             cluster.scan(*words, "--covar", "age")
+
+
+def test_an_earlier_releases_trait_is_weighed_before_a_group_is_left_out(tmp_path):
+    """No record says whether its release looked for a site that dominates a group."""
+    model = ("--covar", "age", "--site-intercepts", "--pheno")
+    with stored_consortium(BUILDS / "e75d93ed/standard.tar.xz", tmp_path) as cluster, cluster:
+        held = cluster.submit(*model, "height", "--sites", "a,b,c")
+        assert "on other sets of sites" in (cluster.outcome(held)["reason"] or "")
+        cluster.scan(*model, "height")
+        cluster.run("scan", "resume", held)
+        cluster.wait(held)

@@ -19,6 +19,8 @@ pub(crate) struct Changes {
     is_rebuilt: Vec<bool>,
     /// For each entry, whether it has the people of a site that has left.
     has_former_sites: Vec<bool>,
+    /// For each entry, whether this release admitted it, and so weighed it in each privacy group.
+    pub(crate) is_weighed: Vec<bool>,
     /// Whether today's everyone differs from an earlier everyone by one or two sites.
     has_other_members: bool,
     /// Whether some site has edited a set of people since it was scanned.
@@ -39,29 +41,42 @@ impl Changes {
                 && known.scan().is_some()
                 && known.versions().any(|version| Some(version) != original)
         };
+        let is_of_all_members = |known: &Known| {
+            known.sites().len() == known.body.groups.iter().map(|group| group.len()).sum()
+        };
         // A site that has joined is part of the earlier everyone once it has accepted a rebuild.
         let lacks_me = |known: &Known| {
-            let members: usize = known.body.groups.iter().map(|group| group.len()).sum();
             known.scan().is_none()
-                && known.sites().len() == members
+                && is_of_all_members(known)
                 && known.current == Some(ColumnDigest::ZERO)
         };
         let is_new = absent.is_empty() && entries.iter().any(lacks_me);
         let has_edited = entries.iter().any(|known| known.scanned != known.current);
-        let totals =
-            count_sites(entries.iter().map(is_rebuilt).chain([is_new, has_edited]).collect(), sum)
-                .await;
+        let has_extents = entries.iter().map(|known| known.extent.is_some());
+        let totals = count_sites(
+            entries.iter().map(is_rebuilt).chain([is_new, has_edited]).chain(has_extents).collect(),
+            sum,
+        )
+        .await;
         let is_few = |sites: usize| (1..MIN_SITES).contains(&sites);
         let has_former_sites = entries
             .iter()
             .zip(outside)
             .map(|(known, outside)| known.sites().is_disjoint(&absent) && outside.differs > 0);
         let has_former_sites: Vec<bool> = has_former_sites.collect();
+        // A site that has joined a privacy group never becomes part of that group's earlier scans.
+        let is_former_group = |known: &Known| {
+            known.scan().is_none()
+                && !is_of_all_members(known)
+                && is_few(known.sites().symmetric_difference(job.consortium.sites).count())
+        };
         Self {
             is_rebuilt: totals[..entries.len()].iter().map(|&sites| sites > 0).collect(),
             has_other_members: is_few(totals[entries.len()])
+                || entries.iter().any(is_former_group)
                 || entries.iter().zip(&has_former_sites).any(|(k, &has)| has && k.scan().is_none()),
             has_former_sites,
+            is_weighed: totals[entries.len() + 2..].iter().map(|&sites| sites > 0).collect(),
             has_edited_sets: totals[entries.len() + 1] > 0,
         }
     }

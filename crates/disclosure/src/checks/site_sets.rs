@@ -101,7 +101,8 @@ pub(crate) async fn compare(
 }
 
 /// Returns those of the `versions` whose part outside the job may be nearly one site's own, for all
-/// that is known: the groups have been divided since, and no later version has been weighed in today's.
+/// that is known: the groups have been divided since or an earlier release admitted the trait, and no later
+/// version has been weighed in today's groups.
 fn unweighed(job: &CheckJob, pairs: &Pairs, column: usize, versions: &[Version]) -> Vec<Target> {
     let (present, absent) = (job.consortium.sites, job.consortium.absent_sites());
     let mut unweighed = Vec::new();
@@ -113,9 +114,12 @@ fn unweighed(job: &CheckJob, pairs: &Pairs, column: usize, versions: &[Version])
             && pairs.involves_absent_site(target)
             && pairs.differing_in_job(column, target) < MIN_SITES;
         let mut groups = known.body.groups.iter().zip(&known.entry.nonzero);
+        let is_weighed = pairs.changes.is_weighed[index] || known.entry.spec.role == Role::Analysed;
         if !is_comparable {
             continue;
-        } else if groups.any(|(group, &count)| group.is_disjoint(present) && count > 0) {
+        } else if is_weighed
+            && groups.any(|(group, &count)| group.is_disjoint(present) && count > 0)
+        {
             unweighed.retain(|_| !absent.is_subset(known.sites()));
         } else {
             unweighed.push(target);

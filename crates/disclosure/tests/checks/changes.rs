@@ -78,6 +78,25 @@ fn a_changed_stratum_is_compared_with_later_ones_under_strict() {
 }
 
 #[test]
+fn a_changed_stratum_is_not_excused_by_its_complement_that_was_not_scanned_again() {
+    for (policy, unknown, expected) in
+        [(Standard, 1, HELD), (Strict, 1, HELD), (Standard, 0, "admitted")]
+    {
+        let mut network = six_sites(policy);
+        (0..6).for_each(|site| network.column(site, "sex")[..600].fill(9.0));
+        assert_eq!(network.check(&Model::of("y").keep("sex", 1.0..10.0)), "admitted");
+        assert_eq!(network.check_all(&strata("y")), ["admitted"; 3]);
+        (0..6).for_each(|site| network.column(site, "sex")[..600].fill(0.0));
+        network.column(2, "sex")[..unknown].fill(9.0);
+        network.rebuild(&[]);
+        let men = &strata("y")[1];
+        assert_eq!(network.check(men), expected, "{policy:?}");
+        assert!(expected != HELD || network.approve(men) == "admitted");
+        assert_eq!(network.check(men), "admitted");
+    }
+}
+
+#[test]
 fn a_stratum_is_tested_although_it_equals_an_earlier_covariate() {
     let mut network = six_sites(Standard);
     network.column(2, "sex")[17] = 9.0;

@@ -117,3 +117,20 @@ fn a_trait_on_a_former_group_and_on_the_other_is_held_on_all_sites() {
     network.assert_admits("abc", "old");
     assert!(network.check_on("abcdefg", &Model::of("old")).starts_with("site sets"));
 }
+
+#[test]
+fn the_strata_of_a_group_do_not_leave_the_site_that_has_joined_it() {
+    for name in ["old", "complete"] {
+        let mut network = consortium(&["abc", "def"]);
+        network.assert_admits("def", name);
+        network.regroup(&["abc", "defg"]);
+        let [men, women] = [0, 1].map(|sex| Model::of(name).of_sex(sex));
+        assert_eq!(network.check_on("defg", &men), "admitted");
+        assert_eq!(network.check_on("defg", &women), "distance who is analysed", "{name}");
+        assert_eq!(network.approve(&women), "admitted");
+        let other = Model::of("first");
+        for model in [other.clone(), other.clone().of_sex(0), other.of_sex(1)] {
+            assert_eq!(network.check_on("defg", &model), "admitted");
+        }
+    }
+}

@@ -219,6 +219,14 @@ fn a_filter_does_not_leave_out_a_group_that_one_site_dominates() {
     }
 }
 
+#[test]
+fn a_filter_that_keeps_a_few_people_of_a_dominated_group_is_held_too() {
+    let mut network = dominated_group();
+    network.add("kept", |_, site, person| f64::from(site < 6 || person < 2));
+    assert_eq!(network.check(&Model::of("ldl")), "admitted");
+    assert_eq!(network.check(&Model::of("ldl").keep("kept", 1.0..2.0)), "site sets ldl");
+}
+
 /// Returns a scan of a trait with these `cases` at the last three of eight sites, and one without them.
 fn with_and_without(policy: Policy, cases: [usize; 3]) -> (Network, [Model; 2]) {
     let mut network = Network::new(policy, &[2000; 8], 1);

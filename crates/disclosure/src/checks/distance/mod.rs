@@ -35,7 +35,6 @@ use super::job::{CheckJob, Target};
 use super::messages::gather_within;
 use super::outlier::Spread;
 use super::pair::Pairs;
-use super::site_sets::is_repeat;
 use super::verdict::Voters;
 use crate::MIN_SITES;
 use crate::counts::count_sites;
@@ -118,7 +117,7 @@ pub(crate) struct Distances {
     indices: BTreeMap<usize, usize>,
     /// The results among the people who have calls, each with its column.
     pub(crate) among_called: Vec<(usize, Distance)>,
-    /// The results of the repeats that have [further variants](widened), and those of new sets against
+    /// The results of the repeats that have [further variants](widened), and those of new or changed sets against
     /// the people who were scanned before an edit.
     pub(crate) further: BTreeMap<usize, Distance>,
 }
@@ -155,10 +154,7 @@ impl Distances {
         let among_called = called::sum(job, pairs, &sets, evaluator, values, sum).await?;
         let mut further = widened::sum(job, pairs, &sets, evaluator, values, sum).await?;
         if pairs.changes.has_edited_sets {
-            let is_new = |&at: &usize| job.columns[at].scan.is_some() && !is_repeat(job, pairs, at);
-            let new = Vec::from_iter(
-                sets.iter().copied().filter(|at| indices.contains_key(at)).filter(is_new),
-            );
+            let new = Vec::from_iter(sets.iter().copied().filter(|at| indices.contains_key(at)));
             let comparison =
                 Comparison { scope: Scope::ScannedPeople, ..Comparison::new(&sets, &new) };
             let results = people::sum(job, pairs, comparison, evaluator, values, sum).await?;

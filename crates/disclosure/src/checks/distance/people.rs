@@ -16,7 +16,7 @@ use std::sync::{Arc, OnceLock};
 use cofit_core::{SecureSum, SiteSet};
 
 use super::ballot::{Combination, MAX_TERMS};
-use super::span::{Among, Scope, Span, update_span};
+use super::span::{Among, Scope, Span, read_among, update_span};
 use super::{Distance, usual_bytes};
 use crate::MIN_SITES;
 use crate::checks::column::Role;
@@ -99,29 +99,38 @@ pub(super) async fn sum(
     });
     let candidates: Vec<BTreeSet<Combination>> = candidates.collect();
     let mut counts = Counts::new(MIN_DIFFERING_PEOPLE * sum.site_count());
+    sets.terms.iter().for_each(|&term| counts.push(sets.is_lost(term).into()));
     for (&column, candidates) in tested.iter().zip(&candidates) {
         let consented = sets.consented_here(column);
+        let scanned = sets.scanned_version(column);
         for terms in candidates {
-            let is_consented = consented.iter().any(|&set| sets.differing(set, terms) == 0);
+            let is_consented = consented.iter().any(|&set| sets.differing(Some(set), terms) == 0);
             let people = if is_consented { 0 } else { sets.differing_people(column, terms) };
-            counts.push(people);
-            counts.push(people.min(1));
+            for people in
+                [people].into_iter().chain(scanned.map(|it| sets.differing(sets.digest(it), terms)))
+            {
+                counts.push(people);
+                counts.push(people.min(1));
+            }
+            sets.is_differing_holder(column, terms)
+                .into_iter()
+                .for_each(|it| counts.push(it.into()));
         }
     }
-    sets.terms.iter().for_each(|&term| counts.push(sets.is_lost(term).into()));
-    let first_holders = 2 * candidates.iter().flatten().count() + sets.terms.len();
-    for (&column, candidates) in tested.iter().zip(&candidates) {
-        let flags = candidates.iter().filter_map(|terms| sets.is_differing_holder(column, terms));
-        flags.for_each(|flag| counts.push(flag.into()));
-    }
     let totals = counts.sum(sum).await;
-    let mut holders = (first_holders..).map(|at| totals.get(at));
-    let mut has_rows = || sets.span.among.is_none() || holders.next() >= Some(MIN_SITES);
-    let mut fields = (0..).map(|index| [0, 1].map(|field| totals.get(2 * index + field)));
-    let mut losses = sets.terms.iter().zip(2 * candidates.iter().flatten().count()..);
-    let results = tested.iter().zip(candidates);
-    let results = results.map(|(&column, all)| {
-        sets.judge(column, all.into_iter().zip(&mut fields).filter(|_| has_rows()))
+    let mut fields = (sets.terms.len()..).map(|at| totals.get(at));
+    let mut losses = sets.terms.iter().zip(0..);
+    let results = tested.iter().zip(candidates).map(|(&column, all)| {
+        let was_scanned = sets.scanned_version(column).is_some();
+        let counted = all.into_iter().filter_map(|terms| {
+            let now = [fields.next()?, fields.next()?];
+            // A combination that was close before an edit adds only that edit, to which its site has consented.
+            let was_close =
+                was_scanned && sets.is_close(column, &terms, [fields.next()?, fields.next()?]);
+            let has_rows = sets.span.among.is_none() || fields.next()? >= MIN_SITES;
+            (has_rows && !was_close).then_some((terms, now))
+        });
+        sets.judge(column, counted)
     });
     let mut results = Vec::from_iter(results);
     if let Some((&lost, _)) = losses.find(|&(_, at)| totals.get(at) > 0) {
@@ -148,11 +157,14 @@ impl<'a> Sets<'a> {
             known.entry.spec.role == Role::Analysed && known.sites().is_disjoint(&absent)
         });
         let entries = entries.map(|(index, _)| Target::Entry(index));
-        let terms = entries.chain(columns.iter().copied().map(Target::Column)).collect();
-        let stored = span.digests.iter().enumerate();
-        let bits = stored.filter_map(|(at, &digest)| match span.reader(values)(at).ok()? {
-            Vector::Bits(bits) => Some((digest, bits)),
-            Vector::Reals(_) => None,
+        let terms = Vec::from_iter(entries.chain(columns.iter().copied().map(Target::Column)));
+        let current = terms.iter().filter_map(|&term| job.stored_digest(term));
+        let stored = BTreeSet::from_iter(current.chain(span.digests.iter().copied()));
+        let bits = stored.into_iter().filter_map(|digest| {
+            match read_among(values, digest, &span.among).ok()? {
+                Vector::Bits(bits) => Some((digest, bits)),
+                Vector::Reals(_) => None,
+            }
         });
         Self {
             job,
@@ -201,15 +213,27 @@ impl<'a> Sets<'a> {
         first.filter(|&term| self.pairs.changes.is_rebuilt(term))
     }
 
+    /// Returns the last entry that a column repeats, if sets are compared as they were scanned.
+    fn scanned_version(&self, column: usize) -> Option<Target> {
+        let is_repeated = |&term: &Target| {
+            matches!(term, Target::Entry(_)) && self.pairs.pair(column, term).differs == 0
+        };
+        self.terms
+            .iter()
+            .copied()
+            .rfind(is_repeated)
+            .filter(|_| self.span.scope == Scope::ScannedPeople)
+    }
+
     /// Returns the sets that come before a column, apart from its own repeats.
     ///
-    /// A set that a rebuild has changed is not held for a later one that was approved, or that has
-    /// changed too. That one is tested itself when it is next scanned.
+    /// A set that a rebuild has changed is not held for a later one that was approved, or for what a rebuild
+    /// has made of a later one. That one is tested itself when it is next scanned.
     fn earlier(&self, column: usize) -> impl Iterator<Item = Target> {
         let repeat = self.rebuilt_repeat(column);
         let is_left_out = move |term| match term {
             Target::Entry(index) if repeat.is_some_and(|repeat| repeat < term) => {
-                self.pairs.changes.is_rebuilt(term)
+                self.pairs.changes.is_rebuilt(term) && self.span.scope != Scope::ScannedPeople
                     || self.job.view.entries[index].voters().is_none()
             }
             _ => false,
@@ -326,34 +350,36 @@ impl<'a> Sets<'a> {
 
     /// Returns the admitted sets that differ from a column here, and at one other site at most. A
     /// combination that equals one of them here leaves only what the pair check has judged.
-    fn consented_here(&self, column: usize) -> Vec<Target> {
+    fn consented_here(&self, column: usize) -> Vec<ColumnDigest> {
         let comparer = Comparer::new(self.job, column);
         let is_consented = |&term: &Target| {
             self.job.is_admitted(term)
                 && self.pairs.pair(column, term).is_near()
                 && comparer.compare(term)[0]
         };
-        self.terms.iter().copied().filter(is_consented).collect()
+        let versions = |term| [self.digest(term), self.job.stored_digest(term)];
+        self.terms.iter().copied().filter(is_consented).flat_map(versions).flatten().collect()
     }
 
     /// Returns in how many of this site's people a column differs from a combination, up to
     /// [`MIN_DIFFERING_PEOPLE`]. It returns that limit if a set is lost, which [`sum`] makes up for.
     fn differing_people(&self, column: usize, terms: &Combination) -> usize {
-        self.differing(Target::Column(column), terms)
+        self.differing(self.digest(Target::Column(column)), terms)
     }
 
     /// Does the same for any set.
-    fn differing(&self, set: Target, terms: &Combination) -> usize {
-        let bits = |(term, factor): (Target, i8)| {
-            Some((self.bits.get(&self.digest(term)?)?, i32::from(factor)))
+    fn differing(&self, set: Option<ColumnDigest>, terms: &Combination) -> usize {
+        let bits = |(digest, factor): (Option<ColumnDigest>, i8)| {
+            Some((self.bits.get(&digest?)?, i32::from(factor)))
         };
         // Nearly every comparison is with a single earlier set.
         if let [(other, 1)] = terms[..]
-            && let Some(((left, _), (right, _))) = bits((set, 1)).zip(bits((other, 1)))
+            && let Some(((left, _), (right, _))) = bits((set, 1)).zip(bits((self.digest(other), 1)))
         {
             return count_people(left.iter().zip(&right[..]).map(|(a, b)| a ^ b));
         }
-        let terms = terms.iter().copied().chain([(set, -1)]);
+        let terms =
+            terms.iter().map(|&(term, factor)| (self.digest(term), factor)).chain([(set, -1)]);
         let Some(terms) = terms.map(bits).collect::<Option<Vec<_>>>() else {
             return MIN_DIFFERING_PEOPLE;
         };
@@ -378,15 +404,12 @@ impl<'a> Sets<'a> {
         let is_consented = self
             .earlier(column)
             .any(|t| self.job.is_admitted(t) && self.pairs.pair(column, t).is_near());
-        // The pair check has counted the sites at which single sets differ, but only among everyone.
-        let fewest_terms = if self.span.among.is_some() { 1 } else { 2 };
         for &(ref terms, [people, sites]) in &candidates {
             // The further sets then isolate those few people themselves, and may never have been
             // scanned as they are now. So they do not show that the column reveals nothing new.
             let rests_on_change = close.iter().any(|(part, _)| self.adds_changed_sets(terms, part));
-            let terms: Vec<Target> = terms.iter().map(|&(term, _)| term).collect();
-            let isolates_sites = sites < MIN_SITES && self.is_on_one_site_set(column, &terms);
-            if people < MIN_DIFFERING_PEOPLE || terms.len() >= fewest_terms && isolates_sites {
+            if self.is_close(column, terms, [people, sites]) {
+                let terms: Vec<Target> = terms.iter().map(|&(term, _)| term).collect();
                 is_far &= people == 0 && is_consented;
                 may_pass_alone &= !terms.iter().all(|&t| self.job.is_admitted(t));
                 let may_combine = |&term: &Target| self.pairs.changes.may_combine(self.job, term);
@@ -398,13 +421,24 @@ impl<'a> Sets<'a> {
         Distance { voters: is_far.then(Voters::default), combinations, may_pass_alone, lost: None }
     }
 
-    /// Returns whether `terms` cover the same sites as a column. The rules for privacy groups apply to
-    /// the sites that are left by subtracting scans on different site sets.
-    fn is_on_one_site_set(&self, column: usize, terms: &[Target]) -> bool {
+    /// Returns whether a combination leaves too few of a column's people or sites, given their numbers.
+    fn is_close(&self, column: usize, terms: &Combination, [people, sites]: [usize; 2]) -> bool {
+        // The pair check has counted the sites at which single sets differ, but only among everyone.
+        let fewest_terms = if self.span.among.is_some() { 1 } else { 2 };
+        people < MIN_DIFFERING_PEOPLE
+            || terms.len() >= fewest_terms
+                && sites < MIN_SITES
+                && self.is_on_one_site_set(column, terms)
+    }
+
+    /// Returns whether `terms` cover the same sites as a column, but for one or two that have changed groups.
+    /// The rules for privacy groups apply to the sites that are left by subtracting scans on different site sets.
+    fn is_on_one_site_set(&self, column: usize, terms: &Combination) -> bool {
         let groups = self.job.consortium.groups.iter();
         let everyone: SiteSet = groups.flat_map(|group| group.iter().cloned()).collect();
         let sites = |term| sites_of(self.job, &everyone, term);
-        terms.iter().all(|&term| sites(term) == sites(Target::Column(column)))
+        let own = sites(Target::Column(column));
+        terms.iter().all(|&(term, _)| sites(term).symmetric_difference(own).count() < MIN_SITES)
     }
 }
 

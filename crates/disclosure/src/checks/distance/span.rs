@@ -61,7 +61,7 @@ impl Span {
     }
 }
 
-fn read_among(
+pub(super) fn read_among(
     values: &Values,
     digest: ColumnDigest,
     among: &Among,
