@@ -29,7 +29,20 @@ The workload has no lost disk, change of members, chromosome Y, conditioning, Co
 | [conditioning](bugs/conditioning-in-two-strata.md) | a lead of which one to nine carriers differ from its last use |
 | [risk sets](bugs/case-alone-at-risk.md) | at most 2 of 100 simulated Cox scans |
 
+## Combinations and controls
+
+The same runs were repeated for two later rules. The example's option `study` submits 90 scans at once.
+
+| people | scans | before | with [each column regressed on earlier ones](bugs/few-people-in-other-differences.md) | and with [controls](bugs/one-controls-genome.md) and [small changes](bugs/ranks-hide-few-corrections.md) |
+|---|---|---|---|---|
+| 30,000 | a week, 150 in all | 1 | 1 | 1 |
+| | a study, 450 in all | 12 | 13 | 13 |
+| | the same with `awkward` | 48 | 49 | 49 |
+| 620,000 | a week | 0 | not run | 0 |
+
+A week's job now takes 20 or more rounds. At 620,000 people, the largest site took 10 to 18 s for it, against 5 to 12 s before, on one thread of an overloaded machine.
+
 ## Rules that we did not build
 
 - **Holding logistic scans with site intercepts and no continuous covariate,** because [their total weight shows each site's cases](bugs/total-weight-shows-cases.md). That is the plainest scan that a charter allows, and every such trait would need an approval.
-- **Refusing a polygenic repeat until ten people's genotypes have changed.** A site keeps only a digest of its earlier genotypes, so it cannot count them. A refusal would also leave the scan no way to run.
+- **Refusing a polygenic repeat until ten people's genotypes have changed.** It is [held instead](bugs/polygenic-repeat-after-correction.md). A site keeps only a digest of its earlier genotypes, so it cannot count them. A refusal would also leave the scan no way to run.

@@ -101,6 +101,17 @@ fn the_strata_of_a_corrected_trait_do_not_add_up_to_nearly_the_original() {
 }
 
 #[test]
+fn the_strata_of_two_columns_are_added_up_too() {
+    let mut network = with_lipids();
+    derive(&mut network, "corrected", [1; 6], |it| it["total"]);
+    let total = || Model::of("total");
+    let models =
+        [total().of_sex(0), total().keep("age", -99.0..50.0), total().keep("age", 50.0..199.0)];
+    assert_eq!(network.check_all(&models), ["admitted"; 3]);
+    assert_eq!(network.check(&Model::of("corrected").of_sex(1)), "distance corrected");
+}
+
+#[test]
 fn site_covariates_of_two_scans_do_not_mark_one_person() {
     for (policy, people, expected) in [
         (Standard, 1, "distance second"),

@@ -93,8 +93,13 @@ impl Regressions<'_> {
 
         let mut found = BTreeMap::new();
         for (people, tested) in by_people {
-            let related = sums.iter().filter(|sets| sets.contains(&people)).flatten();
-            let related = BTreeSet::from_iter(related.chain([&people]));
+            let mut related = BTreeSet::from([people]);
+            let is_linked = |sets: &&BTreeSet<_>, to: &BTreeSet<_>| {
+                !sets.is_disjoint(to) && !sets.is_subset(to)
+            };
+            while let Some(sets) = sums.iter().find(|sets| is_linked(sets, &related)) {
+                related.extend(sets);
+            }
             let terms = targets.iter().filter(|&&(target, of)| {
                 of.is_none_or(|it| related.contains(&it))
                     && !self.is_narrowly_approved(target, &tested)
@@ -206,7 +211,7 @@ impl Regressions<'_> {
 }
 
 /// Returns each list of sets of which one is an exact combination of the others, such as everyone, men and women.
-fn exact_sums(sets: &Span) -> Vec<Vec<ColumnDigest>> {
+fn exact_sums(sets: &Span) -> Vec<BTreeSet<ColumnDigest>> {
     let exact = (0..sets.digests.len()).filter(|&at| sets.factor.residual_squares(at, at) == 0.0);
     let with_terms = |at: usize| {
         let terms = close_fit(sets, at)?.into_iter().map(|(term, _)| term);
