@@ -1,5 +1,6 @@
 """`cofit charter amend --from` undoes no amendment that was made after the copy."""
 
+import re
 import shutil
 
 import pytest
@@ -102,3 +103,13 @@ def test_an_old_copy_with_as_many_editions_does_not_undo_a_rule(file, new_key):
     # A new copy may go back to the former rule.
     charter("amend", file, "--from", edited_copy(file, "min_carriers = 25", "min_carriers = 20"))
     assert settings_of(file)["rules"]["min_carriers"] == 20
+
+
+@pytest.mark.parametrize("pattern, replacement", [("(?m)^#.*", ""), ('"north"', '"east"')])
+def test_an_edit_throughout_an_old_copy_does_not_hide_its_age(file, new_key, pattern, replacement):
+    charter("amend", file, "--from", edited_copy(file))
+    old = shutil.copy(file, file.with_name("old.toml"))
+    charter("amend", file, "--from", edited_copy(file, "min_carriers = 25", "min_carriers = 20"))
+    charter("add", old, "--analyst", f"cy,{new_key('cy')}")
+    old.write_text(re.sub(pattern, replacement, old.read_text()))
+    assert "would undo (rule min_carriers" in refusal(file, old)

@@ -253,7 +253,7 @@ pub(crate) fn replace(args: &AmendArgs, old: &CharterChain, charter: &mut Charte
     if let Some(path) = &args.from {
         let edited = read_charter(path)?;
         if !args.allow_old_copy {
-            super::old_copy::refuse(path, &edited, old)?;
+            super::old_copy::refuse([path, &args.target.file], &edited, old)?;
         }
         *charter = Charter::clone(&edited);
     }

@@ -1,11 +1,13 @@
 //! Keeps `cofit charter amend --from` from undoing what was amended after the copy was made.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
 use cofit_masking::PublicKey;
 use cofit_protocol::{Charter, CharterChain};
+
+use super::review::clauses;
 
 const REMEDY: &str = "make the edit in a new copy of the charter, or, if you mean to go back, add \
     --allow-old-copy";
@@ -46,7 +48,11 @@ fn standing(charter: &Charter, name: &str) -> (bool, bool) {
 ///
 /// Fingerprints cannot tell, since an edit such as a new name may also change the copy's earlier
 /// editions. Nor can their number alone, since the copy may have been amended by commands.
-pub(super) fn refuse(file: &Path, copy: &CharterChain, charter: &CharterChain) -> Result<()> {
+pub(super) fn refuse(
+    [file, original]: [&Path; 2],
+    copy: &CharterChain,
+    charter: &CharterChain,
+) -> Result<()> {
     if **copy == **charter {
         return Ok(());
     }
@@ -72,8 +78,10 @@ pub(super) fn refuse(file: &Path, copy: &CharterChain, charter: &CharterChain) -
             "{path} would undo the removal of analyst or approver {name}; {REMEDY}"
         );
     }
-    let (text, newest) = (std::fs::read_to_string(file)?, charter.fingerprint().to_string());
-    if CharterChain::fingerprint_when_written(&text).is_some_and(|written| written != newest)
+    // A new copy that was edited only by hand has the original's comment, and may go back on purpose.
+    let [text, original] = [file, original].map(std::fs::read_to_string);
+    let written_as = CharterChain::fingerprint_when_written;
+    if written_as(&text?) != written_as(&original?)
         && let Some(clause) = undone_clause(copy, charter)
     {
         bail!("{path} was made before a change that it would undo ({clause}); {REMEDY}");
@@ -81,11 +89,21 @@ pub(super) fn refuse(file: &Path, copy: &CharterChain, charter: &CharterChain) -
     Ok(())
 }
 
-/// Returns a clause that `charter` has gained or lost since the last edition that it shares with
-/// `copy`, and that `copy` has not.
+/// Returns a clause in which the two differ because `copy` lacks an amendment of `charter`.
+///
+/// That is one that `charter` has changed since their last shared edition. They share none if a name was
+/// replaced throughout the copy, so it is also one that `charter` has changed more often than `copy`.
 fn undone_clause(copy: &CharterChain, charter: &CharterChain) -> Option<String> {
-    let shared = &charter.editions()[charter.common_editions(copy).saturating_sub(1)].charter;
-    let [shared, present, copied] = [shared, charter, copy].map(super::review::clauses);
-    let mut changed = shared.symmetric_difference(&present);
-    changed.find(|&clause| present.contains(clause) != copied.contains(clause)).cloned()
+    let history = |chain: &CharterChain| {
+        Vec::from_iter(chain.editions().iter().map(|it| clauses(&it.charter)))
+    };
+    let (ours, theirs) = (history(charter), history(copy));
+    let (shared, present) = (&ours[charter.common_editions(copy).saturating_sub(1)], ours.last()?);
+    let is_undone = |&clause: &&String| {
+        let changes = |history: &[BTreeSet<String>]| {
+            history.windows(2).filter(|it| it[0].contains(clause) != it[1].contains(clause)).count()
+        };
+        shared.contains(clause) != present.contains(clause) || changes(&ours) > changes(&theirs)
+    };
+    present.symmetric_difference(theirs.last()?).find(is_undone).cloned()
 }
