@@ -12,11 +12,11 @@ imputed file or a model.
 
 **Fix.** In part. Root opens each folder on the path in turn, and follows another user's link only to a folder that this user may change. So sound setups can keep
 folders behind links. Records, charters and stores are then written through the last folder's descriptor, which a later swap cannot move.
-Exports, models and imputed files get the same check, also for devices, but are then opened by their paths. Their `.partial` files are made afresh.
+Exports, keys, models, imputed files and ledgers' folders get the same check, also for devices, but are then opened by their paths. The `.partial` files are made afresh.
 
-The ledger's commands, key files, `local`, a panel's release log and a running node's other files have no check yet. SQLite opens its files by path, in a helper process.
+`local`, a running node's other files and the files beside a ledger's database have no check yet. SQLite opens its files by path, in a helper process.
 
 **Cost.** Root makes a few more system calls for each folder of a path that it writes. It must name the target of a link that it does not follow, as when the link's owner
 may write there only through a further group or an access control list.
 
-**Test.** `tests/operating/test_planted_links.py`. `test_a_backup_by_root_follows_no_planted_link` in `tests/known_issues` is expected to fail.
+**Test.** `tests/operating/test_planted_links.py`. `test_a_gateway_that_runs_as_root_follows_no_planted_link` in `tests/known_issues` is expected to fail.

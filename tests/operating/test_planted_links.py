@@ -78,3 +78,10 @@ def test_an_export_by_root_follows_no_planted_link(cluster, tmp_path, elsewhere,
     )
     assert "another user's link" in done.stderr
     assert [path.stat().st_size for path in elsewhere.iterdir()] == [0]
+
+
+def test_no_backup_or_key_of_roots_follows_a_planted_link(cluster, tmp_path, elsewhere):
+    plant(folder := tmp_path / "home/kept", elsewhere)
+    for words in [("ledger", "backup", "--ledger", cluster.state / "ledger"), ("key", "new")]:
+        assert "another user's link" in cofit(*words, folder / "today", check=False).stderr
+    assert not any(elsewhere.iterdir())

@@ -1,10 +1,11 @@
 //! `cofit ledger` checks, backs up, restores and repairs the ledger, and accepts a loss.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use cofit_core::LedgerPosition;
+use cofit_core::durable::follow_links;
 use cofit_ledger::maintenance::{self, CheckReport, LedgerCopy};
 use cofit_protocol::{LedgerGeneration, LossAcceptance};
 use serde_json::json;
@@ -76,6 +77,7 @@ pub(crate) async fn run(
         .without_time()
         .try_init()
         .ok();
+    command.check_links()?;
     match command {
         LedgerCommand::Check(ledger) => {
             let report = maintenance::check_complete(&LedgerCopy::open(&ledger.url).await?).await?;
@@ -104,6 +106,20 @@ pub(crate) async fn run(
             let text = "the loss is recorded; scans that were unfinished must be submitted again";
             output.print(&text, &json!({ "accepted": true }))
         }
+    }
+}
+
+impl LedgerCommand {
+    /// Fails if another user's link would lead root to write elsewhere. A URL names no folder, and passes.
+    fn check_links(&self) -> std::io::Result<()> {
+        let folders: &[&Path] = match self {
+            Self::Backup(args) => &[args.ledger.url.as_ref(), &args.backup],
+            Self::Restore(CopyArgs { ledger, .. }) | Self::Repair { ledger, .. } => {
+                &[ledger.url.as_ref()]
+            }
+            Self::Check(_) | Self::AcceptLoss { .. } => &[],
+        };
+        folders.iter().try_for_each(|folder| follow_links(&folder.join("ledger.sqlite")).map(drop))
     }
 }
 

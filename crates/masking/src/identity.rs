@@ -182,6 +182,7 @@ impl Identity {
         let long_term_secret = Zeroizing::new(hex::encode(self.long_term_secret.as_slice()));
         let directory = durable::folder_of(path);
         let write = || {
+            durable::follow_links(path)?;
             fs::create_dir_all(directory)?;
             // The key gets its name only once it is whole, so a crash leaves no empty key file.
             let mut file = tempfile::NamedTempFile::with_prefix_in(".cofit-key-", directory)?;

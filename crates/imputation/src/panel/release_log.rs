@@ -28,8 +28,9 @@ impl ReleaseLog {
     ///
     /// Fails if the folder cannot be created or locked.
     pub fn open(folder: &Path) -> Result<Self, Error> {
+        let lock = durable::follow_links(&folder.join("lock")).map_err(Error::io(folder))?;
         DirBuilder::new().recursive(true).mode(0o700).create(folder).map_err(Error::io(folder))?;
-        let lock = File::create(folder.join("lock")).map_err(Error::io(folder))?;
+        let lock = File::create(lock).map_err(Error::io(folder))?;
         lock.lock().map_err(Error::io(folder))?;
         Ok(Self { folder: folder.into(), _lock: lock })
     }
