@@ -8,6 +8,6 @@
 
 **Cause.** Only exports and requests with an effect made the client keep the ledger's position.
 
-**Fix.** So does the status of a complete scan, or of a study that has one. That costs one round trip.
+**Fix.** So does the status of a complete scan, or a list that has one. That costs one round trip.
 
 **Test.** `test_an_analyst_remembers_a_completion`.

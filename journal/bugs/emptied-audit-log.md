@@ -1,6 +1,6 @@
 # An emptied audit log passes its check after a restart
 
-**Status.** Not a fault of the check.
+**Status.** Closed, since it is no fault of the check.
 
 **Found by.** An outside test of the audit log's fix.
 

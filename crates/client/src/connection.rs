@@ -109,10 +109,8 @@ fn confirms_entry(request: &Request, reply: &Reply) -> bool {
         // Too few sites may be left to publish an acceptance.
         (Request::AcceptLoss(..), _) => false,
         (_, Reply::WithKey(Some(_))) => true,
-        (Request::Status(_), Reply::Status(scan)) => scan.state == ScanState::Complete,
-        (Request::Study(_), Reply::List(scans)) => {
-            scans.iter().any(|scan| scan.state == ScanState::Complete)
-        }
+        (_, Reply::Status(scan)) => scan.state == ScanState::Complete,
+        (_, Reply::List(scans)) => scans.iter().any(|scan| scan.state == ScanState::Complete),
         _ => request.has_effect(),
     }
 }
