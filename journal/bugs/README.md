@@ -6,15 +6,12 @@ They also list some that have no page.
 
 ## Open
 
-- [A Cox scan and a few logistic ones showed the case who is alone at risk](case-alone-at-risk.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
-- [Some sets of people that have changed are not compared with all others](changed-sets-not-all-compared.md)
 - [The rules on conditioning ignore earlier lists](conditioning-rules-ignore-earlier-lists.md)
 - [After a rebuild, a consented scan of women can hold the repeat of men](consented-stratum-holds-other.md)
 - [Cox null fits with many site levels exceed a gateway's memory](cox-null-fits-exceed-memory.md)
 - [A Cox variant that reverses a covariate with a huge value can lack its estimate](cox-variant-reverses-extreme.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
-- [A group that one site dominates can go unnoticed](dominated-group-unnoticed.md)
 - [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)
 - [A dry run admits a scan that is then refused](dry-run-admits-refused-scan.md)
 - [An earlier release's ledger with a damaged entry is not served](earlier-ledger-with-damaged-entry.md)
@@ -35,7 +32,6 @@ They also list some that have no page.
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
-- [A study's dry run admits rows that are then held](study-dry-run-misses-holds.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
@@ -120,6 +116,8 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [On a full disk, a cancel could return before its status showed it](cancel-returns-before-publication.md)
 - [A cancel under a new key never reached the sites](cancel-under-new-key-lost.md)
 - [The carrier filter's total can show one site's number of carriers](carrier-total-shows-one-site.md)
+- [A Cox scan and a few logistic ones showed the case who is alone at risk](case-alone-at-risk.md)
+- [Some sets of people that have changed are not compared with all others](changed-sets-not-all-compared.md)
 - [`ledger check` passed a damaged index of PostgreSQL](check-passes-damaged-index.md)
 - [`ledger check` passes some ledgers that lack their end](check-passes-older-ledger.md)
 - [`ledger check` passes on a rolled-back PostgreSQL whose disk is full](check-passes-on-full-postgres.md)
@@ -208,6 +206,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [`doctor` passed a node whose files root had put back](doctor-passes-files-of-another-user.md)
 - [`doctor` advised a promotion that loses published rows](doctor-says-promote.md)
 - [Some documents contradict each other](documents-contradict.md)
+- [A group that one site dominates can go unnoticed](dominated-group-unnoticed.md)
 - [A `.` in an `--extract` file selected every variant without an ID](dot-extracts-nameless-variants.md)
 - [`ledger.sh down` succeeded with a wrong `--dir`](down-with-wrong-folder.md)
 - [The drafts of `site check` can go round in a circle](drafts-go-round.md)
@@ -710,6 +709,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Participants' values stay in `history_dir` after `strict` is amended to `none`](strict-values-outlive-policy.md)
 - [A study's approval releases a difference of three people](study-approval-releases-distance.md)
 - [A study's cells slip into an empty last column](study-cells-slip.md)
+- [A study's dry run admits rows that are then held](study-dry-run-misses-holds.md)
 - [An analyst remembers no position for a printed id](submit-keeps-no-position.md)
 - [A submission of several traits stopped halfway and named no scan](submit-stops-halfway.md)
 - [`synth --store` replaces a real store](synth-replaces-store.md)

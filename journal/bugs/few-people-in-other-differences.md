@@ -19,7 +19,8 @@ A repeat is exempt only on variants that were scanned before, so an approved loo
 Scans whose people differ in a few, with an approval of that distance, are not held again. At first they were, which a fault test of approvals caught.
 
 Each site also regresses a new trait or covariate on all earlier columns of the same people, and of strata that add up to them. It leaves out the person with the largest residual and fits again, until little is left.
-If most people cancel at some site, and one to nine remain in all, the distance check holds the scan. That covers rescaled traits, three or more traits, and covariates under any name.
+If most people cancel at some site, and one to nine in all have a quarter of the pooled squared residuals, the distance check holds the scan. So it does if one or two sites have nearly all of a trait's. That covers rescaled traits, three or more traits, and covariates under any name.
+At first each site judged by its own scale. An outside test found that this held a plain Cox scan with six events at one site, and that a large site's rounding hid a mistyped value.
 
 Two gaps remain, beside the combinations of sets above. A site with under two people for each term can fit anything, so it counts nobody.
 And columns of other people are no terms. On paper, taking them would hold sound scans: if two filters differ in 40 people, ten traits scanned under both let each site's own coefficients cancel ten of them.

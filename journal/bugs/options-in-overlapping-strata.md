@@ -1,6 +1,6 @@
 # Two strata could differ by one carrier among cases, or by one site's term of heterogeneity
 
-**Status.** Fixed.
+**Status.** Open.
 
 **Found by.** [A review of the optional analyses](../review-of-optional-analyses.md#leaks).
 
@@ -11,7 +11,8 @@
 **Fix.** `--case-freq`, `--coding` or `--heterogeneity` is held if it has run on [a version](few-people-in-other-differences.md) of the trait. Men and women both pass, and everyone and women do not. Scans that differ by whole privacy groups have their own rule.
 
 Homozygotes do not depend on the trait, so `--coding` is also held if it has run on any trait of other people, unless each of the two scans has ten people whom the other lacks.
-The difference is then no count of anybody's homozygotes. The count that `--info` gives of hard calls is a stated limit, and has no such rule.
+The difference is then no count of anybody's homozygotes. Three scans still combine: an outside test found the men's withheld homozygotes as the young plus the old less the women.
+ The count that `--info` gives of hard calls is a stated limit, and has no such rule.
 
 **Cost.** A second model of a trait with one of these options needs an approval and the sites' consent, unless it has the same people. It runs at once without the option.
 Once a complete trait has had `--coding`, every other set of people needs one approval for it. In the `workload` example, three traits in four are incomplete.

@@ -8,7 +8,7 @@
 
 **Cause.** The offsets are fitted after admission, so the checks took the second scan for a plain repeat.
 
-**Fix.** The distance check holds a polygenic scan if a version of its trait had such offsets before a freeze changed a site's genotypes. An approval releases the trait until the next such freeze.
+**Fix.** The distance check holds a polygenic scan if its trait, or one that has a correlation of 0.8 with it at some site, had such offsets before a freeze changed a site's genotypes. An approval releases the trait until the next such freeze.
 Holding it only if under ten people have changed would be better, but a site keeps just a digest of its earlier genotypes.
 
 **Cost.** After every change of genotypes, each repeated polygenic trait needs an approval, or a study of them one in all. The first freeze after the upgrade from 0.3.0 counts as a change, since it records other digests.

@@ -9,7 +9,7 @@
 **Cause.** The outlier check took only a site's own components together.
 
 **Fix.** It now takes all numeric site covariates of a scan together. Twins are still counted together only in the components, where equal values show them.
-Covariates of separate scans are [regressed on each other](few-people-in-other-differences.md), under either policy. A site holds one that differs from such a combination in one to four people.
+Covariates of separate scans are [regressed on each other](few-people-in-other-differences.md), but not on traits or shared covariates, under either policy. A site holds one that differs from such a combination in one to four people.
 
 **Cost.** By the figures for site PCs, chance holds no site of 100 people with normal covariates.
 

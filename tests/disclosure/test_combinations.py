@@ -59,15 +59,15 @@ def test_a_polygenic_repeat_needs_an_approval_after_each_change_of_genotypes(tmp
     cohort = GeneticCohort(tmp_path, a=1000, b=900, c=840, d=300, e=260)
     with cohort.start() as cluster:
         cohort.scan("height --polygenic")
-        for person in range(2):
+        for person, trait in enumerate(["height", "height", "rint(height)"]):
             cohort.dosages[person, 10:30] = 2 - cohort.dosages[person, 10:30]
             cluster.down()
             cohort.write("a")
             cluster.up()
             cohort.scan("height")
-            held = cohort.submit("height --polygenic")
+            held = cohort.submit(f"{trait} --polygenic")
             status = cluster.outcome(held)
             assert status["state"] == "held" and "Leave out --polygenic" in status["reason"], status
             cluster.approve(held)
             cluster.wait(held)
-            cohort.scan("height --polygenic")
+            cohort.scan(f"{trait} --polygenic")

@@ -110,7 +110,7 @@ pub(super) async fn check_together(
         distances: None,
         outliers: None,
         shares: None,
-        near_combinations: &BTreeSet::new(),
+        combinations: &Default::default(),
         refitted: &BTreeMap::new(),
     };
     let distances = match &evaluator.values {
@@ -122,7 +122,8 @@ pub(super) async fn check_together(
     };
     evidence.distances = distances.as_ref();
     let columns = passing_columns(&job, evidence);
-    let outliers = find_outliers(&job, &pairs, columns, evaluator.values.as_ref(), sum).await;
+    let outliers =
+        find_outliers(&job, &pairs, columns.clone(), evaluator.values.as_ref(), sum).await;
     evidence.outliers = Some(&outliers);
     let (shares, mut unequal) = {
         let (job, pairs, evaluator, weighed) =
@@ -154,9 +155,8 @@ pub(super) async fn check_together(
         distances: distances.as_ref(),
         outliers: Some(&outliers),
         shares: Some(&shares),
-        near_combinations: &combinations::isolating(&job, &pairs, &weighed, &evaluator, sum)
-            .await?,
-        refitted: &polygenic::refitted(&job, &pairs, &weighed, &evaluator, sum).await,
+        combinations: &combinations::isolating(&job, &pairs, &columns, &evaluator, sum).await?,
+        refitted: &polygenic::refitted(&job, &pairs, &columns, &evaluator, sum).await,
     };
     let mut outcome = decide(&job, evidence);
     add_voters(&job, &pairs, &mut outcome, sum).await?;

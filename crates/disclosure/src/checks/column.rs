@@ -10,6 +10,8 @@ const WHO_IS_ANALYSED: &str = "who is analysed";
 const AMONG_MALES: &str = " among males";
 /// The end of the name of a Cox model's cumulative hazards.
 pub(crate) const HAZARD_SUFFIX: &str = " (cumulative hazard)";
+/// That of its martingale residuals.
+const MARTINGALE_SUFFIX: &str = " (martingale residual)";
 /// The most tied event times that count as few. A limit of 100 would hold nearly every scan on ages in
 /// whole years. See `journal/bugs/case-alone-at-risk.md`.
 const MAX_FEW_TIMES: usize = 20;
@@ -109,6 +111,12 @@ impl ColumnSpec {
     /// Returns whether the column has a Cox model's cumulative hazards.
     pub(crate) fn is_hazard(&self) -> bool {
         self.role == Role::Outcome && self.name.ends_with(HAZARD_SUFFIX)
+    }
+
+    /// Returns whether the column is a trait that a Cox model's times give.
+    pub(crate) fn is_from_times(&self) -> bool {
+        let name = self.name.trim_end_matches(AMONG_MALES);
+        name.ends_with(HAZARD_SUFFIX) || name.ends_with(MARTINGALE_SUFFIX)
     }
 
     /// Returns whether the column is an expression with ranks.
@@ -214,7 +222,7 @@ pub fn checked_columns(
             column(format!("{}{suffix}", analysis.phenotype), Role::Outcome, values)
         };
         [
-            of_trait(" (martingale residual)", residuals.collect()),
+            of_trait(MARTINGALE_SUFFIX, residuals.collect()),
             Column { marks_somebody: isolates_risk_set(&sets), ..of_trait(HAZARD_SUFFIX, hazards) },
         ]
     });

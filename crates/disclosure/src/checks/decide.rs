@@ -10,6 +10,7 @@ use cofit_core::SiteSet;
 use super::approval::{Check, Finding};
 use super::column::Role;
 use super::coverage;
+use super::distance::combinations::Combinations;
 use super::distance::{self, Distance, Distances, Scope};
 use super::dry_run::is_dry_run_of_study;
 use super::history::Standing;
@@ -34,8 +35,7 @@ pub(crate) struct CheckTotals<'a> {
     pub(crate) distances: Option<&'a Distances>,
     pub(crate) outliers: Option<&'a Outliers>,
     pub(crate) shares: Option<&'a Shares>,
-    /// The traits and covariates that differ from a [combination](distance::combinations) in a few people.
-    pub(crate) near_combinations: &'a BTreeSet<usize>,
+    pub(crate) combinations: &'a Combinations,
     /// The traits whose [polygenic offsets](distance::polygenic) an earlier scan fitted to other genotypes.
     pub(crate) refitted: &'a BTreeMap<usize, Target>,
 }
@@ -213,12 +213,13 @@ impl Decider<'_> {
             let closeness = Closeness::Refitted(self.job.earlier(scan, earlier).into());
             return has_own_approval.then_some(None).ok_or(NoVoters::TooClose(closeness));
         }
-        if self.is_near_combination(scan, column) {
-            return match is_approved {
-                true => Ok(None),
-                false if self.has_dropped_columns => Err(NoVoters::Undecided),
-                false => Err(NoVoters::TooClose(Closeness::Near)),
-            };
+        let Combinations { explained, terms, .. } = self.evidence.combinations;
+        let is_dropped =
+            |&term: &usize| term < scan.columns.start && self.standings[term].is_none();
+        if !is_approved && explained.contains(&column) && terms.iter().any(is_dropped) {
+            return Err(NoVoters::Undecided);
+        } else if self.is_near_combination(scan, column) {
+            return is_approved.then_some(None).ok_or(NoVoters::TooClose(Closeness::Near));
         }
         let Some(distances) = self.evidence.distances.filter(|_| applies) else {
             return Ok(Standing::exempt(spec).voters);
@@ -268,7 +269,7 @@ impl Decider<'_> {
     fn is_near_combination(&self, scan: &Scan, column: usize) -> bool {
         let needs_consent =
             |(c, target)| c == column && self.evidence.pairs.pair(c, target).needs_consent();
-        self.evidence.near_combinations.contains(&column)
+        self.evidence.combinations.failed.contains(&column)
             && !self.visible_pairs(scan).any(needs_consent)
     }
 

@@ -394,7 +394,7 @@ impl fmt::Display for Hold {
             }
             Cause::Distance { column, role, others, closeness: Closeness::Near } => write!(
                 f,
-                "{}{} is carried by too few people, or differs in too few from a combination of \
+                "{}{} is carried by too few people, or differs in too few, or at too few sites, from a combination of \
                  columns already scanned, {}so the results could expose them. {}{} Otherwise {APPROVE}",
                 Check::Distance.heading(),
                 describe(column, *role),

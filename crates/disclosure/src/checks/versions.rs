@@ -126,7 +126,7 @@ fn approved_people(
 pub(crate) struct Version {
     pub(crate) pair: Pair,
     /// Whether some site finds them alike.
-    pub(crate) is_evident: bool,
+    is_evident: bool,
     /// Whether some site has lost the earlier one.
     is_lost: bool,
 }

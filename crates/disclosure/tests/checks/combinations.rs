@@ -75,6 +75,48 @@ fn the_rounding_of_another_unit_hides_nobody() {
 }
 
 #[test]
+fn the_rounding_at_a_large_site_hides_no_mistyped_value() {
+    let mut network = Network::new(Standard, &[30_000, 9000, 9000, 1000, 1000], 1);
+    network.add("mmol", |r, _, _| 3.5 + 0.8 * r.normal());
+    derive(&mut network, "mg", [0; 5], |it| (38.67 * it["mmol"]).round());
+    network.column(4, "mg")[0] += 200.0;
+    assert_eq!(network.check_all(&["mmol", "mg"].map(Model::of)), ["admitted", "distance mg"]);
+}
+
+#[test]
+fn a_rescaled_trait_may_not_be_adjusted_at_one_site_alone() {
+    for (people, expected) in
+        [([0, 0, 300, 0, 0, 0], "distance adjusted"), ([0, 0, 300, 200, 100, 0], "admitted")]
+    {
+        let mut network = with_lipids();
+        derive(&mut network, "adjusted", people, |it| -0.7 * it["total"]);
+        assert_eq!(
+            network.check_all(&["total", "adjusted"].map(Model::of)),
+            ["admitted", expected]
+        );
+    }
+}
+
+/// A rare event's martingale residuals differ from it in this way.
+#[test]
+fn small_differences_in_all_cases_pass_although_one_site_has_few_cases() {
+    let mut network = six_sites(Standard);
+    network.add("event", |_, site, person| f64::from(person < if site < 5 { 40 } else { 6 }));
+    network.add("time", |r, _, _| r.uniform());
+    derive(&mut network, "residual", [0; 6], |it| it["event"] * (1.0 + 0.01 * it["time"]) - 0.01);
+    assert_eq!(network.check_all(&["event", "residual"].map(Model::of)), ["admitted"; 2]);
+}
+
+#[test]
+fn one_hold_names_a_near_multiple_and_its_outlier() {
+    let mut network = with_lipids();
+    derive(&mut network, "tripled", [0; 6], |it| 3.0 * it["total"]);
+    network.column(0, "tripled")[0] += 500.0;
+    assert_eq!(network.check(&Model::of("total")), "admitted");
+    assert_eq!(network.check(&Model::of("tripled")), "distance tripled; outlier tripled");
+}
+
+#[test]
 fn covariates_are_compared_whatever_their_names_and_whether_or_not_they_are_registered() {
     for (first, is_registered) in [("age", true), ("age", false), ("hdl", false)] {
         let mut network = with_lipids();
@@ -158,6 +200,15 @@ fn a_trait_is_not_held_for_one_that_is_held_itself() {
     network.column(0, "hdl")[0] = 1e6;
     let models = [Model::of("total").and("hdl"), Model::of("doubled")];
     assert_eq!(network.check_all(&models), ["outlier hdl", "admitted"]);
+}
+
+#[test]
+fn a_trait_that_is_held_does_not_excuse_its_multiple() {
+    let mut network = with_lipids();
+    derive(&mut network, "tripled", [1; 6], |it| 3.0 * it["total"]);
+    derive(&mut network, "doubled", [0; 6], |it| 2.0 * it["tripled"]);
+    let verdicts = network.check_all(&["total", "tripled", "doubled"].map(Model::of));
+    assert_eq!(verdicts, ["admitted", "distance tripled", "distance doubled"]);
 }
 
 /// A known issue.

@@ -83,7 +83,7 @@ fn a_copy_of_a_registered_covariate_within_a_stratum_is_held() {
 fn a_site_covariate_lends_no_votes_to_the_same_values_as_a_trait() {
     let mut network = six_sites(Strict);
     network.copy("y", "near");
-    (0..30).for_each(|at| network.flip(at / 5, "near", at % 5));
+    (0..6).for_each(|site| network.flip(site, "near", 0));
     assert_eq!(
         network.check(&Model { site_covariates: vec!["near".into()], ..Model::of("y") }),
         "admitted"

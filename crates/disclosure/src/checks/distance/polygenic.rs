@@ -7,16 +7,24 @@
 use std::collections::BTreeMap;
 
 use cofit_core::SecureSum;
+use cofit_core::gram_schmidt::dot;
+use rayon::prelude::*;
 
 use crate::checks::column::Role;
 use crate::checks::coverage::repeated_entries;
 use crate::checks::evaluate::Evaluator;
 use crate::checks::job::{CheckJob, Target};
-use crate::checks::pair::Pairs;
-use crate::checks::versions;
+use crate::checks::outlier::Spread;
+use crate::checks::pair::{Comparer, Pairs};
+use crate::checks::versions::{self, Likeness, Pair};
 
-/// Returns those of `columns` that are the trait of such a repeat, each with its latest
-/// [version](versions) on earlier genotypes. It takes no round unless both had polygenic offsets.
+/// Two traits count as one if they have this correlation at some site, as in another unit or as ranks.
+const MIN_CORRELATION: f64 = 0.8;
+/// The fewest people on whom that may rest.
+const MIN_SHARED_PEOPLE: f64 = 100.0;
+
+/// Returns those of `columns` that are the trait of such a repeat, each with the latest
+/// like it on earlier genotypes. It takes no round unless both had polygenic offsets.
 pub(crate) async fn refitted(
     job: &CheckJob<'_>,
     pairs: &Pairs,
@@ -41,6 +49,30 @@ pub(crate) async fn refitted(
         repeated_entries(job, pairs, column).any(|it| !is_earlier(it) && is_polygenic(it))
     };
     let repeats = own.iter().copied().filter(is_repeat).collect();
-    let versions = versions::find(job, candidates.collect(), &repeats, evaluator, sum).await;
-    versions.into_iter().filter(|it| it.is_evident).map(|it| it.pair).collect()
+    let likeness = |&(column, target): &Pair| {
+        let is_same =
+            !Comparer::new(job, column).compare(target)[0] && job.columns[column].summary.varies;
+        let is_close = || {
+            correlation(job, [Target::Column(column), target], evaluator)
+                .is_some_and(|r| r.abs() > MIN_CORRELATION)
+        };
+        if is_same || is_close() { Likeness::Alike } else { Likeness::Unrelated }
+    };
+    let compare = |pairs: &[Pair]| pairs.par_iter().map(likeness).collect();
+    let alike = versions::find_by(candidates.collect(), &repeats, compare, sum).await;
+    alike.into_iter().map(|it| it.pair).collect()
+}
+
+/// Returns the correlation of two `traits` among this site's people who have both, if there are enough.
+fn correlation(job: &CheckJob, traits: [Target; 2], evaluator: &Evaluator) -> Option<f64> {
+    let read = |target| evaluator.stored(job.stored_digest(target)?);
+    let [ours, theirs] = traits.map(|it| read(job.people_in(it)?));
+    let both = Vec::from_iter(ours?.into_iter().zip(theirs?).map(|(a, b)| a * b));
+    let [one, other] = traits.map(|target| {
+        let values = read(target)?;
+        let Spread { mean, deviation, .. } = Spread::of(Role::Outcome, &values, &both);
+        Some(Vec::from_iter(values.iter().zip(&both).map(|(x, is)| is * (x - mean) / deviation)))
+    });
+    let people = Some(dot(&both, &both)).filter(|&it| it >= MIN_SHARED_PEOPLE)?;
+    Some(dot(&one?, &other?) / people)
 }

@@ -21,39 +21,46 @@ pub(super) struct Remainder {
     pub(super) people: usize,
     /// Whether those are fewer than differ from a constant.
     pub(super) cancels: bool,
+    /// The sum of the squared residuals, in the column's unit.
+    pub(super) squares: f64,
+    /// The largest of those squares.
+    pub(super) largest_square: f64,
+    /// The share of the column's variation that the residuals have, if the site can tell.
+    pub(super) share_left: Option<f64>,
 }
 
-/// Does what [`remaining_people`] does for the last of `length` columns, which have no factor yet.
-pub(super) fn remaining_in_last(
+/// Does what [`remainders_of`] does for the last of `length` columns, which have no factor yet.
+pub(super) fn remainder_of_last(
     length: usize,
     unit: f64,
     people: usize,
     read: &impl Reader,
-) -> Result<usize, HistoryError> {
+) -> Result<Remainder, HistoryError> {
     let mut factor = Factor::default();
     factor.extend(length, people, read)?;
-    Ok(remaining_people(&factor, &[(length - 1, unit)], people, read)?[0])
+    Ok(remainders_of(&factor, &[(length - 1, unit)], people, read)?[0])
 }
 
 /// Regresses each of `columns`, given as a position in `factor` and a unit, on the columns before it.
-/// Returns in how many of the site's `people` it differs from that fit, up to [`MIN_DIFFERING_PEOPLE`].
-pub(super) fn remaining_people(
+/// The results do not yet compare that fit with a constant.
+pub(super) fn remainders_of(
     factor: &Factor,
     columns: &[(usize, f64)],
     people: usize,
     read: &impl Reader,
-) -> Result<Vec<usize>, HistoryError> {
+) -> Result<Vec<Remainder>, HistoryError> {
     let residuals = factor.map_residuals(columns, people, read, Residual::of)?;
     let count = |(&column, residual): (&(usize, f64), Residual)| {
         if residual.largest < MAX_ROUNDING_UNITS {
-            return Ok(0);
+            return Ok(Remainder::default());
         }
         let few = match residual.squares_of_few > MIN_SHARE_OF_FEW * residual.squares {
             true => pursue(factor, column, residual, people, read)?,
             false => None,
         };
-        // Values that a file has rounded differ in everybody, but by too little to hide one person.
-        Ok(few.unwrap_or(if residual.squares < 1.0 { 0 } else { MIN_DIFFERING_PEOPLE }))
+        let (squares, largest_square) = (residual.squares, residual.largest.powi(2));
+        let people = few.unwrap_or(MIN_DIFFERING_PEOPLE);
+        Ok(Remainder { people, squares, largest_square, ..Remainder::default() })
     };
     columns.iter().zip(residuals).map(count).collect()
 }

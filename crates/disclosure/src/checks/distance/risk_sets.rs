@@ -7,7 +7,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use super::MIN_DIFFERING_PEOPLE;
-use super::remainder::{Remainder, remaining_in_last};
+use super::remainder::{Remainder, remainder_of_last};
 use crate::checks::column::Role;
 use crate::checks::digest::ColumnDigest;
 use crate::checks::history::{HistoryError, Values};
@@ -44,21 +44,19 @@ pub(super) fn remainders(
     }
     let remaining = |terms: &[(Target, ColumnDigest)]| {
         let read = |at: usize| values.read(terms.get(at).map_or(digest, |it| it.1));
-        remaining_in_last(terms.len() + 1, unit, values.people, &read)
+        remainder_of_last(terms.len() + 1, unit, values.people, &read)
     };
     let remainder = |&column: &usize| {
         let own = Target::Column(column);
         let terms = &risk_sets[..risk_sets.partition_point(|it| it.0 <= own)];
-        let people = if unit > 0.0 { remaining(terms)? } else { return Ok(Remainder::default()) };
+        let left = if unit > 0.0 { remaining(terms)? } else { return Ok(Remainder::default()) };
         let analysed = [(own, job.columns[job.people_of(column)].summary.digests.used)];
         let before = match own == hazards {
             true => &analysed,
             false => &terms[..terms.partition_point(|it| it.0 < own)],
         };
-        Ok(Remainder {
-            people,
-            cancels: people < MIN_DIFFERING_PEOPLE && people < remaining(before)?,
-        })
+        let cancels = left.people < MIN_DIFFERING_PEOPLE && left.people < remaining(before)?.people;
+        Ok(Remainder { cancels, ..left })
     };
     // A column that is no risk set leaves what the one before it did.
     let mut found = Vec::<Remainder>::new();

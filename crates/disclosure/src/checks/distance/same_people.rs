@@ -1,6 +1,7 @@
 //! Regresses a trait or a covariate on the earlier columns of the same people, at one site.
 //!
-//! Their names and roles do not matter, and the columns of strata that add up to these people are terms too.
+//! Their names do not matter, and the columns of strata that add up to these people are terms too. No total is
+//! weighted by a site covariate, so those are compared only with each other.
 //! Scans of other people differ by at least those, whom [`people`](super::people) has counted.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +10,7 @@ use cofit_core::Digest;
 
 use super::MIN_DIFFERING_PEOPLE;
 use super::people::close_fit;
-use super::remainder::{Remainder, remaining_in_last, remaining_people};
+use super::remainder::{Remainder, remainder_of_last, remainders_of};
 use super::span::{FactorKey, Scope, Span, factor, update_span};
 use crate::checks::column::Role;
 use crate::checks::coverage::covers_variants;
@@ -80,10 +81,11 @@ impl Regressions<'_> {
     ) -> Result<BTreeMap<usize, Remainder>, HistoryError> {
         let Self { job, evaluator, values, .. } = *self;
         let digest = |column: usize| job.columns[column].summary.digests.used;
+        let is_local = |column: usize| job.columns[column].spec.role.is_local();
         let mut by_people = BTreeMap::<_, Vec<usize>>::new();
-        tested
-            .iter()
-            .for_each(|&it| by_people.entry(digest(job.people_of(it))).or_default().push(it));
+        tested.iter().for_each(|&it| {
+            by_people.entry((digest(job.people_of(it)), is_local(it))).or_default().push(it)
+        });
         let sets = Vec::from_iter(self.columns.iter().map(|&it| digest(job.people_of(it))));
         let sets =
             update_span(job.view.entries.iter(), Scope::People, None, &sets, evaluator, values)?;
@@ -92,7 +94,7 @@ impl Regressions<'_> {
         let targets = Vec::from_iter(targets.filter_map(|it| Some((it, self.people_in(it)?))));
 
         let mut found = BTreeMap::new();
-        for (people, tested) in by_people {
+        for ((people, is_local), tested) in by_people {
             let mut related = BTreeSet::from([people]);
             let is_linked = |sets: &&BTreeSet<_>, to: &BTreeSet<_>| {
                 !sets.is_disjoint(to) && !sets.is_subset(to)
@@ -102,6 +104,9 @@ impl Regressions<'_> {
             }
             let terms = targets.iter().filter(|&&(target, of)| {
                 of.is_none_or(|it| related.contains(&it))
+                    && job.spec_of(target).is_some_and(|it| {
+                        it.role == Role::Analysed || it.role.is_local() == is_local
+                    })
                     && !self.is_narrowly_approved(target, &tested)
             });
             let remainders =
@@ -159,7 +164,8 @@ impl Regressions<'_> {
         let analysed = values.read(people)?.to_vec(values.people);
         let read = |position: usize| terms[position].read(values, &analysed);
         let digests = Vec::from_iter(terms.iter().map(|term| term.digest()));
-        let factor = factor(FactorKey::Values(people), false, &digests, values, &read)?;
+        let key = FactorKey::Values(people, job.columns[tested[0]].spec.role.is_local());
+        let factor = factor(key, false, &digests, values, &read)?;
 
         let (mut places, mut regressions) = (Vec::new(), Vec::new());
         for (place, &column) in tested.iter().enumerate() {
@@ -174,16 +180,19 @@ impl Regressions<'_> {
                 regressions.push((position, summary.scale.unit));
             }
         }
-        let counts = remaining_people(&factor, &regressions, values.people, &read)?;
+        let all = remainders_of(&factor, &regressions, values.people, &read)?;
         let mut remainders = vec![Remainder::default(); tested.len()];
-        for ((place, (position, unit)), people) in places.into_iter().zip(regressions).zip(counts) {
-            if people < MIN_DIFFERING_PEOPLE {
-                let alone = remaining_in_last(2, unit, values.people, &|at: usize| {
+        for ((place, (position, unit)), mut left) in places.into_iter().zip(regressions).zip(all) {
+            let spread = &job.columns[tested[place]].summary.spread;
+            left.share_left =
+                Some(left.squares * (unit / spread.deviation).powi(2) / spread.people as f64);
+            if left.people < MIN_DIFFERING_PEOPLE {
+                let alone = remainder_of_last(2, unit, values.people, &|at: usize| {
                     read([0, position][at])
                 })?;
-                remainders[place] = Remainder { people, cancels: people < alone };
+                remainders[place] = Remainder { cancels: left.people < alone.people, ..left };
             } else if lost.is_empty() {
-                remainders[place].people = people;
+                remainders[place] = left;
             }
         }
         Ok(remainders)

@@ -83,8 +83,8 @@ pub(crate) struct KeptFactors(Mutex<BTreeMap<FactorKey, KeptFactor>>);
 pub(super) enum FactorKey {
     /// Those of a [`Span`].
     Span(Scope, Among),
-    /// The traits and covariates of this set of people.
-    Values(ColumnDigest),
+    /// The columns of this set of people: the site covariates if the flag is set, and otherwise the rest.
+    Values(ColumnDigest, bool),
 }
 
 /// The factor of some columns, of which the first `saved` are those of the factor on disk.
