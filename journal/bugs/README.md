@@ -403,6 +403,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A look-up waits for its analyst's long scans](look-up-waits.md)
 - [A look-up leaves out the scans in which a variant has another ID](lookup-drops-renamed-variant.md)
 - [A damaged event or an unfinished scan's damaged batch holds up scans](lost-event-stops-scans.md)
+- [After a lost history, a sound conditioned scan is held](lost-history-holds-conditioned-scan.md)
 - [With three sites, a lost key can hold every later scan](lost-key-holds-every-scan.md)
 - [Lost lines go unnoticed after a new import](lost-lines-after-import.md)
 - [Under `standard`, a lost set of people counts as far from every other](lost-set-counts-as-far.md)

@@ -203,13 +203,7 @@ impl<'a> Evaluator<'a> {
         &self,
         entries: impl IntoIterator<Item = &'k Known<'k>>,
     ) -> BTreeSet<ColumnDigest> {
-        let is_stored = |digest| self.values.as_ref().is_some_and(|values| values.has(digest));
-        let is_lost = |known: &&Known| known.current.is_some_and(|digest| !is_stored(digest));
-        let mut lost = Vec::from_iter(entries.into_iter().filter(is_lost));
-        for with_pending in [false, true] {
-            self.recompute(&lost, with_pending);
-            lost.retain(is_lost);
-        }
+        let lost = self.recompute_lost(entries);
         if let Some(known) = lost.first() {
             tracing::warn!(
                 "the stored values of {} are lost and the files no longer give them, which can hold \
@@ -218,6 +212,21 @@ impl<'a> Evaluator<'a> {
             );
         }
         lost.iter().filter_map(|known| known.current).collect()
+    }
+
+    /// Does the work of [`Self::restore`] without its warning, and returns the entries that stay lost.
+    pub(crate) fn recompute_lost<'k>(
+        &self,
+        entries: impl IntoIterator<Item = &'k Known<'k>>,
+    ) -> Vec<&'k Known<'k>> {
+        let is_stored = |digest| self.values.as_ref().is_some_and(|values| values.has(digest));
+        let is_lost = |known: &&Known| known.current.is_some_and(|digest| !is_stored(digest));
+        let mut lost = Vec::from_iter(entries.into_iter().filter(is_lost));
+        for with_pending in [false, true] {
+            self.recompute(&lost, with_pending);
+            lost.retain(is_lost);
+        }
+        lost
     }
 
     /// Returns the stored values that have this digest, unless they are lost.

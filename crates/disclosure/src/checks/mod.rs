@@ -21,6 +21,7 @@ mod history;
 mod job;
 mod leverage;
 mod listed_pairs;
+mod lost_values;
 mod messages;
 mod outlier;
 mod pair;
@@ -41,6 +42,7 @@ pub use evaluate::MAX_SCANS_AT_ONCE;
 pub use freeze::{FreezeVerdict, GenotypeDigests, accept_freeze};
 pub use history::{History, HistoryError, HistoryRecord, agree, fingerprint};
 pub use job::Submission;
+pub use lost_values::{recipes_with_lost_values, restore_values};
 pub use rebuild::{Rebuilt, rebuild};
 pub use tested_variants::TestedVariants;
 pub use verdict::{

@@ -141,6 +141,7 @@ pub(super) async fn decide(
     let (places, submissions): (Vec<_>, Vec<_>) = submissions.into_iter().unzip();
     let (mut verdicts, mut record) = (BTreeMap::new(), None);
     if !must_wait && !submissions.is_empty() {
+        super::lost_values::restore(run, &history, &data).await?;
         let consortium = site.consortium(run.sites);
         let admissions = checks::admit(&consortium, &mut history, &data, &submissions, sum).await;
         let admissions = admissions.map_err(unusable)?;

@@ -13,6 +13,7 @@ use cofit_protocol::{OnSiteLoss, SeparatedFit};
 use cofit_regression::leave_out_separated;
 use cofit_transport::{Reservation, Sender};
 
+use super::site_job::read_dosages;
 use super::{DeclineReason, GatewayState, VerifiedScan};
 use crate::gateway::failed_read::FailedRead;
 use crate::gateway::inputs::Inputs;
@@ -112,13 +113,35 @@ impl SiteData {
             self.site_pcs = Some(source.get().await?);
         }
         for &NamedVariant { variant, .. } in &recipe.model.analysis().conditioning {
-            let exists =
-                recipe.list == Some(self.manifest.list) && variant < self.manifest.variants;
-            if exists && !self.dosages.contains_key(&variant) {
+            if self.must_fetch(recipe, variant) {
                 self.dosages.insert(variant, site.pool.dosages(&self.manifest, variant).await);
             }
         }
         Ok(())
+    }
+
+    /// Fetches what the `recipe` of an earlier scan needs, apart from unreadable variants and principal components
+    /// that would have to be computed. A new scan must not fail or wait for hours because of those.
+    pub(super) async fn fetch_available_genotypes(&mut self, site: &GatewayState, recipe: &Recipe) {
+        let (manifest, analysis) = (&self.manifest, recipe.model.analysis());
+        if analysis.options.site_pcs > 0 && self.site_pcs.is_none() {
+            let source = SitePcSource { site, manifest, withdrawn: self.withdrawn(), analysis };
+            self.site_pcs = source.kept();
+        }
+        for &NamedVariant { variant, .. } in &analysis.conditioning {
+            if self.must_fetch(recipe, variant)
+                && let Ok(dosages) = read_dosages(site, manifest, variant).await
+            {
+                self.dosages.insert(variant, dosages);
+            }
+        }
+    }
+
+    /// Returns whether a `variant` of `recipe` is in this site's list, and has not been fetched yet.
+    fn must_fetch(&self, recipe: &Recipe, variant: VariantIndex) -> bool {
+        recipe.list == Some(self.manifest.list)
+            && variant < self.manifest.variants
+            && !self.dosages.contains_key(&variant)
     }
 
     /// Returns the principal components that have been fetched. The checks also ask who was analysed in

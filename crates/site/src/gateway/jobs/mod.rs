@@ -18,6 +18,7 @@ mod first_choice;
 mod freeze;
 mod heterogeneity;
 mod history;
+mod lost_values;
 mod missing_calls;
 mod model;
 mod near_duplicates;
