@@ -215,6 +215,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Of two probes that disagree, the first is used](duplicate-probes-first-wins.md)
 - [An earlier accepted loss voids a later history](earlier-acceptance-voids-later-history.md)
 - [Approvals of the distance check that 0.2.0 recorded outlive their data](earlier-distance-approvals.md)
+- [Scans that an earlier release held are not checked again](earlier-holds-not-checked-again.md)
 - [A logistic scan that 0.2.0 planned went on from an unchecked null fit](earlier-logistic-plan-goes-on.md)
 - [A look-up that ran before an approved scan can be widened to the genome](earlier-look-up-widens.md)
 - [A scan went on with the wrong people after an upgrade](earlier-plan-keeps-wrong-people.md)

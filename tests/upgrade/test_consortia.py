@@ -26,6 +26,8 @@ def cluster(request, tmp_path):
 
 def check_exports(cluster):
     for name, scan in cluster.scans.items():
+        if scan["status"]["state"] == "held":
+            cluster.outcome(scan["id"])  # It is checked again after the upgrade.
         assert scan["status"].items() <= cluster.scan_status(scan["id"]).items(), name
         if scan["status"]["published"]:
             export = cluster.results(scan["id"])

@@ -154,10 +154,31 @@ class TestSecondRelease:
             pytest.skip("inconclusive: the checks that give the notice ran out of time")
         assert "site a: an earlier release imported" in notices
 
-    def test_its_holds_are_decided_again_before_an_approval_counts(self, cluster, scans):
+    def test_its_holds_are_decided_again_unasked(self, cluster, scans):
         scan_id = scans["stopped"]["held"]["id"]
+
+        def checks():
+            logs = cluster.state.glob("state/a-gateway/audit/*.log")
+            return sum(log.read_text().count(f"checks of {scan_id}") for log in logs)
+
+        before = checks()
         with cluster:
+            until(lambda: checks() > before, "the scan to be checked again")
+            assert cluster.outcome(scan_id)["state"] == "held"
             cluster.approve(scan_id)
+            assert "no longer applies" not in (cluster.outcome(scan_id)["reason"] or "")
+
+    def test_its_holds_are_decided_again_before_an_approval_counts(self, cluster, scans):
+        """The approval comes while the sites have no workers, and so before they can decide."""
+        scan_id, nodes = scans["stopped"]["held"]["id"], cluster.status()["nodes"]
+        with closing(cluster):
+            for node in nodes:
+                if node["role"] != "worker":
+                    cluster.start(node["name"])
+            cluster.approve(scan_id)
+            for node in nodes:
+                if node["role"] == "worker":
+                    cluster.start(node["name"])
             status = cluster.outcome(scan_id)
             assert status["state"] == "held" and "an earlier release held" in status["reason"]
             cluster.approve(scan_id)

@@ -254,6 +254,7 @@ impl Coordinator {
         tasks.spawn(supervisor::run(self.clone()));
         tasks.spawn(lease::renew_regularly(self.clone()));
         tasks.spawn(excerpts::preload(self.clone()));
+        tasks.spawn(admission::check_earlier_holds(self.clone()));
         tasks.spawn(keepers::run(self.clone()));
         tasks.spawn(refill::run(self.clone()));
         tasks.spawn(refill::scrub_regularly(self.clone()));

@@ -9,9 +9,11 @@
 //! sites' operators.
 
 mod decide;
+mod earlier_holds;
 mod job;
 mod requests;
 mod state;
 
 pub(crate) use decide::{AdmissionQueues, Applicant};
+pub(crate) use earlier_holds::check_earlier_holds;
 pub(crate) use state::{AdmissionEvent, HistoryIndex, ScanAdmission};

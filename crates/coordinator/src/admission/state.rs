@@ -19,7 +19,7 @@ pub(crate) enum AdmissionEvent {
     Decided { scan: ScanId, sites: SiteSet, revision: u64, result: Decided },
     /// An approver released a held scan.
     Approved(ScanId, Signed<Approval>),
-    /// A site's operator consented to an approved scan.
+    /// The held scans are checked again, because a site's operator consented to one, or after an upgrade.
     Consented,
     /// The sites rebuilt their histories.
     Rebuilt,
