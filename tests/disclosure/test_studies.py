@@ -271,3 +271,17 @@ def test_a_studys_approval_skips_a_distance_of_three_people(cluster):
     assert outcome(cluster) == {"all": "complete", "well": "held"}
     cluster.approve(scans["well"])
     assert outcome(cluster) == {"all": "complete", "well": "complete"}
+
+
+def test_one_hold_names_a_lacking_site_and_an_outlier_in_a_site_covariate(cluster):
+    def change(table):
+        table.loc[3, "y3"] = 1e6
+
+    edit(cluster, "a", change)
+    blank(cluster, "d", "y2")
+    scan_id = submit(cluster, "name pheno site-covar\nboth y2 y3\n")["scans"]["both"]
+    reason = cluster.outcome(scan_id)["reason"]
+    assert "pair check" in reason and "y3 has an extreme value" in reason
+    assert outcome(cluster) == {"both": "held"}
+    approve(cluster)
+    assert outcome(cluster) == {"both": "complete"}

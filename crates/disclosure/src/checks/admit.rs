@@ -98,7 +98,7 @@ pub(super) async fn check_together(
         values.retain(view.stored_digests().chain(new))?;
     }
 
-    // Each check is run only on the scans that have passed those before it.
+    // A check pools totals only for the scans that have passed those before it.
     let outside = former_sites::outside_job(&job, sum).await?;
     let mut pairs = Pairs::sum(&job, &outside, sum).await;
     let mut listed_pairs = list_pairs(&job, &pairs, &evaluator, sum).await;
@@ -122,8 +122,8 @@ pub(super) async fn check_together(
     };
     evidence.distances = distances.as_ref();
     let columns = passing_columns(&job, evidence);
-    let outliers =
-        find_outliers(&job, &pairs, columns.clone(), evaluator.values.as_ref(), sum).await;
+    let tested = with_site_covariates(&job, &columns);
+    let outliers = find_outliers(&job, &pairs, tested, evaluator.values.as_ref(), sum).await;
     evidence.outliers = Some(&outliers);
     let (shares, mut unequal) = {
         let (job, pairs, evaluator, weighed) =
@@ -193,6 +193,14 @@ fn passing_columns(job: &CheckJob, evidence: CheckTotals) -> Vec<usize> {
     let scans = job.scans.iter().zip(decide(job, evidence).verdicts);
     let passing = scans.filter(|(_, verdict)| matches!(verdict, CheckVerdict::Admitted(_)));
     passing.flat_map(|(scan, _)| scan.columns.clone()).collect()
+}
+
+/// Returns the sorted `passing` columns and every scan's site covariates, which each site tests for outliers alone.
+/// A held scan's other columns are not tested, since their moments less an earlier scan's could be one site's own.
+fn with_site_covariates(job: &CheckJob, passing: &[usize]) -> Vec<usize> {
+    let is_tested =
+        |at: &usize| passing.binary_search(at).is_ok() || job.columns[*at].spec.role.is_local();
+    (0..job.columns.len()).filter(is_tested).collect()
 }
 
 /// Returns the columns for the share check: those of the scans that would be admitted, and those without

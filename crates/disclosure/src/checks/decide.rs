@@ -95,8 +95,8 @@ impl Decider<'_> {
     fn admit(&mut self, scan: &Scan) -> Result<Voters, CheckVerdict> {
         let pairs = self.check_pairs(scan).map_err(|cause| scan.held(cause));
         let voters = self.check_distances(scan);
-        let all =
-            [pairs, voters.clone().map(drop), self.check_outliers(scan), self.check_shares(scan)];
+        let outliers = self.check_outliers(scan, pairs.is_err() || voters.is_err());
+        let all = [pairs, voters.clone().map(drop), outliers, self.check_shares(scan)];
         let failures = Vec::from_iter(all.into_iter().filter_map(Result::err));
         let to_approve = |verdict: &CheckVerdict| match verdict {
             CheckVerdict::Held(hold) if !matches!(hold.cause, Cause::Consent { .. }) => {
@@ -286,11 +286,17 @@ impl Decider<'_> {
 
     /// Records which of a scan's columns have approved outliers, or returns the scan's verdict if
     /// others stop it. The hold names every such column.
-    fn check_outliers(&mut self, scan: &Scan) -> Result<(), CheckVerdict> {
+    ///
+    /// A scan that `has_failed` an earlier check need not have a result for every column.
+    fn check_outliers(&mut self, scan: &Scan, has_failed: bool) -> Result<(), CheckVerdict> {
         let Some(outliers) = self.evidence.outliers else { return Ok(()) };
         let mut columns = Vec::new();
         for column in scan.columns.clone() {
-            let has_outlier = *outliers.found.get(&column).ok_or(CheckVerdict::Deferred)?;
+            let has_outlier = match outliers.found.get(&column) {
+                Some(&found) => found,
+                None if has_failed => continue,
+                None => return Err(CheckVerdict::Deferred),
+            };
             let spec = &self.job.columns[column].spec;
             let is_approved = has_outlier && scan.is_exempt_from(Check::Outlier, Some(spec))
                 || self.approved_in(scan, column).is_some();
