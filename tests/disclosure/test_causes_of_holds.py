@@ -1,10 +1,12 @@
 """A hold names its likely cause, also where that is not in the analyst's model."""
 
+import numpy as np
+import pandas as pd
 import pytest
 from e2e.cluster import Cluster
 from known_issues.study import Study, write_records
 
-from .cohort import run
+from .cohort import run, runs_once_approved
 
 
 @pytest.mark.parametrize("sites, check", [(3, "size check"), (6, "pair check")])
@@ -17,3 +19,35 @@ def test_a_hold_carries_the_warning_of_a_site_whose_ids_match_nobody(tmp_path, s
         for reason in [dry_run.stderr, run(cluster, "y")["reason"]]:
             assert check in reason and reason.count("Warning") == 1
             assert "site b: sample ids in its phenotype file do not match" in reason
+
+
+def alleles_left_out(cluster, first, second, cause):
+    """Approves the second scan, and returns each variant's ALT alleles that only the first has."""
+    whole = pd.read_csv(cluster.scan(*first.split()), sep="\t")
+    scan_id = cluster.submit(*second.split())
+    status = cluster.outcome(scan_id)
+    assert status["state"] == "held" and cause in status["reason"]
+    runs_once_approved(cluster, scan_id)
+    part = pd.read_csv(cluster.results(scan_id), sep="\t")
+    return list((2 * (whole.N_CALLED * whole.ALT_FREQ - part.N_CALLED * part.ALT_FREQ)).round())
+
+
+def test_a_cox_scan_is_held_since_it_would_show_a_person_who_leaves_early(tmp_path):
+    study = Study(tmp_path)
+    row = study.table.index
+    study.table = study.table.assign(y=1 * (row % 5 == 0), end=np.where(row == 1, 40, 50 + row % 6))
+    scans = "--pheno y --site-intercepts", "--pheno y --model cox --time end"
+    with Cluster(study.write(), tmp_path / "state") as cluster:
+        shown = alleles_left_out(cluster, *scans, "at risk at no event")
+    assert shown == [dosages[1] for dosages in study.dosages.values()]
+
+
+def test_a_scan_is_held_since_it_would_show_the_people_whom_a_batch_separates(tmp_path):
+    study = Study(tmp_path)
+    row = study.table.index
+    is_separated = study.at("a") & (row % 40 == 1)
+    study.table = study.table.assign(y=1 * (row % 3 == 0) * ~is_separated, batch=1 * (row % 40 == 1))
+    scans = "--pheno y --site-intercepts", "--pheno y --site-cat-covar batch"
+    with Cluster(study.write(), tmp_path / "state") as cluster:
+        shown = alleles_left_out(cluster, *scans, "predict exactly")
+    assert shown == [dosages[is_separated].sum() for dosages in study.dosages.values()]

@@ -261,7 +261,8 @@ const REBUILD: &str = "If a site has corrected its files or somebody has withdra
 const LEFT: &str = "If a site has left the consortium since, only an approval helps.";
 const SEPARATED: &str = "A scan of a binary trait also leaves out people whose status its covariates \
                          predict exactly, as in a batch without cases. A rebuild does not remove \
-                         that difference: merge such levels, or drop the covariate.";
+                         that difference: merge such levels, or drop the covariate. Nor does it bring back \
+                         the people whom a Cox scan leaves out, because they are at risk at no event.";
 const FEW_LEFT: &str = "This happens if a filter or a missing value leaves out only a few people, or if \
                         strata cover all but a few, such as those of unknown sex. Leave out \
                         nobody or more people, or ask the sites to fill in those values. ";
