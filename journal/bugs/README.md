@@ -327,6 +327,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [The header of an `exclude` file left out all of X](header-x-excluded-chromosome.md)
 - [A changed stratum that is held lets the same stratum of another trait pass](held-stratum-excuses-another.md)
 - [A hold on `rint(PC1)` advises `rint()`](hold-advises-ranks-again.md)
+- [A hold hides that a site's ids match nobody](hold-hides-unmatched-ids.md)
 - [An approval can cover a difference of one person that its hold did not mark](hold-misses-few-people.md)
 - [The largest `--site-timeout` crashes the coordinator](huge-timeout-crashes-coordinator.md)
 - [A hung gateway was not charged, or another site was lost in its place](hung-gateway-outlasts-restarts.md)

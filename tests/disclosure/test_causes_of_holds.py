@@ -16,8 +16,11 @@ def test_a_hold_carries_the_warning_of_a_site_whose_ids_match_nobody(tmp_path, s
     write_records(study.file("genotypes.vcf.gz", "b"), placeholders, study.calls("b"))
     with Cluster(study.write(own_genotypes="b"), tmp_path / "state") as cluster:
         dry_run = cluster.run("scan", "submit", "--pheno", "y", "--dry-run", check=False)
-        for reason in [dry_run.stderr, run(cluster, "y")["reason"]]:
-            assert check in reason and reason.count("Warning") == 1
+        held = cluster.outcome(cluster.submit("--pheno", "y"))["reason"]
+        assert check in dry_run.stderr and check in held
+        # With a covariate, the scan of two sites' people is refused.
+        for reason in [dry_run.stderr, held, run(cluster, "y")["reason"]]:
+            assert reason.count("Warning") == 1
             assert "site b: sample ids in its phenotype file do not match" in reason
 
 

@@ -35,7 +35,7 @@ fn the_dry_run_of_a_random_study_foretells_every_verdict() {
                 _ => model.keep("row", edge..1e9),
             }
         }));
-        let (earlier, study) = models.split_at(1 + random.below(2));
+        let (earlier, study) = models.split_at(random.below(3));
         earlier.iter().for_each(|model| drop(network.check(model)));
         let records = network.ledger.len();
         let foretold = verdicts(&mut network, study, true);

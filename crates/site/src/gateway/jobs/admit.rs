@@ -7,7 +7,7 @@ use cofit_core::defence::Defence;
 use cofit_core::format::Stored;
 use cofit_core::{CHUNK_VARIANTS, Digest, SecureSum, SiteSet, in_lockstep};
 use cofit_disclosure::checks::{
-    self, Cause, CheckVerdict, ColumnSource, History, Hold, ScanDefinition, Submission,
+    self, Cause, CheckVerdict, History, Hold, ScanDefinition, Submission,
 };
 use cofit_protocol::history::{Basis, Candidate, CheckedScan, Decision, HistoryOutcome, Ruling};
 
@@ -157,13 +157,11 @@ pub(super) async fn decide(
     };
     refusals.extend(comparisons.refusals(site, Among::Analysed(&history), will_run, sum).await);
 
-    // People whom a site's files fail to match can be the cause of a hold, and a held scan gets no notices.
-    let mut notices = Vec::new();
+    let mut warnings = String::new();
     let needs_approval = |result: &checks::CheckResult| matches!(&result.verdict, CheckVerdict::Held(hold) if !hold.cause.findings().is_empty());
     if let Some((&place, _)) = verdicts.iter().find(|(_, result)| needs_approval(result)) {
-        let mut warnings = data.inputs.table.warnings(data.people(), data.withdrawn());
-        warnings.retain(|_| applicants[place].sites.contains(&site.name));
-        notices = super::notices::share(site, applicants[place].scan, &warnings, sum).await;
+        let VerifiedCandidate { scan, sites, .. } = &applicants[place];
+        warnings = super::notices::about_sample_ids(site, scan, &data, sites, sum).await;
     }
 
     let mut decisions = Vec::new();
@@ -175,7 +173,7 @@ pub(super) async fn decide(
             Err(Rejection::Refused(reason)) => Ruling::Refused(reason),
             Err(Rejection::Failed(reason)) => Ruling::Failed(reason),
             Ok((_, None)) => Ruling::Waiting(NEEDS_CARRYING_OVER.into()),
-            Ok((checked, Some(decision))) => ruling(run, &applicant, checked, decision, &notices)?,
+            Ok((checked, Some(decision))) => ruling(run, &applicant, checked, decision, &warnings)?,
         };
         run.sender.audit(&format!("checks of {}: {ruling}", applicant.scan.request.id()));
         decisions.push(Decision { scan: applicant.scan.digest, sites: applicant.sites, ruling });
@@ -331,13 +329,13 @@ fn submission(
 }
 
 /// Turns the verdict of the checks into a ruling, and asks this site's operator for any consent.
-/// A hold ends with the sites' `notices` about their sample ids.
+/// A hold ends with the sites' `warnings` about their sample ids.
 fn ruling(
     run: &HistoryRun,
     applicant: &VerifiedCandidate,
     mut checked: CheckedScan,
     checks::CheckResult { verdict, fingerprints, covered, dominant_sites }: checks::CheckResult,
-    notices: &[String],
+    warnings: &str,
 ) -> Result<Ruling, DeclineReason> {
     if applicant.is_approved && fingerprints != checked.fingerprints {
         return Ok(Ruling::ApprovalLapsed);
@@ -391,9 +389,7 @@ fn ruling(
                     checked.findings = cofit_core::Tagged::default();
                 }
                 checked.findings.0.open = hold.cause.findings();
-                let notes =
-                    String::from_iter(notices.iter().map(|it| format!(". Warning from {it}")));
-                Ruling::Held(format!("{hold}{notes}"), Box::new(checked))
+                Ruling::Held(format!("{hold}{warnings}"), Box::new(checked))
             }
         },
     })

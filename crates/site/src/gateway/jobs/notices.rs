@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
-use cofit_core::{SecureSum, SiteWarning, VariantIndex};
+use cofit_core::{SecureSum, SiteSet, SiteWarning, VariantIndex};
 use cofit_genotypes::{UNCONFIRMED_IMPORT, other_model_warning};
 use cofit_protocol::Freeze;
 
+use super::columns::SiteData;
 use super::{DeclineReason, GatewayState, VerifiedScan};
 use crate::gateway::worker_pool::SiteManifest;
 
@@ -49,6 +50,22 @@ pub(super) async fn gather(
         }
     }
     share(site, scan, &warnings, sum).await
+}
+
+/// Returns the warnings of `sites` about people whom their files fail to match, as sentences that follow a reason.
+/// Those people may be why `scan` is held or has too few sites, and such a scan gets no notices.
+pub(super) async fn about_sample_ids(
+    site: &GatewayState,
+    scan: &VerifiedScan,
+    data: &SiteData,
+    sites: &SiteSet,
+    sum: &mut impl SecureSum,
+) -> String {
+    let mut warnings =
+        data.inputs.table.warnings(&data.manifest.samples, &data.inputs.withdrawn.flags);
+    warnings.retain(|_| sites.contains(&site.name));
+    let notices = share(site, scan, &warnings, sum).await;
+    notices.iter().flat_map(|notice| [". Warning from ", notice]).collect()
 }
 
 /// Logs this site's `warnings` in full, and returns the verdicts of every site's, in site order.

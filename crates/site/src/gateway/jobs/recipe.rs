@@ -75,8 +75,11 @@ pub(super) async fn for_scan(
         let is_new = !earlier.covers(sites) && *sites == scan.request.sites;
         let resolved = resolve_counting_sites(site, data, analysis, is_new, sum).await;
         let (recipe, sites_with_trait) = resolved.map_err(failure)?;
-        if let Some(count) = sites_with_trait.filter(|_| site.charter().rules.policy.has_checks()) {
-            check_sharing(analysis, count).map_err(Rejection::Refused)?;
+        if let Some(count) = sites_with_trait.filter(|_| site.charter().rules.policy.has_checks())
+            && let Err(refusal) = check_sharing(analysis, count)
+        {
+            let warnings = super::notices::about_sample_ids(site, scan, data, sites, sum).await;
+            return Err(Rejection::Refused(refusal + &warnings));
         }
         if family.is_none() {
             return Ok(recipe);
