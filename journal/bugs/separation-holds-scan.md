@@ -10,13 +10,13 @@ without it. A rebuild does not help.
 **Cause.** The site leaves the [separated people](separation-missed.md) out, so the two scans do differ in who
 is analysed at that site alone.
 
-**Fix.** None. The hold cannot simply be lifted, since the difference is real: `N_CALLED` and `ALT_FREQ` of the two scans give the separated
-people's allele counts, and those people are all controls or all cases of one site. Counting them in those columns would not help. Their weights in the
-fit are zero in one scan and not in the other, so the scores differ by their sum too. An approval with that site's consent runs the scan, and the
-message says so.
+**Fix.** None, because today's rows need the hold. In a test, a batch had eight controls and no case at one of five sites. Once the scan was approved, `N_CALLED` and `ALT_FREQ` of the two scans gave
+those eight people's exact allele count at all 30 variants. An approval with that site's consent runs the scan, and the message says so.
 
-**Cost.** None so far, since nothing has changed.
+Counting the separated people in those two columns would hide that sum. But they weigh nothing in the fit, and would then count as people by whom two scans differ: a filter that drops nine of them and one
+other person would pass the distance check, while the two fits differ in one. So it would take a second set of people in every check, and would change what `N` means in published rows.
 
-**Test.**
-`tests/known_issues/test_stuck_scans.py::test_a_site_covariate_that_separates_people_does_not_hold_a_scan`,
-which is expected to fail.
+**Cost.** None.
+
+**Test.** `test_a_scan_is_held_since_it_would_show_the_people_whom_a_batch_separates` shows the subtraction.
+`tests/known_issues/test_stuck_scans.py::test_a_site_covariate_that_separates_people_does_not_hold_a_scan` is expected to fail.
