@@ -28,8 +28,7 @@ Scans whose sites differ by one or two, as after a site has joined a group, are 
 A scan of everyone is still not tested, and by reading needs no test. If a rebuild adds people to strata, those strata have changed, and each is tested against the new everyone. If it adds them to none, the scan shows just
 the addition, to which the site has consented.
 
-**Cost.** Nothing changes without a consent. In the test of routine rebuilds after a consent, none of 48 repeats is held, before or after. If
-[men are held for a consented scan of women](consented-stratum-holds-other.md), women can now be held with them, and an approval releases each until the next rebuild.
+**Cost.** Nothing changes without a consent. In the test of routine rebuilds after a consent, none of 48 repeats is held, before or after.
 
 **Test.** `an_earlier_consent_does_not_excuse_a_stratum_that_a_rebuild_has_changed` in `crates/disclosure/tests/checks/changes.rs`.
 `a_changed_stratum_is_compared_with_later_ones_under_strict` is there too, as is `a_changed_stratum_is_not_excused_by_its_complement_that_was_not_scanned_again`.

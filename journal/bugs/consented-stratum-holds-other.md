@@ -1,6 +1,6 @@
 # After a rebuild, a consented scan of women can hold the repeat of men
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of this release's fixes.
 
@@ -13,10 +13,12 @@ holds, two fewer and four as many. Six orders under `strict` did not change.
 
 **Cause.** A set that a rebuild has changed is not compared with later changed sets, so the exact combination is missed.
 
-**Fix.** None yet. One was designed and not built: the consenting site would count nobody if swapping a term for the set that it consented against made
-the combination exact. But an exact combination passes a set whatever else is close to it, and that other set may have changed without having been
-scanned again. The swap would thus widen [an open leak](changed-sets-not-all-compared.md) to spare an approval after each rebuild.
+**Fix.** Each site says whether a proposed combination leaves exactly the difference between two sets to which it has consented, for all of the scan's variants. If every site at which it leaves anybody says so,
+the combination is passed over. It does not become an exact combination, so all others are still judged, and one further person at any site holds the scan.
 
-**Cost.** None so far.
+An earlier design had the consenting site count nobody. That made the combination exact, and an exact combination passes a set whatever else is close to it.
 
-**Test.** `a_consented_stratum_does_not_hold_the_other_after_a_rebuild` in `crates/disclosure/tests/checks/changes.rs` is expected to fail.
+**Cost.** One more count of sites for each proposed combination, in the same round.
+
+**Test.** `a_consented_stratum_does_not_hold_the_other_after_a_rebuild` in `crates/disclosure/tests/checks/changes.rs` tries all 24 orders of the four scans under `standard`.
+`a_consented_stratum_does_not_excuse_a_further_person_after_a_rebuild` is beside it.

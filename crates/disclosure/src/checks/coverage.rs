@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::SecureSum;
 
+use super::column::Role;
 use super::digest::ColumnDigest;
 use super::evaluate::Evaluator;
 use super::history::{Consent, Known, View};
@@ -94,6 +95,19 @@ pub(crate) fn consented_against(job: &CheckJob, column: usize) -> BTreeSet<Colum
         }
     }
     digests
+}
+
+/// Returns the pairs of sets of people whose difference this site has agreed to show, at all of a column's variants.
+pub(crate) fn consented_sets(job: &CheckJob, column: usize) -> Vec<[Target; 2]> {
+    let is_set = |at: usize| job.view.entries[at].entry.spec.role == Role::Analysed;
+    let pair = |&consent: &Consent| {
+        let pair = [consent.approved, consent.other?];
+        let applies = pair.into_iter().all(is_set)
+            && covers_variants(job, column, consent.approved)
+            && keeps_overlap(job, column, consent);
+        applies.then(|| pair.map(Target::Entry))
+    };
+    job.view.consents.iter().filter_map(pair).collect()
 }
 
 /// Returns whether a column that repeats the other one of a consent can be subtracted from the approved

@@ -28,24 +28,23 @@ pub(super) async fn decide_deferred(
     decisions: &mut [CheckResult],
     sum: &mut impl SecureSum,
 ) -> Result<(), HistoryError> {
-    let mut last_count = submissions.len();
+    // The places of the scans of the last pass, in the order in which they were checked.
+    let mut order = Vec::from_iter(0..submissions.len());
     loop {
         let (mut admitted, mut deferred) = (Vec::new(), Vec::new());
-        for (place, decision) in decisions.iter().enumerate() {
-            match decision.verdict {
+        for &place in &order {
+            match decisions[place].verdict {
                 CheckVerdict::Admitted(_) => admitted.push(place),
                 CheckVerdict::Deferred => deferred.push(place),
                 CheckVerdict::Held(_) | CheckVerdict::Failed(_) => {}
             }
         }
         // If no scan has dropped out, the rest were deferred because the job has no room for them.
-        let count = admitted.len() + deferred.len();
-        if deferred.is_empty() || count == last_count {
+        if deferred.is_empty() || admitted.len() + deferred.len() == order.len() {
             return Ok(());
         }
-        last_count = count;
-        let again = admitted.iter().chain(&deferred).map(|&place| submissions[place].clone());
-        let again = Vec::from_iter(again);
+        order = [&admitted[..], &deferred].concat();
+        let again = Vec::from_iter(order.iter().map(|&place| submissions[place].clone()));
         let mut next = check_together(consortium, history, source, &again, sum).await?.decisions;
         for (place, decision) in deferred.into_iter().zip(next.split_off(admitted.len())) {
             decisions[place] = decision;

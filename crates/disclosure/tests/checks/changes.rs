@@ -226,12 +226,30 @@ fn a_consented_stratum_that_came_first_goes_on_after_a_rebuild() {
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the site has consented")]
 fn a_consented_stratum_does_not_hold_the_other_after_a_rebuild() {
-    let (mut network, models) = rebuilt_after([0, 3, 1, 2]);
-    assert_eq!(network.check(&models[1]), "admitted", "the site has consented");
+    let orders = (0..256).map(|code| [0, 2, 4, 6].map(|shift| code >> shift & 3));
+    let mut held = Vec::new();
+    for order in orders.filter(|order| (0..4).all(|model| order.contains(&model))) {
+        let (mut network, models) = rebuilt_after(order);
+        let mut verdicts = vec![network.check(&models[1])];
+        network.sites[2].files.withdrawn[..8].fill(true);
+        network.rebuild(&[]);
+        verdicts.extend(network.check_all(&models));
+        held.extend((verdicts != ["admitted"; 5]).then_some((order, verdicts)));
+    }
+    assert_eq!(held, [], "the site has consented");
+}
+
+#[test]
+fn a_consented_stratum_does_not_excuse_a_further_person_after_a_rebuild() {
+    for site in [1, 2] {
+        let (mut network, models) = rebuilt_after([0, 3, 1, 2]);
+        let sex = &mut network.column(site, "sex")[100..];
+        *sex.iter_mut().find(|sex| **sex == 0.0).unwrap() = 9.0;
+        network.rebuild(&[]);
+        assert_eq!(network.check(&models[1]), HELD, "site {site}");
+    }
 }
 
 #[test]

@@ -21,6 +21,7 @@ use super::{Distance, usual_bytes};
 use crate::MIN_SITES;
 use crate::checks::column::Role;
 use crate::checks::column_difference::count_people;
+use crate::checks::coverage::consented_sets;
 use crate::checks::digest::ColumnDigest;
 use crate::checks::evaluate::Evaluator;
 use crate::checks::history::{HistoryError, Values, Vector};
@@ -103,6 +104,7 @@ pub(super) async fn sum(
     for (&column, candidates) in tested.iter().zip(&candidates) {
         let consented = sets.consented_here(column);
         let scanned = sets.scanned_version(column);
+        let shown = consented_sets(job, column);
         for terms in candidates {
             let is_consented = consented.iter().any(|&set| sets.differing(Some(set), terms) == 0);
             let people = if is_consented { 0 } else { sets.differing_people(column, terms) };
@@ -115,6 +117,10 @@ pub(super) async fn sum(
             sets.is_differing_holder(column, terms)
                 .into_iter()
                 .for_each(|it| counts.push(it.into()));
+            if terms.len() > 1 {
+                let is_shown = |&pair| sets.leaves_difference(column, terms, pair);
+                counts.push((people > 0 && shown.iter().any(is_shown)).into());
+            }
         }
     }
     let totals = counts.sum(sum).await;
@@ -128,7 +134,10 @@ pub(super) async fn sum(
             let was_close =
                 was_scanned && sets.is_close(column, &terms, [fields.next()?, fields.next()?]);
             let has_rows = sets.span.among.is_none() || fields.next()? >= MIN_SITES;
-            (has_rows && !was_close).then_some((terms, now))
+            // A remainder to which all its sites have consented holds nothing. It is no exact combination
+            // either, so it does not excuse the column from the others.
+            let is_shown = terms.len() > 1 && fields.next()? == now[1] && now[1] > 0;
+            (has_rows && !was_close && !is_shown).then_some((terms, now))
         });
         sets.judge(column, counted)
     });
@@ -359,6 +368,14 @@ impl<'a> Sets<'a> {
         };
         let versions = |term| [self.digest(term), self.job.stored_digest(term)];
         self.terms.iter().copied().filter(is_consented).flat_map(versions).flatten().collect()
+    }
+
+    /// Returns whether a column less a combination is exactly the difference of a `pair` of sets here, in either order.
+    fn leaves_difference(&self, column: usize, terms: &Combination, pair: [Target; 2]) -> bool {
+        [[1, -1], [-1, 1]].into_iter().any(|signs| {
+            let all = terms.iter().copied().chain(pair.into_iter().zip(signs)).collect();
+            self.differing_people(column, &all) == 0
+        })
     }
 
     /// Returns in how many of this site's people a column differs from a combination, up to
