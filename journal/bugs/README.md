@@ -8,7 +8,6 @@ They also list some that have no page.
 
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [The rules on conditioning ignore earlier lists](conditioning-rules-ignore-earlier-lists.md)
-- [After a rebuild, a consented scan of women can hold the repeat of men](consented-stratum-holds-other.md)
 - [Cox null fits with many site levels exceed a gateway's memory](cox-null-fits-exceed-memory.md)
 - [A Cox variant that reverses a covariate with a huge value can lack its estimate](cox-variant-reverses-extreme.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
@@ -140,6 +139,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [One consent as root blocked every rebuild](consent-as-root-blocks-rebuilds.md)
 - [An approval of one variant released the whole genome](consent-covers-other-variants.md)
 - [`history consent` says that nothing waits, after a rebuild has asked for it](consent-says-nothing-waits.md)
+- [After a rebuild, a consented scan of women can hold the repeat of men](consented-stratum-holds-other.md)
 - [A PGEN, VCF or BGEN that was made from a BED had mirrored indels exchanged](converted-bed-exchanges-mirrors.md)
 - [A PGEN or VCF that was made from a BED lost or misread an indel](converted-bed-taken-to-state-ref.md)
 - [A coordinator's wrong clock fails scans for good](coordinator-clock-fails-scans.md)

@@ -28,26 +28,28 @@ pub(super) async fn decide_deferred(
     decisions: &mut [CheckResult],
     sum: &mut impl SecureSum,
 ) -> Result<(), HistoryError> {
-    // The places of the scans of the last pass, in the order in which they were checked.
-    let mut order = Vec::from_iter(0..submissions.len());
+    let mut last_pass = Vec::from_iter(decisions.iter().cloned().enumerate());
     loop {
         let (mut admitted, mut deferred) = (Vec::new(), Vec::new());
-        for &place in &order {
-            match decisions[place].verdict {
-                CheckVerdict::Admitted(_) => admitted.push(place),
-                CheckVerdict::Deferred => deferred.push(place),
+        for (place, decision) in &last_pass {
+            match decision.verdict {
+                CheckVerdict::Admitted(_) => admitted.push(*place),
+                CheckVerdict::Deferred => deferred.push(*place),
                 CheckVerdict::Held(_) | CheckVerdict::Failed(_) => {}
             }
         }
         // If no scan has dropped out, the rest were deferred because the job has no room for them.
-        if deferred.is_empty() || admitted.len() + deferred.len() == order.len() {
+        if deferred.is_empty() || admitted.len() + deferred.len() == last_pass.len() {
             return Ok(());
         }
-        order = [&admitted[..], &deferred].concat();
-        let again = Vec::from_iter(order.iter().map(|&place| submissions[place].clone()));
-        let mut next = check_together(consortium, history, source, &again, sum).await?.decisions;
-        for (place, decision) in deferred.into_iter().zip(next.split_off(admitted.len())) {
-            decisions[place] = decision;
+        let places = [admitted, deferred].concat();
+        let again = Vec::from_iter(places.iter().map(|&place| submissions[place].clone()));
+        let next = check_together(consortium, history, source, &again, sum).await?.decisions;
+        last_pass = places.into_iter().zip(next).collect();
+        for (place, decision) in &last_pass {
+            if decisions[*place].verdict == CheckVerdict::Deferred {
+                decisions[*place] = decision.clone();
+            }
         }
     }
 }
