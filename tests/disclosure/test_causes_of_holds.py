@@ -49,7 +49,9 @@ def test_a_scan_is_held_since_it_would_show_the_people_whom_a_batch_separates(tm
     study = Study(tmp_path)
     row = study.table.index
     is_separated = study.at("a") & (row % 40 == 1)
-    study.table = study.table.assign(y=1 * (row % 3 == 0) * ~is_separated, batch=1 * (row % 40 == 1))
+    study.table = study.table.assign(
+        y=1 * (row % 3 == 0) * ~is_separated, batch=1 * (row % 40 == 1)
+    )
     scans = "--pheno y --site-intercepts", "--pheno y --site-cat-covar batch"
     with Cluster(study.write(), tmp_path / "state") as cluster:
         shown = alleles_left_out(cluster, *scans, "predict exactly")

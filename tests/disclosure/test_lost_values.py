@@ -1,10 +1,10 @@
 """A site that loses its history recomputes the columns that rest on genotypes too."""
 
 import shutil
+import tomllib
 from pathlib import Path
 
 import pytest
-import tomllib
 from e2e.cluster import Cluster
 from known_issues.study import Study, snps, variant_id
 
