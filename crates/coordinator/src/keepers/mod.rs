@@ -71,6 +71,8 @@ struct Keeper {
     has_failed: bool,
     /// Whether copies that the site may have lost are still being made again.
     is_catching_up: bool,
+    /// For each row set that it lacks, the sites that did not answer the last search for it.
+    silent_sources: BTreeMap<RowSet, SiteSet>,
 }
 
 /// What one site has of one row set.
@@ -107,8 +109,10 @@ struct Progress {
     short_scans: u64,
     /// Whether no row set is at risk, and every copy that can be made now has been made.
     is_settled: bool,
-    /// Whether every site that may have a missing batch has said that it has not.
-    is_search_complete: bool,
+    /// The sites that did not answer when a missing batch was last sought.
+    silent: SiteSet,
+    /// Whether any of them has been away only briefly.
+    is_awaiting: bool,
 }
 
 /// Takes the keeper's messages that arrive on one link. Dropping it ends the link's requests.
@@ -146,6 +150,7 @@ impl Keepers {
                 ..known
             },
             None => Keeper {
+                silent_sources: BTreeMap::new(),
                 link: link.clone(),
                 has_reported: false,
                 revision: 0,

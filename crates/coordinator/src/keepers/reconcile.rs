@@ -60,16 +60,21 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
 }
 
 impl Keepers {
-    /// Returns whether the charter's present members have the rows that others kept. However long a site
-    /// is away, it may still have the only copy of a batch that is missing.
-    pub(crate) fn is_handed_over(&self) -> bool {
-        let progress = self.progress.borrow();
-        self.is_settled(&progress) && progress.as_ref().is_some_and(|it| it.is_search_complete)
+    /// Returns whether the charter's present members have the rows that the `leaving` sites kept. However
+    /// long one is away, it may still have the only copy of a batch that is missing.
+    pub(crate) fn is_handed_over(&self, leaving: &SiteSet) -> bool {
+        self.has_rows_of(leaving, &self.progress.borrow())
     }
 
-    /// Returns whether nothing need wait for a removed site any more.
+    fn has_rows_of(&self, leaving: &SiteSet, progress: &Option<Progress>) -> bool {
+        self.is_settled(progress)
+            && progress.as_ref().is_some_and(|it| it.silent.is_disjoint(leaving))
+    }
+
+    /// Returns whether no read need wait for a removed site any more.
     pub(crate) fn has_stopped_waiting(&self) -> bool {
-        self.is_settled(&self.progress.borrow())
+        let progress = self.progress.borrow();
+        self.is_settled(&progress) && progress.as_ref().is_some_and(|it| !it.is_awaiting)
     }
 
     fn is_settled(&self, progress: &Option<Progress>) -> bool {
@@ -86,16 +91,18 @@ impl Keepers {
         since.is_some_and(|since| since.elapsed() >= MAX_REPORT_WAIT)
     }
 
-    /// Waits briefly until the charter's present members have the rows that others kept.
+    /// Waits briefly until the charter's present members have the rows that the `leaving` sites kept.
     ///
     /// # Errors
     ///
     /// Returns [`LedgerError::Unavailable`] if they do not have them yet.
-    pub(crate) async fn wait_for_hand_over(&self) -> Result<(), LedgerError> {
+    pub(crate) async fn wait_for_hand_over(&self, leaving: &SiteSet) -> Result<(), LedgerError> {
         let mut progress = self.progress.subscribe();
         let reason = "the results that the leaving sites keep are being copied to the others, \
                       which must be connected and have room; `cofit doctor` shows the progress";
-        let waited = timeout(MAX_HAND_OVER_WAIT, progress.wait_for(|it| self.is_settled(it))).await;
+        let waited =
+            timeout(MAX_HAND_OVER_WAIT, progress.wait_for(|it| self.has_rows_of(leaving, it)))
+                .await;
         waited.map(drop).map_err(|_| LedgerError::Unavailable(reason.into()))
     }
 }
@@ -127,15 +134,15 @@ struct Survey {
     awaiting_reports: BTreeSet<SiteName>,
     /// Whether a row set would not survive the loss of as many disks as the log does.
     is_at_risk: bool,
-    /// Whether some site did not answer when a missing batch was last sought.
-    lacks_answers: bool,
+    silent: BTreeSet<SiteName>,
+    is_awaiting: bool,
 }
 
 impl Survey {
-    /// Takes note of a keeper's copy that lacks batches.
-    fn add_incomplete(&mut self, holding: &Holding) {
-        self.is_copying |= holding.is_awaited();
-        self.lacks_answers |= holding.awaited_since.is_some();
+    /// Takes note of a keeper's copy that lacks batches, and of the sites that were `silent` about them.
+    fn add_incomplete(&mut self, holding: &Holding, silent: Option<&SiteSet>) {
+        self.is_awaiting |= holding.is_awaited();
+        self.silent.extend(silent.into_iter().flat_map(|sites| sites.iter().cloned()));
     }
 
     fn progress(&self, charter: &CharterChain) -> Progress {
@@ -143,7 +150,8 @@ impl Survey {
             members: charter.site_set(),
             short_scans: self.short_scans.len() as u64,
             is_settled: !self.is_copying && !self.is_at_risk && self.awaiting_reports.is_empty(),
-            is_search_complete: !self.lacks_answers,
+            silent: self.silent.iter().cloned().collect(),
+            is_awaiting: self.is_awaiting,
         }
     }
 }
@@ -256,7 +264,8 @@ impl Reconciler {
         let is_due_current = matches!(changes.has_changed(), Ok(false));
         for (site, keeper) in sites.iter_mut().filter(|(_, it)| is_due_current && it.has_reported) {
             // Another site may have taken an emptied one's place, so any unfinished copy counts.
-            keeper.is_catching_up &= survey.is_copying || survey.awaiting_reports.contains(site);
+            keeper.is_catching_up &=
+                survey.is_copying || survey.is_awaiting || survey.awaiting_reports.contains(site);
         }
         coordinator.keepers.progress.send_replace(Some(survey.progress(charter)));
         // The site that is furthest behind goes first, so that running scans starve none.
@@ -314,7 +323,7 @@ impl Reconciler {
                 let is_available = keeper.has_reported && keeper.link.is_reachable();
                 best_possible_copies += usize::from((!is_behind || retry.is_some()) && !is_failing);
                 if let Some(holding) = holding.filter(|_| is_behind) {
-                    survey.add_incomplete(holding);
+                    survey.add_incomplete(holding, keeper.silent_sources.get(set));
                 }
                 let is_postponed = retry.is_some_and(|at| at > Instant::now());
                 if checked >= rows.upto || is_postponed || !is_available {
@@ -358,12 +367,12 @@ mod tests {
         let (keepers, _) = crate::keepers::tests::consortium(3);
         let unanswered = Holding { awaited_since: Some(Instant::now()), ..Holding::default() };
         tokio::time::advance(2 * MAX_ABSENCE).await;
-        for (holding, is_complete) in [(unanswered, false), (Holding::default(), true)] {
-            let mut survey = Survey::default();
-            survey.add_incomplete(&holding);
-            keepers.progress.send_replace(Some(survey.progress(&keepers.charter.get())));
-            assert!(keepers.has_stopped_waiting());
-            assert_eq!(keepers.is_handed_over(), is_complete);
-        }
+        let [away, sound] =
+            ["away", "sound"].map(|name| SiteSet::from_iter([SiteName::from(name)]));
+        let mut survey = Survey::default();
+        survey.add_incomplete(&unanswered, Some(&away));
+        keepers.progress.send_replace(Some(survey.progress(&keepers.charter.get())));
+        assert!(keepers.has_stopped_waiting());
+        assert!(!keepers.is_handed_over(&away) && keepers.is_handed_over(&sound));
     }
 }

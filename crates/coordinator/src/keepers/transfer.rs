@@ -54,7 +54,14 @@ impl Transfer<'_> {
     /// Gives the site every batch of `rows` that it lacks, and that the ledger or any site has.
     pub(super) async fn complete(&self, rows: &LedgerRows) -> Result<(), Interruption> {
         let mut absent = SiteSet::default();
-        match self.copy(rows, &mut absent).await {
+        let copied = self.copy(rows, &mut absent).await;
+        if let Ok(is_whole) = copied {
+            self.with_keeper(|keeper| match is_whole {
+                true => keeper.silent_sources.remove(&rows.set),
+                false => keeper.silent_sources.insert(rows.set.clone(), absent.clone()),
+            })?;
+        }
+        match copied {
             Ok(true) => self.update(rows, |holding| {
                 *holding = Holding { mark: holding.mark, checked: rows.upto, ..Holding::default() };
             }),
