@@ -1,4 +1,4 @@
-"""Has the build a648cea leave two unfinished scans, for `test_earlier_release.py`.
+"""Has the build a648cea leave two unfinished scans, for the tests of upgrades.
 
     python tests/known_issues/make_earlier_scans.py path/to/cofit
 

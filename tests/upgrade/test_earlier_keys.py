@@ -2,9 +2,8 @@
 
 import lzma
 
-from known_issues.test_earlier_release import KEYED, LEDGER, RELEASE
-
 from .fixture import fixed_port_of, restore
+from .test_repeated_variant import KEYED, LEDGER, RELEASE
 
 
 def test_a_key_without_recorded_options_stops_after_a_new_freeze(tmp_path):

@@ -1,5 +1,6 @@
 //! Fetches the rows of some variants from many scans, without the rest of their batches.
 
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
@@ -58,7 +59,13 @@ pub async fn checked_rows(
         let certified = Certified::<Batch>::from_bytes(&bytes)?;
         certified.verify_outline(charter)?;
         let forged = || untrusted(format!("a row of scan {id} is not what the sites signed"));
-        let batch = certified.stated_rows(indices).ok_or_else(forged)?;
+        let mut batch = certified.stated_rows(indices).ok_or_else(forged)?;
+        if batch.may_repeat {
+            let of_scan = scans.iter().zip(&found).filter(|it| it.0 == id).flat_map(|it| it.1);
+            let earlier = of_scan.take_while(|&other| !std::ptr::eq(other, copy));
+            let given = BTreeSet::from_iter(earlier.flat_map(|it| &it.rows).map(|it| it.variant));
+            batch.rows.retain(|row| !given.contains(&row.variant));
+        }
         match batch.header {
             _ if batch.rows != copy.rows || batch.extra_cells != copy.extra_cells.0 => {
                 Err(forged())

@@ -233,7 +233,9 @@ impl Evidence {
                 results.set_lead_columns(&leads, record.cells());
             }
             let batches: Result<Vec<_>, _> = step.par_iter().map(verify).collect();
-            for BatchOutline { plan, sites, header, inputs, mut rows, extra_cells } in batches? {
+            for BatchOutline { plan, sites, header, inputs, mut rows, extra_cells, may_repeat } in
+                batches?
+            {
                 let cohort = match header {
                     Some(header) => {
                         let is_named = Some(header.identities) == identities;
@@ -254,6 +256,9 @@ impl Evidence {
                 let site_set = results.add_site_set(contributing, people, cases);
                 for Row { variant, .. } in &mut rows {
                     *variant = place_of(variant);
+                }
+                if may_repeat {
+                    results.drop_repeats(&mut rows);
                 }
                 let are_new = results.insert_all(site_set, &rows, &extra_cells).is_ok();
                 require(are_new, "a row is repeated, or is of a variant that it does not list")?;

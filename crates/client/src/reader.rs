@@ -4,6 +4,7 @@
 //! request, and each batch names a plan. The sites sign the freeze, the plans and the batches, so a
 //! coordinator cannot alter a row or substitute one from another scan.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -116,6 +117,7 @@ pub struct CheckedBatch {
     /// The batch's results, one for each variant.
     pub rows: Vec<Row>,
     extra_cells: cofit_core::ExtraCells,
+    may_repeat: bool,
     /// The batch with its signatures, as the ledger stores it.
     pub certified: ByteBuf,
 }
@@ -326,7 +328,15 @@ impl ScanReader {
 
     /// Returns whether the snapshot has more published rows than `results`.
     pub fn is_behind(&self, results: &Results) -> bool {
-        results.published() < self.status().published
+        self.missing_rows(results) > 0
+    }
+
+    /// Returns how many of the snapshot's published rows `results` has yet to get.
+    pub(crate) fn missing_rows(&self, results: &Results) -> u64 {
+        // A complete scan's status counts its variants, and any other's counts its batches' rows.
+        let repeats =
+            if self.status().state == ScanState::Complete { 0 } else { results.repeats() };
+        self.status().published.saturating_sub(results.published() + repeats)
     }
 
     /// Fetches and verifies the next page of batches. Call it only while [`Self::is_behind`] is
@@ -368,6 +378,7 @@ impl ScanReader {
                 sequence,
                 rows: batch.rows,
                 extra_cells: batch.extra_cells,
+                may_repeat: batch.may_repeat,
                 certified,
             })
         };
@@ -498,6 +509,10 @@ impl CheckedBatch {
     ///
     /// Returns [`Error::Untrusted`] if `results` rejects a row, such as a second one for a variant.
     pub fn add_to(&self, results: &mut Results) -> Result<(), Error> {
-        results.insert_all(self.cohort, &self.rows, &self.extra_cells).map_err(untrusted)
+        let mut rows = Cow::from(&self.rows);
+        if self.may_repeat {
+            results.drop_repeats(rows.to_mut());
+        }
+        results.insert_all(self.cohort, &rows, &self.extra_cells).map_err(untrusted)
     }
 }

@@ -83,7 +83,7 @@ impl Analyst {
             false
         };
         let (results, reader) = read_available(self, snapshot, Results::paged, keep).await?;
-        let missing = reader.status().published.saturating_sub(results.published());
+        let missing = reader.missing_rows(&results);
         let missing = (missing > 0).then_some(missing);
         let evidence = Evidence::gather(self.charter(), &reader, &results, batches);
         Ok((results, evidence, missing))

@@ -1,5 +1,7 @@
 //! Copies the rows of some variants out of many scans, and reads only the batches that have them.
 
+use std::collections::BTreeSet;
+
 use cofit_core::{Tagged, VariantIndex};
 use cofit_ledger::{LedgerError, RecordFilter};
 use cofit_protocol::analyst::{Reply, RequestError, Response};
@@ -46,7 +48,7 @@ impl Coordinator {
             return Ok(found);
         }
         let damaged = || damaged(&scan.id);
-        let mut after = 0;
+        let (mut after, mut given) = (0, BTreeSet::new());
         loop {
             let page = self.batches_with(&scan.id, variants, after, upto).await?;
             let Some(&(last, _)) = page.last() else { return Ok(found) };
@@ -56,7 +58,10 @@ impl Coordinator {
                 Certified::<Batch>::from_bytes(&body).ok()?.stated_rows(&wanted)
             };
             for batch in on_another_thread(|| Vec::from_iter(page.into_iter().map(read))).await {
-                let batch = batch.ok_or_else(damaged)?;
+                let mut batch = batch.ok_or_else(damaged)?;
+                if batch.may_repeat {
+                    batch.rows.retain(|row| given.insert(row.variant));
+                }
                 let cohort = match batch.header {
                     Some(header) => header.cohort,
                     None => {

@@ -60,6 +60,9 @@ pub struct BatchOutline {
     pub rows: Vec<Row>,
     /// The rows' extra columns.
     pub extra_cells: ExtraCells,
+    /// Whether the sites signed it in a format of a release that could publish a variant twice. Those
+    /// formats have no extra columns.
+    pub may_repeat: bool,
 }
 
 impl Batch {
@@ -163,7 +166,15 @@ fn read_some(
     batch.outcomes.retain(|_| variants.next().is_some_and(&is_wanted));
     let rows = batch.rows();
     let Batch { plan, sites, header, inputs, .. } = batch;
-    Ok(BatchOutline { plan, sites, header: Some(header), inputs, rows, extra_cells })
+    Ok(BatchOutline {
+        plan,
+        sites,
+        header: Some(header),
+        inputs,
+        rows,
+        extra_cells,
+        may_repeat: format <= 2,
+    })
 }
 
 impl Certified<Batch> {

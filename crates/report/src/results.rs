@@ -7,7 +7,7 @@ use cofit_core::{
     CallStats, Estimate, ExtraCells, ExtraColumn, Method, Outcome, Row, RowCounts, SiteName,
     SiteSet, VariantIndex, WithholdingRule,
 };
-use cofit_genotypes::VariantList;
+use cofit_genotypes::{Variant, VariantList};
 
 use crate::paged::Table;
 use crate::provenance::{PROGRAM, Provenance};
@@ -48,6 +48,8 @@ pub struct Results {
     lead_columns: BTreeMap<ExtraColumn, BTreeMap<VariantIndex, f64>>,
     counts: RowCounts,
     refused: u64,
+    /// The number of rows that were left out because their variant had one already.
+    repeats: u64,
 }
 
 /// A site set on which rows were computed. It supplies their `SITES`, `N` and `N_CASES`
@@ -143,6 +145,7 @@ impl Results {
             lead_columns: BTreeMap::new(),
             counts: RowCounts::default(),
             refused: 0,
+            repeats: 0,
         }
     }
 
@@ -265,6 +268,31 @@ impl Results {
             }
         }
         Ok(())
+    }
+
+    /// Removes the `rows` whose variant has a row already, and adds a notice for each.
+    ///
+    /// Releases up to 0.2.0 could publish a variant twice. Its first row stands, since a published row
+    /// never changes.
+    pub fn drop_repeats(&mut self, rows: &mut Vec<Row>) {
+        rows.retain(|&Row { variant, .. }| {
+            let is_repeat = variant < self.list.len() && self.get(variant).site_set().is_some();
+            if is_repeat {
+                let Variant { chromosome, position, reference, alternate, .. } =
+                    self.list.get(variant);
+                self.notices.push(format!(
+                    "an earlier release published {chromosome}:{position}:{reference}:{alternate} \
+                     twice, and only its first row is given"
+                ));
+                self.repeats += 1;
+            }
+            !is_repeat
+        });
+    }
+
+    /// Returns how many rows [`Results::drop_repeats`] has removed.
+    pub fn repeats(&self) -> u64 {
+        self.repeats
     }
 
     /// Replaces the extra columns that only `leads` have. `cells` has one for each lead.

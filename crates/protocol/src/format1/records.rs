@@ -82,6 +82,7 @@ pub(crate) fn batch(body: &[u8]) -> Result<BatchOutline, FormatError> {
     let rows = old.rows.into_iter().map(row).collect();
     let (plan, sites) = (Digest(old.plan), site_set(&old.sites));
     Ok(BatchOutline {
+        may_repeat: true,
         plan,
         sites,
         header: None,

@@ -1,6 +1,6 @@
-"""Has release 0.2.0 go on with its fixture, and saves the ledger for test_earlier_release.py.
+"""Has release 0.2.0 go on with its fixture, and saves the ledger for test_repeated_variant.py.
 
-    python tests/known_issues/make_earlier_ledger.py PROGRAM_OF_0.2.0
+    python tests/upgrade/make_repeated_variant.py PROGRAM_OF_0.2.0
 
 The release runs a scan with a request key. It then resumes the reduced scan after one of its claims
 was damaged, and so publishes a variant twice.
@@ -15,9 +15,9 @@ from pathlib import Path
 sys.path[0] = str(Path(__file__).resolve().parents[1])
 
 from faults.test_ledger_damage import COORDINATOR, stop_coordinator, tables
-from upgrade.fixture import restore
 
-from known_issues.test_earlier_release import KEYED, LEDGER, RELEASE
+from upgrade.fixture import restore
+from upgrade.test_repeated_variant import KEYED, LEDGER, RELEASE
 
 if __name__ == "__main__":
     reduced = json.loads((RELEASE / "scans.json").read_text())["stopped"]["reduced"]["id"]
