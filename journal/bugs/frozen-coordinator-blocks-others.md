@@ -1,6 +1,6 @@
 # A frozen coordinator blocks the others of an embedded ledger
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of faults and upkeep.
 
@@ -8,12 +8,9 @@
 
 **Cause.** The helper holds SQLite's write lock. This comes from reading the code.
 
-**Fix.** None is known for the embedded ledger. SQLite's write lock belongs to the frozen process, and taking it away would let
-that process finish its commit over another's. Killing the process is safe, but a coordinator cannot signal one in another
-container, and should not kill what an operator has frozen. PostgreSQL ends such a transaction after 5 s.
+**Fix.** During each request, the helper has a POSIX timer that sends it `SIGKILL` after 5 s, and a thread that keeps putting the timer off. So only a pause lets it expire, and the kernel then frees the lock. To SQLite that is a crash.
+Taking the lock away would let the frozen process finish its commit over another's, and one coordinator cannot signal a process in another's container.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** Each call passes between two threads and sets the timer twice, which was not measured. The call that was under way fails after the thaw, and the next starts a new helper. The `nix` crate is new. The freezer of cgroup v1 holds back even `SIGKILL`, and neither freezer was tested.
 
-**Test.**
-`tests/known_issues/test_site_faults.py::test_a_coordinator_that_is_frozen_in_a_commit_does_not_block_the_other`,
-which is expected to fail.
+**Test.** `tests/faults/test_frozen_coordinator.py`.

@@ -4,10 +4,10 @@ import os
 import shutil
 import subprocess
 import time
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 
-from e2e.cluster import cofit, paused, processes_under, until
+from e2e.cluster import cofit, paused, until
 from e2e.settings import amend, settings_of
 from operating.test_charter import is_accepted, new_analyst
 from oracle import read_results
@@ -109,17 +109,6 @@ def restart_with_clock(cluster, name, offset):
 
 def ledger(cluster, *words, at=None, check=False):
     return cofit("ledger", *words, "--ledger", at or cluster.state / "ledger", check=check)
-
-
-def ledger_helpers(cluster, name):
-    """The ids of the processes through which a coordinator uses the embedded ledger."""
-
-    def is_child(pid):
-        with suppress(OSError):
-            return f"\nPPid:\t{parent}\n" in Path(f"/proc/{pid}/status").read_text()
-
-    parent = cluster.node(name=name)["pid"]
-    return list(filter(is_child, processes_under(cluster.state / "ledger")))
 
 
 def backup(cluster, name="backup"):

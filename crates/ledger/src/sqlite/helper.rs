@@ -3,7 +3,8 @@
 //! A file lock cannot be taken from a paused process, so a coordinator that was paused in the
 //! middle of a commit would block all the others. A helper reads a whole request before it takes a
 //! lock, and releases the lock before it answers. It therefore never holds a lock while it waits
-//! for its coordinator.
+//! for its coordinator. If the helper itself is paused within a request, as when its whole container is
+//! frozen, a timer of the kernel kills it. SQLite treats that as a crash, and the next call starts another.
 
 use cofit_core::LedgerPosition;
 use std::io::{self, Read, Write};
@@ -11,8 +12,12 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
+use nix::sys::signal::{SigEvent, SigevNotify, Signal};
+use nix::sys::timer::{Expiration, Timer, TimerSetTimeFlags};
+use nix::time::ClockId;
 use tokio::sync::{mpsc, oneshot};
 
 use super::database::SqliteDatabase;
@@ -24,6 +29,8 @@ const MAX_QUEUED_CALLS: usize = 256;
 /// The time allowed for one call. It exceeds the longest wait for SQLite's lock, so that it only
 /// ends calls to a disk that hangs.
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a helper may be paused within a request. PostgreSQL gives an idle transaction as long.
+const MAX_PAUSE: Duration = Duration::from_secs(5);
 
 /// Whether this program has called [`run_helper_if_asked`], and so can be started as a helper.
 static CAN_START_HELPERS: AtomicBool = AtomicBool::new(false);
@@ -45,13 +52,36 @@ pub fn run_helper_if_asked() {
     CAN_START_HELPERS.store(true, Ordering::Relaxed);
 }
 
+/// Runs each request on a second thread. This one puts off the timer meanwhile, so that a slow disk
+/// does not pass for a pause.
 fn serve_requests(mut database: SqliteDatabase) -> io::Result<()> {
-    let (mut requests, mut answers) = (io::stdin().lock(), io::stdout().lock());
-    loop {
-        let frame = read_frame(&mut requests)?;
-        let (acknowledged, request) = decode(&frame).map_err(io::Error::other)?;
-        write_frame(&mut answers, &database.answer(acknowledged, request))?;
-    }
+    let kill = SigevNotify::SigevSignal { signal: Signal::SIGKILL, si_value: 0 };
+    let mut timer = Timer::new(ClockId::CLOCK_MONOTONIC, SigEvent::new(kill))?;
+    let mut kill_after = |delay: Option<Duration>| {
+        timer.set(Expiration::OneShot(delay.unwrap_or_default().into()), TimerSetTimeFlags::empty())
+    };
+    let (mut input, mut output) = (io::stdin().lock(), io::stdout().lock());
+    std::thread::scope(|scope| {
+        let ((requests, queued), (answered, answers)) = (channel(), channel());
+        std::thread::Builder::new().spawn_scoped(scope, move || {
+            queued
+                .iter()
+                .try_for_each(|(known, request)| answered.send(database.answer(known, request)))
+        })?;
+        loop {
+            let request = decode(&read_frame(&mut input)?).map_err(io::Error::other)?;
+            kill_after(Some(MAX_PAUSE))?;
+            requests.send(request).map_err(io::Error::other)?;
+            let answer = loop {
+                match answers.recv_timeout(MAX_PAUSE / 10) {
+                    Err(RecvTimeoutError::Timeout) => kill_after(Some(MAX_PAUSE))?,
+                    answer => break answer.map_err(io::Error::other)?,
+                }
+            };
+            kill_after(None)?;
+            write_frame(&mut output, &answer)?;
+        }
+    })
 }
 
 struct QueuedCall {
