@@ -10,8 +10,8 @@
 
 **Fix.** None is safe once they are gone. The entry's kind and name are covered by the same hash as its body, so the damage can hide what it was. Two ledgers can thus look the same, although the entry revoked an analyst in one and changed a priority in the other. A rule that serves the second also serves the first, to the revoked analyst. The same holds for an entry of the history of scans, and the sites can verify no chain that has a hole.
 
-`cofit ledger repair` takes the entry from any backup that has it. A search for single flipped bits against the hash would be safe, but would mend only that kind of damage, and was not tried.
+`cofit ledger repair` takes the entry from any backup that has it. It now also tries each bit of an entry of up to 64 kB against the hash, and needs no backup for that. Two bits in a batch of 32 kB would take 3e10 tries, and a lost sector cannot be searched for. The coordinator does not do this unasked, since a repair rewrites the only copy.
 
 **Cost.** None so far.
 
-**Test.** `test_one_damaged_entry_of_an_earlier_ledger_costs_no_earlier_scan` in `tests/known_issues` is expected to fail.
+**Test.** `test_one_damaged_entry_of_an_earlier_ledger_costs_no_earlier_scan` in `tests/known_issues` is expected to fail. `tests/upgrade/test_flipped_bits.py` shows the repair.

@@ -28,9 +28,9 @@ pub(crate) enum LedgerCommand {
     Restore(CopyArgs),
     /// Replace the ledger's damaged entries with those of a backup, if the sites lack them
     Repair {
-        /// The backup's directory, or the replica's postgres:// URL
+        /// The backup's directory, or the replica's postgres:// URL. Without one, only single flipped bits are mended
         #[arg(value_name = "BACKUP")]
-        source: String,
+        source: Option<String>,
         #[command(flatten)]
         ledger: LedgerArg,
     },
@@ -95,7 +95,7 @@ pub(crate) async fn run(
             print_head("the ledger", maintenance::restore(&backup, &ledger.url).await?, output)
         }
         LedgerCommand::Repair { source, ledger } => {
-            let source = LedgerCopy::open(&source).await?;
+            let source = LedgerCopy::open(source.as_ref().unwrap_or(&ledger.url)).await?;
             let (replaced, report) = maintenance::repair(&ledger.url, &source).await?;
             print_report(&report, Some(replaced), output)
         }

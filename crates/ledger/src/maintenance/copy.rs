@@ -9,6 +9,7 @@ use cofit_core::{LedgerPosition, LogEntry};
 
 use super::check::check_database;
 use super::marks::{RestoreMark, mark_as_current, restored_length};
+use super::mend::mend;
 use super::set_aside::{coverage, require_finished};
 use super::walk::{MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, Walk};
 use super::{
@@ -195,7 +196,7 @@ async fn finish_rebuild(
     let sources = Vec::from_iter(old.iter().chain([source]));
     RestoreMark::default().write(target).await?;
     let held = target.head().await?;
-    if Chain::new(&sources, held, u64::MAX).await?.copy_to(target).await? != held {
+    if Chain::for_repair(&sources, held).await?.copy_to(target).await? != held {
         mark_as_current(target).await?;
     }
     fill(target, &target.missing_bodies(0, usize::MAX).await?, &sources).await
@@ -207,7 +208,7 @@ async fn can_rebuild(
     head: LedgerPosition,
     source: &LedgerCopy,
 ) -> Result<bool> {
-    let mut chain = Chain::new(&[damaged, source], LedgerPosition::default(), u64::MAX).await?;
+    let mut chain = Chain::for_repair(&[damaged, source], LedgerPosition::default()).await?;
     let witnessed = unless_damaged(damaged.0.witnessed().await)?;
     let recorded = unless_damaged(damaged.0.recorded_head().await)?.unwrap_or_default().sequence;
     // If the head cannot be read, only the watermark or a backup's record says how far the ledger went.
@@ -288,6 +289,8 @@ struct Chain<'a> {
     last: LedgerPosition,
     /// The newest entry so far that its copy knew to be published.
     witnessed: u64,
+    /// Whether an entry that no copy has is searched for a flipped bit.
+    mends: bool,
 }
 
 impl<'a> Chain<'a> {
@@ -298,7 +301,11 @@ impl<'a> Chain<'a> {
             walks.push((Walk::new(copy, upto), witnessed));
         }
         let witnessed = walks.first().map_or(0, |(_, witnessed)| after.sequence.min(*witnessed));
-        Ok(Self { walks, last: after, witnessed })
+        Ok(Self { walks, last: after, witnessed, mends: false })
+    }
+
+    async fn for_repair(copies: &[&'a LedgerCopy], after: LedgerPosition) -> Result<Self> {
+        Ok(Self { mends: true, ..Self::new(copies, after, u64::MAX).await? })
     }
 
     async fn next(&mut self) -> Result<Option<LedgerRecord>> {
@@ -307,14 +314,27 @@ impl<'a> Chain<'a> {
             if let Some(record) = walk.record(sequence).await?
                 && record.previous == self.last.hash
             {
-                self.last = record.position;
-                if sequence <= *witnessed {
-                    self.witnessed = sequence;
-                }
-                return Ok(Some(record));
+                let is_published = sequence <= *witnessed;
+                return Ok(Some(self.take(record, is_published)));
+            }
+        }
+        for (walk, witnessed) in if self.mends { &self.walks[..] } else { &[] } {
+            if let Some(record) =
+                walk.copy.record(sequence).await?.and_then(|it| mend(it, self.last))
+            {
+                let is_published = sequence <= *witnessed;
+                return Ok(Some(self.take(record, is_published)));
             }
         }
         Ok(None)
+    }
+
+    fn take(&mut self, record: LedgerRecord, is_published: bool) -> LedgerRecord {
+        self.last = record.position;
+        if is_published {
+            self.witnessed = self.last.sequence;
+        }
+        record
     }
 
     /// Copies entries until no copy has the next one, and returns the position that it has reached.

@@ -6,6 +6,7 @@
 mod check;
 mod copy;
 mod marks;
+mod mend;
 mod set_aside;
 mod walk;
 

@@ -12,7 +12,7 @@ pub(super) const MAX_PAGE_ENTRIES: usize = 1000;
 
 /// A reader of one copy's entries up to a sequence number, which reads ahead.
 pub(super) struct Walk<'a> {
-    copy: &'a LedgerCopy,
+    pub copy: &'a LedgerCopy,
     upto: u64,
     ahead: VecDeque<LedgerRecord>,
     /// How many entries one read asks for. It shrinks near damage, which fails a whole read.
