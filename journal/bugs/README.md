@@ -156,6 +156,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Insertions that plink2 corrected end the doubt about those that it did not](corrected-insertions-end-doubt.md)
 - [Correcting a mistaken rotation cut the site off](corrected-rotation-cuts-site-off.md)
 - [An extreme covariate failed a Cox scan, or left it without estimates](cox-extreme-values.md)
+- [A sound Cox scan was held for its cumulative hazards](cox-held-for-hazard.md)
 - [A Cox scan's report calls hazard ratios odds ratios](cox-report-says-odds-ratio.md)
 - [A Cox scan left out a site where all had the event, and failed for a separated event](cox-used-logistic-people.md)
 - [A crash in the first `initdb` leaves the replicated ledger without a primary](crash-while-founding-ledger.md)
@@ -313,6 +314,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A standby with a full disk took the lead and kept it](full-standby-keeps-lead.md)
 - [A merge or an array hides a lost stretch](gap-hidden-by-merge-or-array.md)
 - [Garbage in the log's first sector loses every commit in the log](garbage-in-first-sector-of-log.md)
+- [A group's withheld frequency was the difference of two published ones](group-frequency-by-subtraction.md)
 - [All sites less two groups can be one site](groups-leave-one-site.md)
 - [A gzipped `.bim` reverses `ref`](gzipped-bim-reverses-ref.md)
 - [A half-submitted study is stuck after a freeze](half-submitted-study-stuck.md)
@@ -423,6 +425,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [-9 in a categorical covariate drops people with no warning](minus-nine-level-unreported.md)
 - [A later history passed for older than an accepted loss](misdated-histories.md)
 - [Stores that an earlier release got wrong stayed in use](misread-stores-stay-in-use.md)
+- [Missing calls let a conditioned row be one site's](missing-calls-hide-conditioned-row.md)
 - [A missing document was not called damage](missing-document-not-called-damage.md)
 - [Readers could not follow after most sites left](most-sites-leave.md)
 - [Analysts did not follow the only coordinator to a new address](moved-coordinator-strands-analysts.md)
@@ -625,6 +628,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Rounding errors split labels and small differences, and are fitted as a covariate](rounding-errors-become-data.md)
 - [Rounding split equal times, ranks and bounds](rounding-split-ties.md)
 - [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
+- [A site's weight ignored Cox events, and who has calls](row-weights-miss-events.md)
 - [Rows were published after a confirmed cancel](rows-after-cancel.md)
 - [A reordered `.sample` passes](sample-file-reordered.md)
 - [A declared scale is ignored near the ends of X](scale-ignored-near-ends-of-x.md)

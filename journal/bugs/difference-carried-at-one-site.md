@@ -9,8 +9,17 @@ publish it, and differ by those men's alleles. Nothing says at which site they a
 
 **Cause.** The two scans differ at every site, and each has carriers at three. Nothing counts the carriers among the people in their difference.
 
-**Fix.** None yet. Each batch would have to count carriers among the people of its difference from every earlier scan, and from every combination of
-them. A withheld row would then itself say that the difference has few carriers.
+**Fix.** None is built. Two exact allele counts always give their difference, so the only fix is to withhold the later row. `bench/difference_carriers.py` simulates what one earlier scan would cost.
+
+| the scans differ by | 14 sites, 620,000 people | 6 sites, 30,000 |
+|---|---|---|
+| one sex | 0.0% of rows | 0.0% |
+| a fifth, of other ancestries | 13.5% | 23.2% |
+| 1,000 people | 6.3% | 8.5% |
+| 100 people | 22.5% | 25.0% |
+
+Any two traits differ by their missing values, and allele counts do not depend on the trait. So these losses would add up over all earlier scans, until few rare variants had a row.
+A withheld row would also say that the difference has a carrier. The rule is cheap only for the sexes, where chance gave no such row.
 
 **Cost.** None so far, since nothing has changed.
 

@@ -47,9 +47,11 @@ def test_two_scans_do_not_differ_in_one_person_of_a_batch(sites, chance, tmp_pat
 
 def test_sites_that_have_lost_their_patterns_find_them_again(tmp_path):
     with Cluster(with_batches(tmp_path), tmp_path / "state", SMALL_GROUPS) as cluster:
+        cluster.down()
         saved = list(cluster.state.rglob("missing-calls"))
         assert len(saved) == 5
         for path in saved:
             path.write_bytes(b"")
+        cluster.up()
         cluster.scan("--pheno", "y", "--region", "1")
         assert_held(cluster, "even")

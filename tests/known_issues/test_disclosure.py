@@ -32,17 +32,17 @@ def test_a_row_does_not_show_the_fractional_part_of_one_sites_sum(start, tmp_pat
     require(shown < len(own) / 2, f"{shown} rows give the fractional part of site a's sum")
 
 
-@known_issue("no scan weighs the sites among the people by whom two scans differ")
+@known_issue("no scan reads the dosages of the people by whom two scans differ")
 def test_a_dominated_row_is_not_everyone_less_one_stratum(start, tmp_path):
     study = Study(tmp_path, people=1000)
     is_male = study.table.index % 1000 < np.where(study.at("ab"), 500, 10)
     study.table["sex"], variant = 2 - is_male, next(iter(study.dosages))
-    study.dosages[variant][study.at("b")] = np.nan
+    study.dosages[variant][study.at("b") & is_male] = 0
     cluster = start(study.write(), STANDARD)
     everyone, women = (allele_counts(cluster, *MODEL, *it) for it in ([], ["--stratum", "sex=2"]))
     shown = everyone.keys() & women.keys()
     assert shown - {variant_id(variant)}
-    require(variant_id(variant) not in shown, "site a has 94% of the men by whom two rows differ")
+    require(variant_id(variant) not in shown, "site a has 94% of the men's information")
 
 
 @known_issue("no scan counts the carriers among the people by whom two scans differ")
@@ -60,17 +60,6 @@ def test_a_stratum_does_not_show_the_other_carriers_at_one_site(start, tmp_path)
     rest = everyone.get(name, np.nan) - women.get(name, np.nan)
     is_shown = abs(rest - study.dosages[variant][men].sum()) < 0.01
     require(not is_shown, "two rows differ by the alleles of site a's men")
-
-
-@known_issue("a variant's carrying sites are counted only where no formula gives a covariate")
-def test_a_variant_needs_three_carrying_sites_for_each_formula_of_a_covariate(start, tmp_path):
-    study = Study(tmp_path, sites=6)
-    study.table["derived"] = np.where(study.at("abc"), 3, 2) * study.table.age
-    variant = next(iter(study.dosages))
-    study.dosages[variant][study.at("bc")] = 0
-    fitted = allele_counts(start(study.write(), STANDARD), *MODEL, "--covar", "age,derived")
-    assert fitted.keys() - {variant_id(variant)}
-    require(variant_id(variant) not in fitted, "the sum with derived - 2 age is site a's own")
 
 
 @known_issue("the null fit's total weight is exact, and each site's part follows from two counts")

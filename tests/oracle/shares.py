@@ -38,8 +38,12 @@ class Shares:
             for each in (lambda y: 1, lambda y: np.var(y - y[0]))
         )
         self.consenting = {*consenting, *exposed(self.people)[1], *exposed(self.trait)[1]}
-        within = ({site: self.trait.get(site, 0) for site in group} for group in groups)
-        self.groups = [it for it in within if len(groups) > 1 and not exposed(it)[1]]
+        self.groups = groups if len(groups) > 1 else ()
+
+    def weightings(self, weights, is_reducible):
+        """The weights of all sites, and of each group that another scan could leave out."""
+        within = ({site: weights.get(site, 0) for site in group} for group in self.groups)
+        return [weights, *(it for it in within if is_reducible and not exposed(it)[1])]
 
     def allows(self, parts):
         dominant, few = exposed(parts)
@@ -53,7 +57,9 @@ class Shares:
         here = self.design.by_site(dosages).items()
         alleles = ({site: np.nansum(abs(d - zero)) / len(d) for site, d in here} for zero in (0, 2))
         adjusted = self._variances(dosages, male)
-        weightings = [self.trait, *(self.groups if is_reducible else ())]
+        by_people, weightings = (
+            self.weightings(it, is_reducible) for it in (self.people, self.trait)
+        )
 
         def parts(weights, variances):
             return {site: weights.get(site, 0) * variances[site] for site in variances}
@@ -61,7 +67,8 @@ class Shares:
         def is_shared(variances):
             return all(self.allows(parts(weights, variances)) for weights in weightings)
 
-        if not (all(self.allows(parts(self.people, it)) for it in alleles) and is_shared(adjusted)):
+        frequencies = (parts(weights, it) for it in alleles for weights in by_people)
+        if not (all(map(self.allows, frequencies)) and is_shared(adjusted)):
             return "WITHHELD"
         if not conditioning or is_shared(left := self._variances(dosages, male, conditioning)):
             return None
@@ -74,6 +81,7 @@ class Shares:
         for site, rows in design.by_site(np.arange(len(dosages))).items():
             own = design.own[site][design.analysed[site]].T if site in design.own else ()
             columns = [*own, *(it[rows] for it in conditioning)]
+            columns += [1.0 * np.isnan(dosages[rows])] if conditioning else []
             sexes = ((male[rows] == sex, factor) for sex, factor in ((0, 1), (1, 0.25)))
             sums = (by * squares(dosages[rows][it], [c[it] for c in columns]) for it, by in sexes)
             variances[site] = sum(sums) / len(rows)

@@ -31,7 +31,7 @@ mod missing_calls;
 
 pub use census::{VariantCounts, VariantEligibility, take_census};
 pub use groups::{PrivacyGroupError, check_groups, dominates, form_groups, is_union_of_groups};
-pub use missing_calls::{MIN_PATTERN_PEOPLE, MissingCalls};
+pub use missing_calls::{MIN_PATTERN_PEOPLE, MissingCalls, MissingPattern};
 
 use cofit_core::{DisclosureThresholds, SiteName, SiteSet};
 

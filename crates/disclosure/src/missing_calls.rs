@@ -16,8 +16,8 @@ const MIN_RECURRING_CALLS: u64 = 10;
 const MAX_CHANCE_SHARE: f64 = 0.1;
 
 /// Some people, and variants at which none of them has a call.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct MissingPattern {
+#[derive(Clone, Serialize, Deserialize)]
+pub struct MissingPattern {
     /// One bit for each person, lowest first, which is set if they lack the variants.
     missing: Vec<u64>,
     missing_people: u32,
@@ -27,7 +27,7 @@ pub(crate) struct MissingPattern {
 
 impl MissingPattern {
     /// Returns whether somebody may have calls at the variants.
-    pub(crate) fn is_called(&self, person: usize) -> bool {
+    pub fn is_called(&self, person: usize) -> bool {
         self.missing.get(person / 64).is_some_and(|word| word >> (person % 64) & 1 == 0)
     }
 
@@ -53,7 +53,7 @@ impl MissingPattern {
 }
 
 /// The patterns of missing calls in one site's genotypes. Their people never leave the site.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct MissingCalls {
     patterns: Vec<MissingPattern>,
     /// The variants at which nobody has a call.
@@ -100,8 +100,18 @@ impl MissingCalls {
         }
     }
 
+    /// Puts each pattern's variants in order. Call it after the last [`Self::merge`].
+    pub fn sort(&mut self) {
+        self.patterns.iter_mut().for_each(|pattern| pattern.variants.sort_unstable());
+    }
+
+    /// Returns the place among [`Self::patterns`] of the one that has `variant`.
+    pub fn pattern_of(&self, variant: VariantIndex) -> Option<usize> {
+        self.patterns().position(|pattern| pattern.variants.binary_search(&variant).is_ok())
+    }
+
     /// Iterates over the patterns that are not due to chance.
-    pub(crate) fn patterns(&self) -> impl Iterator<Item = &MissingPattern> {
+    pub fn patterns(&self) -> impl Iterator<Item = &MissingPattern> {
         self.patterns.iter().filter(|it| it.recurring_calls() >= MIN_RECURRING_CALLS)
     }
 }

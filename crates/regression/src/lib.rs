@@ -73,7 +73,7 @@ pub use null::{
 };
 pub use p_value::{normal_log10p, student_log10p};
 pub use scan_options::{PartRules, ScanOptions, VariantPart};
-pub use shares::ShareRule;
+pub use shares::{PatternOf, ShareRule};
 pub use site_basis::{BasisSummary, SiteBasis};
 pub use task::{
     CrossProducts, DosageCounts, Evaluation, Expansion, ExpansionVectors, Expansions, GAMMA_TERMS,

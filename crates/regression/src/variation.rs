@@ -1,6 +1,7 @@
 //! Measures how much a variant's dosages vary at one site, which is that site's part in the variant's row.
 //!
-//! Missing dosages are replaced by the site's own mean, so they add no variation.
+//! Missing dosages are replaced by the site's own mean, so they add no variation. A conditioning variant's have
+//! the pooled mean, so a regression on it lets the missing dosages have whichever one value leaves the least.
 
 use std::sync::Arc;
 
@@ -13,6 +14,8 @@ use crate::{CarrierLimit, CovariateRows, MIN_INDEPENDENT_SHARE};
 /// A smaller variance than this is taken for none. Derived: it is more than the kernels' rounding leaves
 /// of a variant that equals a conditioning variant.
 const MIN_VARIANCE: f64 = 1e-8;
+/// If the basis leaves less of the variance of who has a call, it already allows for any value of the missing.
+const MIN_SHARE_LEFT_OF_CALLS: f64 = 1e-4;
 
 /// Two sums of squares of one variant's dosages, over one site's analysed samples.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -121,11 +124,27 @@ impl DosageRegression {
     }
 
     /// Returns the variation of dosages that have this sum of `squares` about their mean, and these
-    /// `products` with the basis.
-    pub fn variation(&self, squares: f64, products: &[f64]) -> Variation {
-        let (first, later) = products.split_at(self.site_covariates);
+    /// `products` with the basis. So many are `called`, and `of_missing` has the products of the indicator of the
+    /// others, with either sign.
+    pub fn variation(
+        &self,
+        squares: f64,
+        products: &[f64],
+        called: usize,
+        of_missing: &[f64],
+    ) -> Variation {
+        let ((first, later), samples) =
+            (products.split_at(self.site_covariates), self.samples as f64);
         let adjusted = squares - dot(first, first);
-        Variation::of_sums([adjusted, adjusted - dot(later, later)], self.samples as f64)
+        let mut conditioned = adjusted - dot(later, later);
+        if self.is_conditioned() && !of_missing.is_empty() {
+            let of_calls = called as f64 * (1.0 - called as f64 / samples);
+            let left = of_calls - dot(of_missing, of_missing);
+            if left > MIN_SHARE_LEFT_OF_CALLS * of_calls {
+                conditioned -= dot(products, of_missing).powi(2) / left;
+            }
+        }
+        Variation::of_sums([adjusted, conditioned], samples)
     }
 
     /// Returns the variation of dosages that all equal `usual`, except those `listed` with their indices in
@@ -144,9 +163,15 @@ impl DosageRegression {
             (called, sum, squares) = (called + 1, sum + change, squares + change * change);
         }
         let shift = sum / called.max(1) as f64;
+        let missing = terms
+            .iter()
+            .take_while(|_| self.is_conditioned())
+            .filter(|term| term.1.is_nan() != usual.is_nan());
+        let missing = Vec::from_iter(missing.map(|term| (term.0, 1.0)));
+        let of_missing = if missing.is_empty() { Vec::new() } else { self.products(&missing) };
         let filled = |dosage: f64| if dosage.is_nan() { origin + shift } else { dosage };
         terms.iter_mut().for_each(|term| term.1 = filled(term.1) - filled(usual));
-        self.variation(squares - shift * sum, &self.products(&terms))
+        self.variation(squares - shift * sum, &self.products(&terms), called, &of_missing)
     }
 }
 

@@ -172,7 +172,8 @@ impl Pairs {
     ) -> Self {
         let groups = job.consortium.groups;
         let entries = &job.view.entries;
-        let dominates = dominates_its_group(job.consortium, &job.columns, sum).await;
+        let dominates =
+            dominates_its_group(job.consortium, &job.columns, job.view.blur_secret, sum).await;
         let mut mine = Counts::new(sum.site_count());
         let (mut starts, same_definition) = (vec![0], job.latest_with_definitions());
         let similar_count = job.similar_entries.len();

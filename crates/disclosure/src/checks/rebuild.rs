@@ -94,7 +94,8 @@ pub async fn rebuild(
     let event =
         Event::Rebuild { request, accepted, without_consent, carried_over: postponed.is_empty() };
     let mut body = Body::new(consortium, history.next_number(), event);
-    let mut part = enter_scans(consortium, &evaluator, &present, &mut body, sum).await?;
+    let mut part =
+        enter_scans(consortium, &evaluator, &present, view.blur_secret, &mut body, sum).await?;
     part.has_reread_sets = consent || !has_changed;
     if consent {
         part.stays_approved = stays_approved;
@@ -136,6 +137,7 @@ async fn enter_scans(
     consortium: &Consortium<'_>,
     evaluator: &Evaluator<'_>,
     scans: &[&ScanDefinition],
+    blur_secret: Digest,
     body: &mut Body,
     sum: &mut impl SecureSum,
 ) -> Result<PrivatePart, HistoryError> {
@@ -152,7 +154,7 @@ async fn enter_scans(
             });
         }
     }
-    let dominates = dominates_its_group(consortium, &columns, sum).await;
+    let dominates = dominates_its_group(consortium, &columns, blur_secret, sum).await;
     let flags =
         columns.iter().zip(dominates).flat_map(|(c, does)| group_flags(consortium, c, does));
     let totals = count_sites(flags.collect(), sum).await;

@@ -7,17 +7,17 @@
 //! The pair check sees a registered site covariate only over everyone. So here each site at which it varies
 //! among the analysed people weighs one, and the same rule asks for three of them or none.
 //!
-//! Like the outlier check, this runs before the columns are in the history, so it opens only totals of
+//! Like the outlier check, this runs before the columns are in the history, so it opens only blurred totals of
 //! rounded weights, and votes.
 
 use std::collections::BTreeMap;
 
 use cofit_core::defence::Defence;
-use cofit_core::shares::{MIN_ANALYSED_PEOPLE, Share, rounded, site_weight};
-use cofit_core::{SecureSum, side_by_side};
+use cofit_core::shares::{MIN_ANALYSED_PEOPLE, Share, compare_weights, rounded, site_weight};
+use cofit_core::{Digest, SecureSum, side_by_side};
 
 use super::approval::Check;
-use super::column::Role;
+use super::column::{HAZARD_SUFFIX, Role};
 use super::job::{CheckJob, NewColumn, Target};
 use super::pair::{Comparer, Pairs};
 use super::verdict::Concentration;
@@ -49,11 +49,10 @@ struct Division {
 }
 
 impl Division {
-    /// Adds the sites' rounded `weights`, and then counts the dominant and the counting sites of each.
-    async fn of_each(weights: Vec<f64>, sum: &mut impl SecureSum) -> Vec<Self> {
-        let totals = sum.sum_f64(weights.clone()).await;
-        let shares = weights.into_iter().zip(totals).map(|(own, all)| Share::of(own, all - own));
-        let shares = Vec::from_iter(shares);
+    /// Compares the sites' rounded `weights`, and then counts the dominant and the counting sites of each.
+    async fn of_each(weights: Vec<f64>, secret: Digest, sum: &mut impl SecureSum) -> Vec<Self> {
+        let shares =
+            Vec::from_iter(compare_weights(&weights, secret, sum).await.into_iter().map(|it| it.0));
         let votes = shares.iter().flat_map(|&share| [share == Share::Dominant, share.counts()]);
         let votes = count_sites(votes.collect(), sum).await;
         let division = |(own, &[dominant, counting_sites]): (Share, &[usize; 2])| Self {
@@ -75,7 +74,7 @@ impl Division {
     }
 }
 
-/// Tests those of the job's `columns` that are weighed, in at most three rounds.
+/// Tests those of the job's `columns` that are weighed, in about four rounds.
 pub(crate) async fn find_exposures(
     job: &CheckJob<'_>,
     pairs: &Pairs,
@@ -94,7 +93,7 @@ pub(crate) async fn find_exposures(
     let mine = Vec::from_iter(mine);
     let (divisions, with_people) = side_by_side(
         sum,
-        |mut sum| async move { Division::of_each(weights, &mut sum).await },
+        |mut sum| async move { Division::of_each(weights, job.view.blur_secret, &mut sum).await },
         |mut sum| async move { count_sites(mine, &mut sum).await },
     )
     .await;
@@ -152,11 +151,12 @@ impl Shares {
 }
 
 /// Says for each of `columns` whether this site, alone or else with one other, has nearly all of its privacy
-/// group's people or trait. A scan without the group would show their sum. It takes two rounds if there
+/// group's people or trait. A scan without the group would show their sum. It takes about three rounds if there
 /// are several groups.
 pub(crate) async fn dominates_its_group(
     consortium: &Consortium<'_>,
     columns: &[NewColumn],
+    secret: Digest,
     sum: &mut impl SecureSum,
 ) -> Vec<bool> {
     let Consortium { groups, me, .. } = *consortium;
@@ -169,7 +169,8 @@ pub(crate) async fn dominates_its_group(
     let in_each_group = |&(_, weight): &(usize, f64)| {
         groups.iter().map(move |group| if group.contains(me) { weight } else { 0.0 })
     };
-    let divisions = Division::of_each(weighed.iter().flat_map(in_each_group).collect(), sum).await;
+    let divisions =
+        Division::of_each(weighed.iter().flat_map(in_each_group).collect(), secret, sum).await;
     for (index, division) in divisions.into_iter().enumerate() {
         dominates[weighed[index / groups.len()].0] |= match division.has_dominant_site {
             true => division.own == Share::Dominant,
@@ -179,12 +180,17 @@ pub(crate) async fn dominates_its_group(
     dominates
 }
 
-/// Says whether one or two sites have nearly all of each of the `weights`, in two rounds.
-pub(crate) async fn are_dominated(weights: &[f64], sum: &mut impl SecureSum) -> Vec<bool> {
+/// Says whether one or two sites have nearly all of each of the `weights`, in about three rounds.
+pub(crate) async fn are_dominated(
+    weights: &[f64],
+    secret: Digest,
+    sum: &mut impl SecureSum,
+) -> Vec<bool> {
     if !Defence::MinSampleCount.is_enabled() {
         return vec![false; weights.len()];
     }
-    let divisions = Division::of_each(weights.iter().copied().map(rounded).collect(), sum).await;
+    let divisions =
+        Division::of_each(weights.iter().copied().map(rounded).collect(), secret, sum).await;
     divisions.into_iter().map(Division::is_dominated).collect()
 }
 
@@ -197,6 +203,8 @@ fn weight(NewColumn { scan, spec, summary }: &NewColumn) -> Option<f64> {
     let spread = &summary.spread;
     match spec.role {
         _ if scan.is_none() => None,
+        // Hazards vary with the square of the event rate. The residuals weigh what the row does.
+        Role::Outcome if spec.name.contains(HAZARD_SUFFIX) => None,
         Role::Analysed => Some(site_weight(spread.people, 1.0)),
         Role::Outcome => Some(site_weight(spread.people, spread.deviation.powi(2))),
         role => (role.is_local() && spec.registered).then(|| (spread.min < spread.max).into()),

@@ -89,7 +89,8 @@ pub(crate) async fn isolating(
         }
     }
     if !weighed.is_empty() {
-        let dominated = weighed.into_iter().zip(are_dominated(&mine, sum).await);
+        let dominated =
+            weighed.into_iter().zip(are_dominated(&mine, job.view.blur_secret, sum).await);
         found.few_sites = dominated.filter(|it| it.1).map(|it| it.0).collect();
     }
     found

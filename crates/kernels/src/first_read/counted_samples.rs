@@ -86,17 +86,24 @@ impl CountedSamples {
         let (one, sum) = (f64::from(denominator), of(centred, centred.indicator));
         let called = f64::from(self.count) + of(uncalled, uncalled.indicator);
         let mean = sum / called.max(1.0);
+        let mut of_missing = Vec::new();
         let products = Vec::from_iter(self.basis_totals.iter().enumerate().map(|(column, all)| {
             let digits = column * self.digits..(column + 1) * self.digits;
             let [with_codes, less_uncalled] = [centred, uncalled]
                 .map(|plane| digits.clone().map(|it| of(plane, plane.basis + it)).sum::<f64>());
+            of_missing.extend(self.regression.is_conditioned().then_some(less_uncalled));
             (with_codes - mean * (all + less_uncalled)) / one
         }));
         let squares = joined_squares(squares, self.count.into()) as f64 - mean * sum;
         DosageCounts {
             called: called as u32,
             dosage: (sum + one * called) / one,
-            variation: self.regression.variation(squares / (one * one), &products),
+            variation: self.regression.variation(
+                squares / (one * one),
+                &products,
+                called as usize,
+                &of_missing,
+            ),
             ..DosageCounts::default()
         }
     }

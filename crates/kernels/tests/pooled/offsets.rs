@@ -11,16 +11,18 @@ use crate::cohort::{CohortShape, PooledCohort, normal};
 use crate::rng;
 use crate::sites::{LocalWorker, columns_of, store_of, wire};
 
-/// Returns the outcome of a variant that only one of an offset's three suppliers carries.
-fn outcome(counts_suppliers: bool) -> Outcome {
+/// Returns the outcome of a variant that only one of an offset's three suppliers carries. The other sites'
+/// offsets are multiplied by `elsewhere`.
+fn outcome(counts_suppliers: bool, elsewhere: f64) -> Outcome {
     let rng = &mut rng();
     let shape =
         CohortShape { sizes: &[300; 6], covariates: 1, case_rate: None, site_intercepts: true };
     let mut cohort = PooledCohort::new(shape, rng);
     let dosage = |site: &usize| f64::from(rng.bool() && !(1..3).contains(site));
     cohort.variants = vec![cohort.site.iter().map(dosage).collect()];
-    let is_supplied = |i: usize| f64::from(cohort.site[i] < 3 && cohort.analysed[i]);
-    let offset = Vec::from_iter((0..cohort.site.len()).map(|i| 0.3 * normal(rng) * is_supplied(i)));
+    let scale =
+        |i: usize| f64::from(cohort.analysed[i]) * elsewhere.max((cohort.site[i] < 3).into());
+    let offset = Vec::from_iter((0..cohort.site.len()).map(|i| 0.3 * normal(rng) * scale(i)));
     let job = async |(site, mut sum)| {
         let (samples, rules) = (cohort.samples_at(site), DisclosureThresholds::default());
         let mut columns = columns_of(&cohort, &samples);
@@ -53,6 +55,15 @@ fn outcome(counts_suppliers: bool) -> Outcome {
 
 #[test]
 fn a_variant_is_withheld_that_only_one_of_an_offsets_three_suppliers_carries() {
-    assert_eq!(outcome(true), Outcome::Withheld(cofit_core::WithholdingRule::FewCarriers));
-    assert!(!matches!(outcome(false), Outcome::Withheld(_)), "another rule withholds it");
+    for elsewhere in [0.0, 1e-3] {
+        assert_eq!(
+            outcome(true, elsewhere),
+            Outcome::Withheld(cofit_core::WithholdingRule::FewCarriers)
+        );
+        assert!(
+            !matches!(outcome(false, elsewhere), Outcome::Withheld(_)),
+            "another rule withholds it"
+        );
+    }
+    assert!(!matches!(outcome(true, 0.2), Outcome::Withheld(_)));
 }

@@ -4,7 +4,9 @@
 //! step, and reach their first read of the genotypes together.
 
 use cofit_core::WithholdingRule::{FewCarriers, FounderVariant};
-use cofit_core::{DisclosureThresholds, Outcome, Row, SecureSum, VariantIndex, WithholdingRule};
+use cofit_core::{
+    Coding, DisclosureThresholds, Outcome, Row, SecureSum, VariantIndex, WithholdingRule,
+};
 
 use super::calls::{self, GenotypeColumn};
 use super::context::{BatchContext, BatchError};
@@ -60,8 +62,11 @@ async fn keep_shared(
     let all = Vec::from_iter(counted.iter().filter(|_| is_conditioned).copied());
     let passes = shares.are_shared_after_conditioning(&all, context.sum).await?;
     let places = Vec::from_iter((0..all.len()).filter(|&place| !passes[place]));
-    let failed = Vec::from_iter(places.iter().map(|&place| all[place]));
+    // Another coding of a proxy is not collinear, but the two codings add up to its dosages.
+    let is_additive = context.model.design().options.coding == Coding::Additive;
+    let failed = Vec::from_iter(places.iter().filter(|_| is_additive).map(|&place| all[place]));
     let (mut stays, mut proxies) = (vec![true; counted.len()], Vec::new());
+    places.iter().for_each(|&place| stays[place] = false);
     for (is_proxy, place) in shares.are_proxies(&failed, context.sum).await?.into_iter().zip(places)
     {
         stays[place] = is_proxy;

@@ -3,6 +3,7 @@
 //! If a column varies at only some sites, a variant's total with it is a sum over those sites alone,
 //! so enough of them must carry the variant. `null/sharing.rs` describes those sets. And a scan without
 //! a privacy group shows that group's sum by subtraction, so it must be a sum of no site or of enough.
+//! So must that of the sites at which alone a column differs from an earlier one.
 //!
 //! These counts come before the minimum-carrier filter, whose totals could be subtracted too.
 
@@ -27,7 +28,8 @@ impl SiteModel {
     /// Returns whether this site is in each of the sets whose carrying sites are counted for `variant`.
     pub(crate) fn counted_sets(&self, variant: VariantIndex) -> impl Iterator<Item = bool> {
         let groups = self.groups.iter().filter(move |groups| (groups.is_reducible)(variant));
-        self.votes.iter().chain(groups.flat_map(|groups| &groups.is_member)).copied()
+        let groups = groups.flat_map(|groups| &groups.is_member);
+        self.votes.iter().chain(groups).chain(&self.part_rules.differing_sets).copied()
     }
 
     /// Returns whether `variant` may be revealed, given each of those sets' counts in turn.

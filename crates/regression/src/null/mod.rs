@@ -9,6 +9,7 @@ mod codes;
 mod combinations;
 mod data;
 mod error;
+mod formulas;
 mod leverage;
 mod newton;
 mod null_columns;

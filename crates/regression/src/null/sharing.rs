@@ -7,15 +7,16 @@
 //! 2. No site may hold nearly all the information on any combination of the shared columns, and
 //!    no two sites on any combination of those and the trait (see `combinations.rs`).
 //! 3. A variant is withheld unless [`MIN_VOTERS`] of each column's voters count in its gate, and as
-//!    many of each set that [`further_votes`] and [`offset_votes`] give. That part is in `batch/voters.rs`.
+//!    many of each set that [`further_votes`], [`Formulas`] and [`offset_voters`] give. That part is in `batch/voters.rs`.
 
 use std::borrow::Cow;
 
-use cofit_core::shares::{Share, rounded};
-use cofit_core::{Columns, Covariate, DisclosureThresholds, Family, SecureSum};
+use cofit_core::shares::{compare_weights, rounded};
+use cofit_core::{Columns, Covariate, Digest, DisclosureThresholds, Family, SecureSum};
 
 use super::basis::ColumnScale;
 use super::combinations::{CountingShares, negative_direction, squares_about_mean};
+use super::formulas::Formulas;
 use super::own_columns::{OwnColumns, standardise};
 use super::{AnalysedData, NullFitError, NullModel, add, fit_with};
 use crate::MIN_INDEPENDENT_SHARE;
@@ -32,9 +33,13 @@ pub(crate) const MAX_INFORMATION_SHARE: f64 = 0.99;
 const MIN_RELATIVE_VARIATION: f64 = 1e-12;
 /// A site has a material part of a column if its variance there is this share of the pooled one. In a
 /// unit that is 30 times too large it has not.
-const MIN_MATERIAL_VARIANCE: f64 = 1e-3;
-/// Is added to the diagonal of a matrix of correlations, so that it has an inverse.
-const RIDGE: f64 = 1e-10;
+pub(super) const MIN_MATERIAL_VARIANCE: f64 = 1e-3;
+/// From this place on, a set has the sites at which an offset's variance is above [`variance_limit`].
+const FIRST_VARIANCE_PLACE: usize = 1 << 20;
+/// The number of such limits on either side of one.
+const VARIANCE_STEPS: f64 = 256.0;
+/// From this place on, a set is that of a label of [`Formulas`].
+const FIRST_FORMULA_PLACE: usize = 1 << 21;
 /// The name by which messages refer to a categorical covariate's reference level.
 const REFERENCE_LEVEL: &str = "(its first level)";
 
@@ -70,9 +75,12 @@ pub async fn fit_null_if_shared(
     CountingShares::pool(&null, columns, sum).await.test(&null, &share, columns, sum).await?;
 
     let covariates = voters.len();
-    let further = further_votes(&null, columns).into_iter().map(f64::from);
-    voters.extend(add(sum, further.collect()).await);
+    let (further, formulas) = further_votes(&null, columns);
+    voters.extend(add(sum, further.into_iter().map(f64::from).collect()).await);
     null.partly_shared = places_to_count(&voters, covariates, sites, thresholds);
+    let unpredicted = &voters[voters.len() - formulas.are_unpredicted.len()..];
+    let labels = formulas.labels_to_count(unpredicted, sites, sum).await;
+    null.partly_shared.extend(labels.into_iter().map(|label| FIRST_FORMULA_PLACE + label));
     Ok(null)
 }
 
@@ -119,7 +127,7 @@ fn places_to_count(
 /// Says whether this site is in each set of only some sites that supply the trait or a covariate.
 ///
 /// A conditioning variant needs these sets before the null fit, which opens its totals. So a material part
-/// is measured against a column's unweighted variance, and no model is fitted. It takes five rounds.
+/// is measured against a column's unweighted variance, and no model is fitted. It takes five or six rounds.
 ///
 /// # Cancel safety
 ///
@@ -153,14 +161,18 @@ pub async fn supplier_sets(
     }
     let varying = varying.into_iter().zip(add(sum, squares).await);
     let varying = varying.map(|((values, scale), squares)| (values, scale, squares / samples));
-    votes.extend(votes_at_scales(varying, columns));
+    let (further, formulas) = votes_at_scales(varying, columns);
+    votes.extend(further);
     voters.extend(add(sum, votes[covariates..].iter().copied().map(f64::from).collect()).await);
-    places_to_count(&voters, covariates, sites, thresholds).iter().map(|&it| votes[it]).collect()
+    let unpredicted = &voters[voters.len() - formulas.are_unpredicted.len()..];
+    let labels = formulas.labels_to_count(unpredicted, sites, sum).await;
+    let places = places_to_count(&voters, covariates, sites, thresholds).into_iter();
+    places.map(|it| votes[it]).chain(labels.into_iter().map(|it| formulas.vote(it))).collect()
 }
 
 /// Returns the places, among the votes of `null`, of the sets of only some sites that supply the offset
 /// of `chromosome`. Batches must count the carrying sites in each, since the totals of a scan without
-/// offsets could be subtracted. It takes three rounds.
+/// offsets could be subtracted. It takes four rounds, or more near a limit.
 ///
 /// It fails if the offset varies at just one or two sites, or if so few have nearly all of its variation
 /// and one of them has not consented to that. This site has if it `consents`.
@@ -178,15 +190,33 @@ pub(super) async fn offset_voters(
         return Err(NullFitError::OffsetNotShared);
     }
     let offset = columns.of_analysed(&columns.offsets[&chromosome].values);
-    let weight = rounded(squares_about_mean(&offset));
-    let share = Share::of(weight, add(sum, vec![weight]).await[0] - weight);
+    // No other site knows these offsets, so their digest is a secret.
+    let (weight, secret) = (rounded(squares_about_mean(&offset)), Digest::of_numbers(&offset));
+    let (share, rough_total) = compare_weights(&[weight], secret, sum).await[0];
     if vote(vec![[share; 2]], consents, sum).await != Ok(vec![true]) {
         return Err(NullFitError::OffsetDominated);
     }
-    let first = with_reference_levels(columns).len() + further_votes(null, columns).len();
+    let first = with_reference_levels(columns).len() + further_votes(null, columns).0.len();
     let is_partly_shared = |voters: &i64| (MIN_VOTERS.into()..totals[0]).contains(voters);
-    let places = (first..).zip(&totals[1..]).filter(|(_, voters)| is_partly_shared(voters));
-    Ok(places.map(|(place, _)| place).collect())
+    let material = MIN_MATERIAL_VARIANCE * rough_total / f64::from(null.samples);
+    let step = libm::log2(material).ceil().clamp(-VARIANCE_STEPS, VARIANCE_STEPS) + VARIANCE_STEPS;
+    let last = FIRST_VARIANCE_PLACE + step as usize;
+    let has_material_part = offset_variance(Some(chromosome), columns) > variance_limit(last);
+    let with_material_part = sum.sum_i64(vec![has_material_part.into()]).await;
+    let places = (first..).zip(&totals[1..]).chain([(last, &with_material_part[0])]);
+    Ok(places.filter(|(_, voters)| is_partly_shared(voters)).map(|(place, _)| place).collect())
+}
+
+/// Returns the power of two that a `place` stands for.
+fn variance_limit(place: usize) -> f64 {
+    libm::exp2((place - FIRST_VARIANCE_PLACE) as f64 - VARIANCE_STEPS)
+}
+
+/// Returns the variance of a chromosome's offset at this site.
+fn offset_variance(chromosome: Option<u8>, columns: &Columns) -> f64 {
+    let offset = chromosome.and_then(|it| columns.offsets.get(&it));
+    let values = offset.map_or(Vec::new(), |it| columns.of_analysed(&it.values));
+    squares_about_mean(&values) / values.len().max(1) as f64
 }
 
 /// Says whether this site's own columns leave some of a chromosome's offset, and whether it varies here.
@@ -218,11 +248,18 @@ pub(super) fn votes_for_partly_shared(null: &NullModel, columns: &Columns) -> Ve
         return Vec::new();
     }
     let mut votes = votes(columns, &with_reference_levels(columns));
-    if null.partly_shared.iter().any(|&place| place >= votes.len()) {
-        votes.extend(further_votes(null, columns));
-        votes.extend(offset_votes(null.offset.map(|it| it.chromosome), columns));
+    if null.partly_shared.iter().all(|&place| place < votes.len()) {
+        return null.partly_shared.iter().map(|&place| votes[place]).collect();
     }
-    null.partly_shared.iter().map(|&place| votes.get(place) == Some(&true)).collect()
+    let ((further, formulas), chromosome) =
+        (further_votes(null, columns), null.offset.map(|it| it.chromosome));
+    votes.extend(further.into_iter().chain(offset_votes(chromosome, columns)));
+    let vote = |&place: &usize| match place {
+        FIRST_FORMULA_PLACE.. => formulas.vote(place - FIRST_FORMULA_PLACE),
+        FIRST_VARIANCE_PLACE.. => offset_variance(chromosome, columns) > variance_limit(place),
+        _ => votes.get(place) == Some(&true),
+    };
+    null.partly_shared.iter().map(vote).collect()
 }
 
 /// Says whether this site is in each further set of sites that a total can be a sum over.
@@ -232,7 +269,8 @@ pub(super) fn votes_for_partly_shared(null: &NullModel, columns: &Columns) -> Ve
 /// the sites at which the column has only that value, which is either above its mean or below.
 ///
 /// A combination with a covariate is a sum over at least the sites at which the others do not predict it.
-fn further_votes(null: &NullModel, columns: &Columns) -> Vec<bool> {
+/// Those votes come last.
+fn further_votes(null: &NullModel, columns: &Columns) -> (Vec<bool>, Formulas) {
     let variance = match null.family {
         Family::Linear => null.loss / f64::from(null.samples),
         Family::Logistic => 0.0,
@@ -249,7 +287,7 @@ fn further_votes(null: &NullModel, columns: &Columns) -> Vec<bool> {
 fn votes_at_scales<'a>(
     varying: impl Iterator<Item = (&'a [f64], ColumnScale, f64)>,
     columns: &Columns,
-) -> Vec<bool> {
+) -> (Vec<bool>, Formulas) {
     let outcome = Covariate { name: String::new(), values: columns.outcome.clone() };
     let mut votes = votes(columns, &[Cow::Owned(outcome)]);
     let mut covariates = Vec::new();
@@ -263,28 +301,9 @@ fn votes_at_scales<'a>(
             votes.extend([squares > 0.0 || side > 0.0, squares > 0.0 || side < 0.0]);
         }
     }
-    votes.extend(are_unpredicted(&covariates, columns));
-    votes
-}
-
-/// Says for each of `covariates` whether the others, a constant and this site's own columns leave a material
-/// part of its variation here.
-fn are_unpredicted(covariates: &[&Covariate], columns: &Columns) -> Vec<bool> {
-    let (own, ones) = (OwnColumns::of(columns), vec![1.0; columns.analysed_count()]);
-    let mut left = Vec::from_iter(covariates.iter().map(|covariate| {
-        let values = columns.of_analysed(&covariate.values);
-        let (mean, squares) = (total(&values) / ones.len() as f64, squares_about_mean(&values));
-        let factor = if squares > 0.0 { squares.sqrt().recip() } else { 0.0 };
-        Vec::from_iter(values.iter().map(|value| (value - mean) * factor))
-    }));
-    own.unweighted().residualise_all(&mut left);
-    let (gram, count) = (PackedTriangle::gram(&left, &ones), covariates.len());
-    let ridged = PackedTriangle::from_fn(count, |i, j| gram[(i, j)] + RIDGE * f64::from(i == j));
-    let Some(root) = ridged.cholesky().map(|factor| factor.inverse()) else {
-        return vec![false; count];
-    };
-    let variance_inflation = |j| (j..count).map(|i| root[(i, j)].powi(2)).sum::<f64>();
-    (0..count).map(|j| variance_inflation(j) * MIN_MATERIAL_VARIANCE < 1.0).collect()
+    let formulas = Formulas::of(&covariates, columns);
+    votes.extend(&formulas.are_unpredicted);
+    (votes, formulas)
 }
 
 /// Says for each of the `candidates` whether this site's own columns leave some of it.

@@ -3,18 +3,27 @@
 //!
 //! A site's part in an allele frequency is its number of alleles of either kind. Its
 //! *information* on the effect is its weight in the trait, as in the share check, times the variance that
-//! its site covariates leave. All must be shared. So must the information within each privacy group that
-//! another scan could leave out, and what the conditioning variants leave of it.
+//! its site covariates leave. All must be shared. So must they within each privacy group that
+//! another scan could leave out, and so must what the conditioning variants leave of the information.
+//!
+//! In a Cox model a site weighs its number of events. At variants that a batch lacks, a binary trait is weighed
+//! among the others.
+//!
+//! A scan of everyone, less one of a stratum, is a scan of the rest. So their calls must be shared too. They are
+//! not read, but are taken to have the call rate of the stratum.
 //!
 //! Only the rounded weights depend on the trait, so no verdict turns on one person's value. [`comparison`]
 //! has the rounds.
 
 mod comparison;
 
-use cofit_core::shares::{Share, site_weight};
-use cofit_core::{Columns, Digest, SecureSum, VariantIndex};
+use std::sync::Arc;
+
+use cofit_core::shares::{MAX_BLUR, blurred, site_weight};
+use cofit_core::{Columns, Digest, Family, SecureSum, VariantIndex};
 
 pub(crate) use self::comparison::{Comparer, Term, vote};
+use crate::linalg::total;
 use crate::null::squares_about_mean;
 use crate::{BatchError, DosageCounts, PrivacyGroups};
 
@@ -31,6 +40,26 @@ pub struct ShareRule {
     samples: usize,
     /// The site's rounded weight among the people, and in the trait.
     weights: [f64; 2],
+    /// Its rounded weight among the people who are outside the scan's stratum.
+    outside_weight: f64,
+    batches: Option<Batches>,
+}
+
+/// Returns the number of the pattern of missing calls that a variant has at this site, if any.
+pub type PatternOf = Arc<dyn Fn(VariantIndex) -> Option<usize> + Send + Sync>;
+
+/// The weights at the variants that only some of a site's people have.
+#[derive(Clone)]
+struct Batches {
+    pattern_of: PatternOf,
+    /// For each pattern, what somebody with a call weighs in the trait, as a multiple of the site's average.
+    relative_weights: Vec<f64>,
+}
+
+/// Returns the rounded weight in the trait of the people with this `outcome`.
+fn trait_weight(columns: &Columns, outcome: &[f64]) -> f64 {
+    let sum = if columns.has_times() { total(outcome) } else { squares_about_mean(outcome) };
+    site_weight(outcome.len(), sum / outcome.len() as f64)
 }
 
 impl ShareRule {
@@ -43,52 +72,87 @@ impl ShareRule {
         groups: Option<PrivacyGroups>,
     ) -> Self {
         let outcome = columns.of_analysed(&columns.outcome);
-        let (samples, squares) = (outcome.len(), squares_about_mean(&outcome));
-        let weights = [1.0, squares / samples as f64].map(|each| site_weight(samples, each));
-        Self { consents, secret, groups, samples, weights }
+        let samples = outcome.len();
+        let weights = [site_weight(samples, 1.0), trait_weight(columns, &outcome)];
+        Self { consents, secret, groups, samples, weights, outside_weight: 0.0, batches: None }
     }
 
-    /// Adds the sites' weights, whose totals the admission has opened already. It takes one round, or two
-    /// if there are groups.
-    pub(crate) async fn pool(&self, sum: &mut impl SecureSum) -> Result<ShareTest<'_>, BatchError> {
-        let [people, in_trait] = self.weights;
-        let is_member = self.groups.iter().flat_map(|groups| &groups.is_member);
-        let in_groups = Vec::from_iter(is_member.map(|&is| if is { in_trait } else { 0.0 }));
-        let totals = sum.sum_f64([&self.weights[..], &in_groups].concat()).await;
-        let [all_people, whole_trait, ref of_groups @ ..] = totals[..] else {
-            return Err(BatchError::MalformedTotal);
-        };
-        let in_groups = in_groups.into_iter().zip(of_groups.iter().copied());
-        let in_groups = Vec::from_iter(in_groups.filter(|&(_, total)| total > 0.0));
-        let shares = in_groups.iter().map(|&(own, total)| [Share::of(own, total - own); 2]);
-        let are_shared = vote(shares.collect(), false, sum).await?;
+    /// Weighs a binary trait among those who have calls. Each of the `patterns` says whether a sample has any.
+    pub fn with_batches(
+        self,
+        columns: &Columns,
+        patterns: impl Iterator<Item = impl Fn(usize) -> bool>,
+        pattern_of: PatternOf,
+    ) -> Self {
+        let [_, in_trait] = self.weights;
+        let relative_weights = patterns.map(|is_called| {
+            let called =
+                (0..columns.analysed.len()).filter(|&it| columns.analysed[it] && is_called(it));
+            let outcome = Vec::from_iter(called.map(|it| columns.outcome[it]));
+            let part = (trait_weight(columns, &outcome) / in_trait).min(1.0);
+            part * self.samples as f64 / outcome.len().max(1) as f64
+        });
+        let batches = (columns.family == Family::Logistic)
+            .then(|| Batches { pattern_of, relative_weights: relative_weights.collect() });
+        Self { batches, ..self }
+    }
 
-        // A group that fails whatever the variant is left to the pair check, which holds any scan without
+    /// Also weighs this many `people`, whom a stratum or a filter leaves out at this site.
+    pub fn with_people_outside(self, people: usize) -> Self {
+        Self { outside_weight: site_weight(people, 1.0), ..self }
+    }
+
+    /// Finds upper bounds on the totals of the sites' weights, which only set the scale of each sum. It takes
+    /// one round, and a comparison if there are groups or people outside a stratum.
+    pub(crate) async fn pool(&self, sum: &mut impl SecureSum) -> Result<ShareTest<'_>, BatchError> {
+        let is_member = self.groups.iter().flat_map(|groups| &groups.is_member);
+        let sets = Vec::from_iter([&true].into_iter().chain(is_member).map(|&is| f64::from(is)));
+        let mine = self.weights.iter().flat_map(|weight| sets.iter().map(move |is| is * weight));
+        let mine = Vec::from_iter(mine.chain([self.outside_weight]));
+        let mut totals =
+            sum.sum_f64(mine.iter().map(|&it| blurred(it, MAX_BLUR, self.secret)).collect()).await;
+        totals.iter_mut().for_each(|total| *total /= 1.0 - MAX_BLUR);
+        if totals.len() != mine.len() {
+            return Err(BatchError::MalformedTotal);
+        }
+        let (part, last) =
+            (|at: usize| if mine[at] > 0.0 { mine[at] / totals[at] } else { 0.0 }, mine.len() - 1);
+        let compared =
+            (0..=last).filter(|&at| totals[at] > 0.0 && (at % sets.len() > 0 || at == last));
+        let terms = Vec::from_iter(compared.map(|row| Term { row, variant: 0, value: part(row) }));
+        let comparer = Comparer { consents: false, secret: self.secret, people: totals[0] };
+        let are_shared = comparer.are_shared(mine.len(), terms, sum).await?;
+
+        // A set that fails whatever the variant is left to the pair check, which holds any scan without
         // it. And a sum that is shared within every group is shared.
-        let tests_whole = are_shared.is_empty() || are_shared.contains(&false);
-        let sets = in_groups.into_iter().zip(are_shared).filter_map(|(it, is)| is.then_some(it));
-        let sets = sets.chain(tests_whole.then_some((in_trait, whole_trait)));
-        let factor = |(own, total): (f64, f64)| {
-            if own > 0.0 { own / total / self.samples as f64 } else { 0.0 }
-        };
-        Ok(ShareTest {
-            comparer: Comparer { consents: self.consents, secret: self.secret, people: all_people },
-            groups: self.groups.as_ref(),
-            by_people: factor((people, all_people)),
-            by_trait: [factor((in_trait, whole_trait))],
-            by_trait_in_groups: sets.map(factor).collect(),
-        })
+        let [by_people, by_trait] = [0, sets.len()].map(|whole| {
+            let groups = (whole + 1..whole + sets.len()).filter(|&at| totals[at] > 0.0);
+            let (mut tested, failed): (Vec<_>, Vec<_>) = groups.partition(|&at| are_shared[at]);
+            tested.extend((tested.is_empty() || !failed.is_empty()).then_some(whole));
+            let factor = |at| part(at) / self.samples.max(1) as f64;
+            Factors { whole: [factor(whole)], in_groups: tested.into_iter().map(factor).collect() }
+        });
+        let outside = (totals[last] > 0.0 && are_shared[last]).then(|| part(last));
+        let comparer = Comparer { consents: self.consents, ..comparer };
+        Ok(ShareTest { comparer, rule: self, by_people, by_trait, outside })
     }
 }
 
-/// A [`ShareRule`] with the factors that turn this site's sums of squares into its [`Term`]s.
+/// The factors that turn one of this site's sums into its [`Term`]s.
+struct Factors {
+    whole: [f64; 1],
+    /// These replace `whole` for a variant that can be fitted without a group.
+    in_groups: Vec<f64>,
+}
+
+/// A [`ShareRule`] whose weights have been compared with the other sites'.
 pub(crate) struct ShareTest<'a> {
     pub comparer: Comparer,
-    groups: Option<&'a PrivacyGroups>,
-    by_people: f64,
-    by_trait: [f64; 1],
-    /// These replace `by_trait` for a variant that can be fitted without a group.
-    by_trait_in_groups: Vec<f64>,
+    rule: &'a ShareRule,
+    by_people: Factors,
+    by_trait: Factors,
+    /// The site's part of the people outside the stratum, if those are weighed.
+    outside: Option<f64>,
 }
 
 impl ShareTest<'_> {
@@ -100,8 +164,12 @@ impl ShareTest<'_> {
     ) -> Result<Vec<bool>, BatchError> {
         let mut terms = Vec::new();
         for (row, &(variant, own)) in variants.iter().enumerate() {
-            terms.extend(Term::of_alleles(row, variant, &own, self.by_people));
+            let factors = self.factors(&self.by_people, variant);
+            terms.extend(factors.flat_map(|factor| Term::of_alleles(row, variant, &own, factor)));
             terms.extend(self.information(row, variant, own.variation.adjusted));
+            let samples = self.rule.samples;
+            let rate = if samples == 0 { 1.0 } else { f64::from(own.called) / samples as f64 };
+            terms.extend(self.outside.map(|part| Term { row, variant, value: part * rate }));
         }
         self.comparer.are_shared(variants.len(), terms, sum).await
     }
@@ -131,7 +199,7 @@ impl ShareTest<'_> {
                 own.variation.conditioned.into(),
                 MAX_SHARE_LEFT_OF_PROXY * f64::from(own.variation.adjusted),
             ];
-            pairs.push(sums.map(|sum| Term { row, variant, value: self.by_trait[0] * sum }));
+            pairs.push(sums.map(|sum| Term { row, variant, value: self.by_trait.whole[0] * sum }));
         }
         self.comparer.are_ascending(pairs, sum).await
     }
@@ -142,8 +210,18 @@ impl ShareTest<'_> {
         variant: VariantIndex,
         squares: f32,
     ) -> impl Iterator<Item = Term> {
-        let is_reducible = self.groups.is_some_and(|groups| (groups.is_reducible)(variant));
-        let factors = if is_reducible { &self.by_trait_in_groups[..] } else { &self.by_trait };
-        factors.iter().map(move |factor| Term { row, variant, value: factor * f64::from(squares) })
+        let batches = self.rule.batches.as_ref();
+        let weight = batches.and_then(|it| Some(it.relative_weights[(it.pattern_of)(variant)?]));
+        let squares = weight.unwrap_or(1.0) * f64::from(squares);
+        self.factors(&self.by_trait, variant).map(move |factor| Term {
+            row,
+            variant,
+            value: factor * squares,
+        })
+    }
+
+    fn factors(&self, all: &Factors, variant: VariantIndex) -> impl Iterator<Item = f64> {
+        let is_reducible = self.rule.groups.as_ref().is_some_and(|it| (it.is_reducible)(variant));
+        if is_reducible { &all.in_groups[..] } else { &all.whole }.iter().copied()
     }
 }

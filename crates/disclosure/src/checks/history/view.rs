@@ -26,6 +26,8 @@ pub(crate) struct View<'a> {
     pub(crate) needs_rebuild: bool,
     /// Whether a rebuild has settled which sets of earlier releases are [pinned](Edit::Pinned).
     pub(crate) has_reread_sets: bool,
+    /// The secret by which this site blurs its weights.
+    pub(crate) blur_secret: Digest,
     /// The number of the last freeze's record in which a site's genotypes changed, or zero.
     pub(crate) genotypes_since: u64,
 }
@@ -122,6 +124,7 @@ impl<'a> View<'a> {
             withdrawals_in_ledger: false,
             needs_rebuild: false,
             has_reread_sets: false,
+            blur_secret: Digest::of("cofit blur of weights", &history.secret),
             genotypes_since: 0,
         };
         let mut genotypes = BTreeMap::new();

@@ -10,7 +10,6 @@ use cofit_core::{Coding, DisclosureThresholds, Genotype, SecureSum, VariantIndex
 
 use super::calls::{self, GenotypeColumn};
 use super::context::{BatchContext, BatchError, tasks};
-use crate::null::MIN_VOTERS;
 use crate::{DosageCounts, Partials, SampleGroup, VariantPart, Work, Workers};
 
 /// This site's counts of the parts that a scan reveals, for each variant of a batch.
@@ -72,10 +71,9 @@ async fn keep_widely_carried<const N: usize>(
     variants: &mut Vec<Divided<N>>,
 ) -> Result<(), BatchError> {
     let (model, mut mine) = (context.model, Vec::new());
-    let differing = &model.part_rules.differing_sets;
     for (column, parts) in variants.iter() {
         for part in parts {
-            let sets = model.counted_sets(column.variant).chain(differing.iter().copied());
+            let sets = model.counted_sets(column.variant);
             mine.extend(sets.map(|is_member| is_member && part.counted_carriers > 0));
         }
     }
@@ -85,9 +83,6 @@ async fn keep_widely_carried<const N: usize>(
         let mut passes = true;
         for _ in 0..N {
             passes &= model.has_enough_sites(column.variant, &mut next_count);
-            for _ in differing {
-                passes &= !(1.0..MIN_VOTERS.into()).contains(&next_count());
-            }
         }
         passes
     });

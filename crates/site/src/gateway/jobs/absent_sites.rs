@@ -172,7 +172,12 @@ pub(super) fn share_rule(
 ) -> Option<ShareRule> {
     let secret = site.identity().keyed_digest("cofit blur of a variant's shares", &[]);
     let groups = privacy_groups(site, scan, |_| true);
-    applies(site).then(|| ShareRule::new(columns, consents, secret, groups))
+    let analysis = &scan.request.analysis;
+    let selects_people = analysis.stratum.is_some() || !analysis.filters.is_empty();
+    let outside =
+        if selects_people { columns.analysed.len() - columns.analysed_count() } else { 0 };
+    applies(site)
+        .then(|| ShareRule::new(columns, consents, secret, groups).with_people_outside(outside))
 }
 
 /// Returns whether this site allows results of a plan that are nearly its own. A standing consent counts only

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cofit_core::defence::Defence;
 use cofit_core::format::Stored;
-use cofit_core::{CHUNK_VARIANTS, Digest, SecureSum, SiteSet, in_lockstep};
+use cofit_core::{Digest, SecureSum, SiteSet, in_lockstep};
 use cofit_disclosure::checks::{
     self, Cause, CheckVerdict, History, Hold, ScanDefinition, Submission,
 };
@@ -62,12 +62,8 @@ pub(super) async fn decide(
         [alone] => alone.earlier_plans.read_data(site, manifest, alone.scan, &alone.sites).await?.0,
         _ => SiteData::read(site, manifest)?,
     };
-    let is_tested = |chunk: &u32| {
-        let variants = chunk * CHUNK_VARIANTS..(chunk + 1) * CHUNK_VARIANTS;
-        scans.iter().any(|scan| scan.request.variants.overlaps(&variants))
-    };
-    let tested = (0..data.manifest.chunks().len() as u32).filter(is_tested);
-    data.missing_calls = Some(missing_calls::find(site, &data.manifest, tested).await?);
+    let tested = Vec::from_iter(scans.iter().map(|scan| &scan.request.variants));
+    data.missing_calls = Some(missing_calls::find(site, &data.manifest, &tested).await?);
 
     let is_used = |name: &String| {
         scans.iter().any(|scan| registered::is_covariate_of(&scan.request.analysis, name))

@@ -31,7 +31,7 @@ pub(super) struct SiteData {
     dosages: BTreeMap<VariantIndex, Vec<f64>>,
     /// The principal components of all who have not withdrawn, if they have been fetched.
     site_pcs: Option<SitePcs>,
-    pub missing_calls: Option<MissingCalls>,
+    pub missing_calls: Option<Arc<MissingCalls>>,
 }
 
 impl SiteData {
@@ -298,7 +298,7 @@ impl ColumnSource for SiteData {
     }
 
     fn missing_calls(&self) -> Option<&MissingCalls> {
-        self.missing_calls.as_ref()
+        self.missing_calls.as_deref()
     }
 
     fn registered(&self, name: &str, role: Role) -> Result<Vec<f64>, String> {

@@ -157,7 +157,12 @@ async fn take(
         return Err("the request misstates where the autosomes are in its list".into());
     }
     if site.charter().rules.policy.has_checks() {
-        super::missing_calls::find(site, &manifest, 0..manifest.chunks().len() as u32).await?;
+        super::missing_calls::find(
+            site,
+            &manifest,
+            &[&cofit_protocol::Selection::all(manifest.variants)],
+        )
+        .await?;
     }
     let sample_count = manifest.samples.len() as u32;
     let counts = |VariantSummary { present, carriers, missing }| VariantCounts {

@@ -1,11 +1,13 @@
-//! Has the workers find the site's patterns of missing calls, which every admission needs.
+//! Has the workers find the site's patterns of missing calls, which admissions and batches need.
 //!
-//! A freeze finds them and saves them. If that file is lost, admissions read the chunks that they test.
+//! A freeze finds them and saves them. If that file is lost, jobs read the chunks that their scans test.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use cofit_core::Digest;
+use cofit_core::{CHUNK_VARIANTS, Digest};
 use cofit_disclosure::MissingCalls;
+use cofit_protocol::Selection;
 
 use super::site_job::unreadable;
 use super::{DeclineReason, GatewayState};
@@ -16,24 +18,35 @@ use crate::gateway::worker_pool::SiteManifest;
 const MAX_CHUNKS_AT_ONCE: usize = 256;
 
 /// The digest of the genotypes, the chunks that have been read, and what was found in them.
-type Saved = (Digest, BTreeSet<u32>, MissingCalls);
+type Saved = (Digest, BTreeSet<u32>, Arc<MissingCalls>);
 
-/// Returns the patterns of at least these `chunks`. This blocks the thread.
+/// The last patterns that were used. All jobs share them, since they can be large.
+#[derive(Default)]
+pub(in crate::gateway) struct PatternCache(parking_lot::Mutex<Arc<Saved>>);
+
+/// Returns the patterns of at least these `variants`. This blocks the thread.
 pub(super) async fn find(
     site: &GatewayState,
     manifest: &SiteManifest,
-    chunks: impl Iterator<Item = u32>,
-) -> Result<MissingCalls, DeclineReason> {
-    let path = site.settings.state_dir.join("missing-calls");
-    let saved = cache_file::read::<Saved>(&path).filter(|it| it.0 == manifest.digest);
-    let (_, mut read, mut found) = saved.unwrap_or_default();
-    if read.len() == manifest.chunks().len() {
-        return Ok(found);
+    variants: &[&Selection],
+) -> Result<Arc<MissingCalls>, DeclineReason> {
+    let (path, cache) = (site.settings.state_dir.join("missing-calls"), &site.missing_calls.0);
+    let mut known = cache.lock().clone();
+    if known.0 != manifest.digest {
+        known = cache_file::read::<Saved>(&path)
+            .filter(|it| it.0 == manifest.digest)
+            .unwrap_or_default()
+            .into();
+        *cache.lock() = known.clone();
     }
-    let unread = Vec::from_iter(chunks.filter(|&it| read.insert(it)).map(|it| manifest.chunk(it)));
+    let unread = Vec::from_iter(manifest.chunks().iter().copied().filter(|chunk| {
+        let range = chunk.number * CHUNK_VARIANTS..(chunk.number + 1) * CHUNK_VARIANTS;
+        !known.1.contains(&chunk.number) && variants.iter().any(|it| it.overlaps(&range))
+    }));
     if unread.is_empty() {
-        return Ok(found);
+        return Ok(known.2.clone());
     }
+    let mut found = MissingCalls::clone(&known.2);
     let _computation = site.computing.begin();
     for chunks in unread.chunks(MAX_CHUNKS_AT_ONCE) {
         tokio::select! {
@@ -44,8 +57,12 @@ pub(super) async fn find(
             }
         }
     }
-    if let Err(error) = cache_file::write(&path, &(manifest.digest, read, &found)) {
+    found.sort();
+    let read = known.1.iter().copied().chain(unread.iter().map(|it| it.number)).collect();
+    let saved: Arc<Saved> = Arc::new((manifest.digest, read, found.into()));
+    *cache.lock() = saved.clone();
+    if let Err(error) = cache_file::write(&path, &saved) {
         tracing::warn!("cannot save {}: {error}", path.display());
     }
-    Ok(found)
+    Ok(saved.2.clone())
 }

@@ -19,7 +19,7 @@ mod freeze;
 mod heterogeneity;
 mod history;
 mod lost_values;
-mod missing_calls;
+pub(super) mod missing_calls;
 mod model;
 mod near_duplicates;
 mod notices;

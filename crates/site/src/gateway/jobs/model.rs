@@ -39,6 +39,11 @@ pub(super) async fn build(
         true => diploid_people(site, &manifest, x).await?,
         false => Vec::new(),
     };
+    let missing =
+        match absent_sites::applies(site) && plan.admitted.null_model.case_count().is_some() {
+            true => super::missing_calls::find(site, &manifest, &[&variants]).await?,
+            false => Arc::default(),
+        };
     let _one_at_a_time;
     let mut columns;
     // Lost polygenic offsets take long to fit again, and other scans must not wait for that.
@@ -79,12 +84,17 @@ pub(super) async fn build(
         differing_sets: absent_sites::differing_sets(site, plan),
         rounding_key: site.identity().keyed_digest("cofit rounding of cases' alleles", &[]),
     };
+    let share_rule = absent_sites::share_rule(site, &plan.scan, &columns, consents).map(|rule| {
+        let (patterns, all) =
+            (missing.patterns().map(|it| |sample| it.is_called(sample)), missing.clone());
+        rule.with_batches(&columns, patterns, Arc::new(move |variant| all.pattern_of(variant)))
+    });
     let model = SiteModel::with_ancestry(null, &columns, ancestry)
         .with_options(ScanOptions { coding, case_frequencies, diploid }, part_rules)
         .with_cox(cox)
         .with_dither_key(dither_key)
         .with_conditioning(&columns, plan.scan.request.analysis.conditioning.len())
-        .with_share_rule(absent_sites::share_rule(site, &plan.scan, &columns, consents))
+        .with_share_rule(share_rule)
         .with_privacy_groups(counted_groups(site, plan));
 
     let mut parts = Vec::from_iter(

@@ -1,0 +1,99 @@
+//! Finds the covariates that a site computes from others, and the sites that share a formula.
+//!
+//! If some sites have `derived = 2 * age`, a variant's total with `derived - 2 * age` is a sum over the other
+//! sites alone. Three of those must carry the variant. The sites at which nothing predicts `derived` are among
+//! them whatever the formula, so they are counted if there are three.
+//!
+//! Otherwise each formula has its own set. A site never shows its coefficients, but only adds one to the count
+//! of their *label*, which is a short hash of their rounded values.
+
+use cofit_core::{Columns, Covariate, Digest, SecureSum};
+
+use super::combinations::squares_about_mean;
+use super::own_columns::OwnColumns;
+use super::sharing::{MIN_MATERIAL_VARIANCE, MIN_VOTERS};
+use crate::linalg::{PackedTriangle, total};
+
+/// Is added to the diagonal of a matrix of correlations, so that it has an inverse.
+const RIDGE: f64 = 1e-10;
+/// Coefficients are rounded to powers of each of these. The first joins formulas whose results were rounded, and
+/// the second parts exact ones that are close.
+const GRID_RATIOS: [f64; 2] = [1.13, 1.0013];
+/// The number of labels on each grid. Two formulas have the same one by chance once in so many times.
+const LABELS_PER_GRID: usize = 256;
+const LABELS_PER_COVARIATE: usize = GRID_RATIOS.len() * LABELS_PER_GRID;
+
+/// What this site's other columns say about each of some covariates.
+pub(super) struct Formulas {
+    /// Whether the others, a constant and the site's own columns leave a material part of each one's variation.
+    pub(super) are_unpredicted: Vec<bool>,
+    /// The labels of the site's formulas, numbered through all covariates.
+    labels: Vec<usize>,
+}
+
+impl Formulas {
+    pub(super) fn of(covariates: &[&Covariate], columns: &Columns) -> Self {
+        let (own, ones) = (OwnColumns::of(columns), vec![1.0; columns.analysed_count()]);
+        let standardise = |covariate: &&Covariate| {
+            let values = columns.of_analysed(&covariate.values);
+            let (mean, squares) = (total(&values) / ones.len() as f64, squares_about_mean(&values));
+            let factor = if squares > 0.0 { squares.sqrt().recip() } else { 0.0 };
+            (Vec::from_iter(values.iter().map(|value| (value - mean) * factor)), factor)
+        };
+        let (mut left, factors): (Vec<_>, Vec<_>) = covariates.iter().map(standardise).unzip();
+        own.unweighted().residualise_all(&mut left);
+        let (gram, count) = (PackedTriangle::gram(&left, &ones), covariates.len());
+        let ridged =
+            PackedTriangle::from_fn(count, |i, j| gram[(i, j)] + RIDGE * f64::from(i == j));
+        let mut found = Self { are_unpredicted: vec![false; count], labels: Vec::new() };
+        let Some(root) = ridged.cholesky().map(|factor| factor.inverse()) else { return found };
+        let inverse = |j: usize, k: usize| {
+            (j.max(k)..count).map(|i| root[(i, j)] * root[(i, k)]).sum::<f64>()
+        };
+        for j in 0..count {
+            let variance_inflation = inverse(j, j);
+            found.are_unpredicted[j] = variance_inflation * MIN_MATERIAL_VARIANCE < 1.0;
+            let others = (0..count).filter(|&k| k != j && !found.are_unpredicted[j]);
+            let terms = others.map(|k| (k, inverse(j, k) / variance_inflation));
+            let terms = terms.filter(|it| it.1.powi(2) > MIN_MATERIAL_VARIANCE);
+            let terms = Vec::from_iter(terms.map(|(k, it)| (k, it * factors[k] / factors[j])));
+            let grids = (0..GRID_RATIOS.len()).filter(|_| !terms.is_empty());
+            found.labels.extend(grids.map(|grid| j * LABELS_PER_COVARIATE + label(&terms, grid)));
+        }
+        found
+    }
+
+    /// Returns whether this site is in the set of a `label`, which it is unless it has that formula.
+    pub(super) fn vote(&self, label: usize) -> bool {
+        !self.labels.contains(&label)
+    }
+
+    /// Returns the labels in whose sets a variant's carrying sites must be counted, in at most one round. Of
+    /// these many `sites`, each covariate is `unpredicted` at so many.
+    pub(super) async fn labels_to_count(
+        &self,
+        unpredicted: &[f64],
+        sites: f64,
+        sum: &mut impl SecureSum,
+    ) -> Vec<usize> {
+        let computed = (0..unpredicted.len()).filter(|&j| unpredicted[j] < MIN_VOTERS.into());
+        let labels = Vec::from_iter(
+            computed.flat_map(|j| j * LABELS_PER_COVARIATE..(j + 1) * LABELS_PER_COVARIATE),
+        );
+        if labels.is_empty() {
+            return labels;
+        }
+        let totals =
+            sum.sum_i64(labels.iter().map(|&it| i64::from(!self.vote(it))).collect()).await;
+        let is_counted =
+            |&(_, users): &(usize, i64)| users > 0 && sites - users as f64 >= MIN_VOTERS.into();
+        labels.into_iter().zip(totals).filter(is_counted).map(|it| it.0).collect()
+    }
+}
+
+/// Returns the label of a formula on one `grid`. Its `terms` are places of covariates, with their coefficients.
+fn label(terms: &[(usize, f64)], grid: usize) -> usize {
+    let power = |x: f64| (libm::log(x.abs()) / libm::log(GRID_RATIOS[grid])).round() as i64;
+    let rounded = Vec::from_iter(terms.iter().map(|&(place, x)| (place, x > 0.0, power(x))));
+    grid * LABELS_PER_GRID + usize::from(Digest::of("cofit formula", &rounded).0[0])
+}
