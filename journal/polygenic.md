@@ -34,7 +34,7 @@ A scan without offsets less one with them is each variant's sum with the offset.
 
 - Offsets are limited to 7.5 median deviations, at sites of 400 people or more. In the test, one person with every trait-raising allele otherwise supplies over a quarter of their site's squares.
 - Three sites must have offsets, and carry each variant, as with `--offsets`. Weights of zero are usual for a trait that is not heritable, so such a scan runs without offsets and says so.
-- The analyst states where chromosomes end, and a gateway has no list to check that against. Each site holds all scans of a list to the first one's ends.
+- The analyst states where chromosomes end, and [the sites compare that with the list](bugs/one-partys-word.md).
 - The scan must be genome-wide, so the source scan opens no variant that admission has not recorded.
 
 ## Cost
@@ -62,7 +62,6 @@ A wrong guess: the thinned variants were first those that every privacy group ma
   If one site changes many genotypes, the difference is mostly that site's sum.
 - The share of one site in the offsets is not limited. A large site's own ridge has more variance than a small one's.
 - Two models that differ a little have offsets that differ a little, at all sites. That difference is a combination of dosages, and nothing checks it for outliers.
-- A dishonest analyst's first scan can fix wrong chromosome ends, until the sites delete them.
 
 ## A test that failed by chance
 

@@ -78,7 +78,6 @@ That leaves 0.5 to 0.8 s more with one variant and an earlier one nearby, and no
 - [What the review left open](review-of-signals.md#leaks).
 - A missing dosage is compared at an estimate of its mean fill. The count does not allow for site covariates or each sex, and skips variants of an earlier variant list.
 - [A conditioned row can be nearly one site's own](bugs/conditioned-row-is-one-sites.md), and the search makes many such rows.
-- A refusal's text is not signed, so a dishonest coordinator could choose a substitute. The command names every substitute.
 - No test covers the retry of a failed step, an earlier variant in an unreadable chunk, or the refusals of an incomplete scan, a reduced one and an earlier freeze.
 - A lead whose carriers are all cases or all controls is conditioned on by leaving them out. The command says only that the people differ.
 - The steps of an approved scan can each be held again. `Study.loci` takes its scans one after another, and there is no `cofit study loci`.

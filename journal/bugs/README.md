@@ -21,6 +21,7 @@ They also list some that have no page.
 - [A frozen coordinator blocks the others of an embedded ledger](frozen-coordinator-blocks-others.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
 - [A copied file blocks freezes at a site whose earlier store lacks another](new-date-blocks-freezes.md)
+- [One party's word was taken in three places](one-partys-word.md)
 - [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)
 - [A scan can fail as "cannot be fitted accurately" if a site's only case has a code for missing values](only-case-has-a-code.md)
 - [Two strata could differ by one carrier among cases, or by one site's term of heterogeneity](options-in-overlapping-strata.md)
@@ -721,6 +722,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A study's dry run admits rows that are then held](study-dry-run-misses-holds.md)
 - [An analyst remembers no position for a printed id](submit-keeps-no-position.md)
 - [A submission of several traits stopped halfway and named no scan](submit-stops-halfway.md)
+- [A coordinator could leave a lead untested for heterogeneity](substituted-lead.md)
 - [`synth --store` replaces a real store](synth-replaces-store.md)
 - [A test gave a freeze only four attempts](test-counted-freeze-attempts.md)
 - [A test damaged a chunk that its scan needed](test-damaged-chunk-by-chance.md)

@@ -23,7 +23,9 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::reader::{UNSIGNED_HETEROGENEITY, note_mixture, verify_heterogeneity};
+use crate::reader::{
+    OTHER_LEADS, UNSIGNED_HETEROGENEITY, leads_of, note_mixture, verify_heterogeneity,
+};
 use crate::{Analyst, BatchSpool, CoordinatorApi, Error, ScanReader};
 
 /// The number of batches that are decoded at a time, which bounds the memory for their rows.
@@ -214,7 +216,7 @@ impl Evidence {
         if request.analysis.options.info {
             results.keep_info();
         }
-        let mut pins = ScanPins::default();
+        let (mut pins, mut tested_leads) = (ScanPins::default(), None);
         let verify =
             |bytes: &ByteBuf| Certified::<Batch>::from_bytes(bytes)?.verify_outline(charter);
         let place_of =
@@ -231,6 +233,7 @@ impl Evidence {
                 let record = record.ok_or(EvidenceError::Inconsistent(UNSIGNED_HETEROGENEITY))?;
                 let leads = Vec::from_iter(record.leads.iter().map(place_of));
                 results.set_lead_columns(&leads, record.cells());
+                tested_leads = Some(leads);
             }
             let batches: Result<Vec<_>, _> = step.par_iter().map(verify).collect();
             for BatchOutline { plan, sites, header, inputs, mut rows, extra_cells, may_repeat } in
@@ -263,6 +266,11 @@ impl Evidence {
                 let are_new = results.insert_all(site_set, &rows, &extra_cells).is_ok();
                 require(are_new, "a row is repeated, or is of a variant that it does not list")?;
             }
+        }
+        if let Some(leads) =
+            tested_leads.filter(|_| results.published() == request.variants.count())
+        {
+            require(leads == leads_of(&results), OTHER_LEADS)?;
         }
         note_mixture(&pins, &mut results);
         (0..results.list.len()).for_each(|variant| results.mark_refused(variant));

@@ -104,6 +104,8 @@ pub struct ScanReader {
     after: u64,
     /// The certified tests of heterogeneity, once they have been read.
     pub(crate) heterogeneity: Option<Vec<u8>>,
+    /// The variants that those have tested.
+    tested_leads: Option<Vec<cofit_core::VariantIndex>>,
 }
 
 /// [`Results::new`] or [`Results::paged`].
@@ -285,6 +287,7 @@ impl ScanReader {
             planned: 0,
             after: 0,
             heterogeneity: None,
+            tested_leads: None,
         };
         reader.read_plans(source, &mut results).await?;
         Ok((reader, results))
@@ -399,7 +402,8 @@ impl ScanReader {
     ///
     /// # Errors
     ///
-    /// Returns [`Error::Untrusted`] if the scan is reported as complete but lacks rows.
+    /// Returns [`Error::Untrusted`] if the scan is reported as complete but lacks rows, or if it was tested for
+    /// heterogeneity at other variants than its leads.
     pub fn conclude(&self, results: &mut Results) -> Result<(), Error> {
         let request = &self.snapshot.request.body;
         self.add_notices(results);
@@ -411,6 +415,11 @@ impl ScanReader {
                 if !request.dry_run && results.published() != request.variants.count() =>
             {
                 return Err(untrusted("it calls a scan complete that lacks rows"));
+            }
+            ScanState::Complete
+                if self.tested_leads.as_ref().is_some_and(|it| *it != leads_of(results)) =>
+            {
+                return Err(untrusted(OTHER_LEADS));
             }
             _ => {}
         }
@@ -473,7 +482,7 @@ impl ScanReader {
             let record = verify_heterogeneity(&bytes, self.request(), source.charter());
             let record = record.ok_or_else(|| untrusted(UNSIGNED_HETEROGENEITY))?;
             results.set_lead_columns(&record.leads, record.cells());
-            self.heterogeneity = Some(bytes);
+            (self.heterogeneity, self.tested_leads) = (Some(bytes), Some(record.leads));
         }
         Ok(())
     }
@@ -481,6 +490,15 @@ impl ScanReader {
 
 pub(crate) const UNSIGNED_HETEROGENEITY: &str =
     "its tests of heterogeneity are not those that the sites signed for this scan";
+
+pub(crate) const OTHER_LEADS: &str =
+    "its tests of heterogeneity are not at the leads of its loci; submit the scan again";
+
+/// Returns the variants that must have been tested for heterogeneity, given all of a scan's rows.
+pub(crate) fn leads_of(results: &Results) -> Vec<cofit_core::VariantIndex> {
+    let loci = cofit_report::summary::loci(results, cofit_genotypes::GENOME_WIDE_LOG10P);
+    cofit_protocol::OfferedLeads::choose(&loci)
+}
 
 /// Returns the tests of heterogeneity in `bytes`, if all the sites of `request` signed them for it.
 pub(crate) fn verify_heterogeneity(

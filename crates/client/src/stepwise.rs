@@ -3,13 +3,14 @@
 
 use cofit_core::{NamedVariant, VariantIndex};
 use cofit_genotypes::VariantList;
+use cofit_protocol::history::{HistoryUpdate, Ruling};
 use cofit_protocol::{
     Certified, OnSiteLoss, Plan, ScanId, ScanLabels, ScanRequest, Selection, Signed, SourceInputs,
     keys, near_duplicate,
 };
 use cofit_report::signals::{Conditioning, Region};
 
-use crate::reader::document;
+use crate::reader::{document, snapshot};
 use crate::{CoordinatorApi, Error};
 
 /// Returns the request of the complete scan `source`, labelled so that the sites run it and its
@@ -90,6 +91,29 @@ pub fn conditional_request(
     });
     let (nonce, on_site_loss) = (crate::fresh_nonce(), OnSiteLoss::Refuse);
     ScanRequest { nonce, analysis, variants, on_site_loss, ..source.clone() }
+}
+
+/// Returns whether `reason` names a substitute, and the sites have signed it as their refusal of scan `id`. A
+/// coordinator could otherwise choose the variants on which a search conditions.
+///
+/// # Errors
+///
+/// Fails if the record that `reason` names cannot be fetched or verified.
+pub async fn has_signed_substitute(
+    coordinator: &mut impl CoordinatorApi,
+    id: &ScanId,
+    reason: &str,
+) -> Result<bool, Error> {
+    let Some((words, update)) = near_duplicate::split_record(reason) else { return Ok(false) };
+    let bytes = document(coordinator, keys::history_update(&update)).await?;
+    let update =
+        Certified::<HistoryUpdate>::from_bytes(&bytes)?.verify_published(coordinator.charter())?;
+    let request = snapshot(coordinator, id).await?.request;
+    let decision =
+        request.body.sites.is_subset(&update.sites).then(|| update.into_decision(request.digest()));
+    Ok(decision
+        .flatten()
+        .is_some_and(|it| matches!(it.ruling, Ruling::Refused(signed) if signed == words)))
 }
 
 /// Tells `region` that the scan on `given` was refused. Returns whether an earlier conditioning variant

@@ -2,7 +2,7 @@
 
 use cofit_core::format::Stored;
 use cofit_core::{Digest, ExtraCells, ExtraColumn, Outcome, SiteSet, Tagged, VariantIndex};
-use cofit_genotypes::{GENOME_WIDE_LOG10P, OfferedExcerpt, VariantQuery};
+use cofit_genotypes::{GENOME_WIDE_LOG10P, Locus, OfferedExcerpt, VariantQuery};
 use cofit_regression::{HeterogeneityTest, MIN_HETEROGENEITY_SITES, PublishedEffect};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -53,7 +53,7 @@ impl ScanRequest {
 }
 
 /// The leads of a scan's loci, with what a site needs to check them. A gateway has neither the
-/// variants' positions nor, after a restart, the rows.
+/// variants' positions nor, after a restart, the rows. So only a reader can tell that none is missing.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct OfferedLeads {
     /// Each lead in genome order, with the certified batch that has its row.
@@ -65,6 +65,13 @@ pub struct OfferedLeads {
 impl OfferedLeads {
     /// The most leads that are tested in one scan. Their batches take about 10 MB.
     pub const MAX_COUNT: usize = 1000;
+
+    /// Returns the leads to test in genome order, given a scan's `loci` with the strongest first.
+    pub fn choose(loci: &[Locus]) -> Vec<VariantIndex> {
+        let mut leads = Vec::from_iter(loci.iter().take(Self::MAX_COUNT).map(|it| it.lead));
+        leads.sort_unstable();
+        leads
+    }
 
     /// Returns each lead with its effect, if all are significant in rows of `plan`, and no two are of
     /// one locus in the variant list that has these `identities`.

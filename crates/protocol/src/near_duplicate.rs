@@ -1,9 +1,10 @@
 //! The refusal of a conditioning variant that is nearly identical to an earlier one, or to a combination.
 
-use cofit_core::{NamedVariant, VariantIndex};
+use cofit_core::{Digest, NamedVariant, VariantIndex};
 
 const BEFORE_NUMBERS: &str = "; condition on that one instead (they are numbers ";
 const AFTER_NUMBERS: &str = " of the variant list)";
+const BEFORE_RECORD: &str = ". The sites signed this in record ";
 
 /// Returns the reason for which the sites refuse to condition on `variant`.
 pub fn refusal(variant: &NamedVariant, earlier: &NamedVariant) -> String {
@@ -30,4 +31,18 @@ pub fn variants_in(reason: &str) -> Option<(VariantIndex, VariantIndex)> {
     let numbers = reason.rsplit_once(BEFORE_NUMBERS)?.1.split_once(AFTER_NUMBERS)?.0;
     let (variant, earlier) = numbers.split_once(" and ")?;
     Some((variant.parse().ok()?, earlier.parse().ok()?))
+}
+
+/// Adds the digest of the `update` of the history that has `reason`, if that names a substitute.
+pub fn with_record(reason: &str, update: Digest) -> String {
+    match variants_in(reason) {
+        Some(_) => format!("{reason}{BEFORE_RECORD}{update}"),
+        None => reason.into(),
+    }
+}
+
+/// Splits the result of [`with_record`] into the sites' own words and the digest.
+pub fn split_record(reason: &str) -> Option<(&str, Digest)> {
+    let (words, update) = reason.rsplit_once(BEFORE_RECORD)?;
+    Some((words, update.parse().ok()?))
 }

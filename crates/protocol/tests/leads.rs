@@ -60,10 +60,3 @@ fn an_effect_must_be_one_that_the_sites_signed_for_this_plan() {
     assert!(!is_accepted(&[0], Digest::default(), SITE));
     assert!(!is_accepted(&[0], PLAN, [3; 32]));
 }
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "a weaker variant stands for its locus")]
-fn a_coordinator_cannot_replace_a_lead() {
-    assert!(!is_accepted(&[1, 2], PLAN, SITE), "a weaker variant stands for its locus");
-}

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use cofit_core::{Digest, VariantIndex};
-use cofit_genotypes::{AlleleKind, VariantList, VariantNames};
+use cofit_genotypes::{AlleleKind, ChromosomeKey, VariantList, VariantNames, chromosome_key};
 use serde::{Deserialize, Serialize};
 
 /// A question about a variant list.
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub enum ListQuery {
     /// Asks for one bit for each variant, which is set for an A/T or C/G SNP.
     Palindromes,
-    /// Asks for the range of variants of each chromosome.
+    /// Asks for the range of variants of each chromosome that can have offsets.
     Chromosomes,
     /// Asks for a map from each of these names that the list has to its variant's index.
     Find(Vec<String>),
@@ -23,9 +23,17 @@ impl ListQuery {
         let encoded = match self {
             _ if list.digest() != digest => return None,
             Self::Palindromes => postcard::to_stdvec(&palindromes(list)),
-            Self::Chromosomes => {
-                postcard::to_stdvec(&Vec::from_iter(list.chromosomes().into_iter().map(|it| it.1)))
-            }
+            Self::Chromosomes => postcard::to_stdvec(&Vec::from_iter(
+                list.chromosomes()
+                    .into_iter()
+                    .filter(|it| {
+                        matches!(
+                            chromosome_key(&it.0),
+                            ChromosomeKey::Autosome(1..=22) | ChromosomeKey::X
+                        )
+                    })
+                    .map(|it| it.1),
+            )),
             Self::Find(names) => postcard::to_stdvec(&find(list, names)),
         };
         Some(encoded.expect("our own types serialise"))

@@ -7,12 +7,13 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use cofit_client::stepwise::{
-    conditional_request, note_refusal, pinned_request, scan_name, variant_name,
+    conditional_request, has_signed_substitute, note_refusal, pinned_request, scan_name,
+    variant_name,
 };
 use cofit_client::{Analyst, snapshot};
 use cofit_core::{Coding, Digest, Policy};
 use cofit_protocol::analyst::{ScanState, Snapshot};
-use cofit_protocol::{ScanId, ScanLabels, ScanRequest, SourceInputs, near_duplicate};
+use cofit_protocol::{ScanId, ScanLabels, ScanRequest, SourceInputs};
 use cofit_report::Results;
 use cofit_report::signals::{Conditioning, Region, Signal, regions};
 
@@ -116,7 +117,7 @@ impl Search<'_> {
         for ((step, request), id) in steps.into_iter().zip(&requests).zip(&ids) {
             let status = follow_printing(analyst, id, false).await?;
             let (locus, reason) = (step.region + 1, status.reason.unwrap_or_default());
-            let is_final = near_duplicate::variants_in(&reason).is_some();
+            let is_final = has_signed_substitute(analyst, id, &reason).await?;
             match status.state {
                 ScanState::Complete => self.read(analyst, step, request, id).await?,
                 ScanState::Refused | ScanState::Failed
@@ -125,7 +126,11 @@ impl Search<'_> {
                     again.push(Step { attempt: step.attempt + 1, ..step });
                 }
                 ScanState::Refused => {
-                    if !note_refusal(&mut self.regions[step.region], step.given, &reason) {
+                    if !note_refusal(
+                        &mut self.regions[step.region],
+                        step.given,
+                        if is_final { &reason } else { "" },
+                    ) {
                         self.notices
                             .insert(format!("scan {id} of locus {locus} was refused: {reason}"));
                     }

@@ -369,7 +369,9 @@ fn effect(scan: &RegisteredScan, ruling: &Ruling, update: Digest) -> Option<Deci
         Ruling::Deferred => return None,
         Ruling::Admitted(_) => Decided::Admitted(update),
         Ruling::ApprovalLapsed => Decided::ApprovalLapsed,
-        Ruling::Refused(reason) => ended(ScanState::Refused, reason),
+        Ruling::Refused(reason) => {
+            ended(ScanState::Refused, &cofit_protocol::near_duplicate::with_record(reason, update))
+        }
         Ruling::Failed(reason) => ended(ScanState::Failed, reason),
         Ruling::Held(reason, _) | Ruling::Waiting(reason) if scan.request.body.dry_run => {
             ended(ScanState::Held, reason)

@@ -84,9 +84,7 @@ impl ScanDriver {
             JobFailure::CheckFailed("the variant list is too large to find the leads in".into())
         })?;
         let loci = source.list().loci(significant.iter().map(|(&hit, &(log10p, _))| (hit, log10p)));
-        let mut indices =
-            Vec::from_iter(loci.iter().take(OfferedLeads::MAX_COUNT).map(|it| it.lead));
-        indices.sort_unstable();
+        let indices = OfferedLeads::choose(&loci);
         let with_batch = |lead: &_| (*lead, bodies[significant[lead].1].clone().into());
         let rows = Vec::from_iter(indices.iter().map(with_batch));
         let query = (!rows.is_empty()).then(|| VariantQuery { indices, ..VariantQuery::default() });

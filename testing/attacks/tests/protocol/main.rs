@@ -12,6 +12,7 @@ mod changes;
 mod coefficients;
 mod earlier_releases;
 mod exhaustion;
+mod false_claims;
 mod false_freezes;
 mod forgeries;
 mod former_keys;

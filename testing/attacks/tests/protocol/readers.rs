@@ -17,7 +17,7 @@ use crate::run;
 use crate::testbed::Testbed;
 
 /// Passes requests on to an honest coordinator, but alters them and its replies.
-struct Lying<'a, A, R>(&'a mut Analyst, A, R);
+pub(crate) struct Lying<'a, A, R>(pub &'a mut Analyst, pub A, pub R);
 
 impl<A: Fn(&mut Request) + Send, R: Fn(&mut Reply) + Send> CoordinatorApi for Lying<'_, A, R> {
     fn charter(&self) -> &CharterChain {
@@ -50,7 +50,7 @@ pub(crate) fn with_two_scans(attack: impl AsyncFnOnce(&mut Analyst, [ScanId; 2])
     });
 }
 
-async fn rejection(source: &mut impl CoordinatorApi, id: &ScanId) -> String {
+pub(crate) async fn rejection(source: &mut impl CoordinatorApi, id: &ScanId) -> String {
     read_results(source, id, |_| false).await.err().expect("the lie was believed").to_string()
 }
 

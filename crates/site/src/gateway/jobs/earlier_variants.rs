@@ -13,8 +13,7 @@ use cofit_core::{Digest, NamedVariant, SecureSum, VariantIndex, durable};
 use cofit_disclosure::checks::History;
 use cofit_protocol::history::Recipe;
 
-use super::{DeclineReason, GatewayState, gather, variant_list};
-use crate::gateway::cache_file;
+use super::{DeclineReason, GatewayState, variant_list};
 use crate::gateway::worker_pool::SiteManifest;
 use crate::list_query::ListQuery;
 
@@ -71,7 +70,9 @@ impl EarlierVariants {
         let names = of_other_lists.flat_map(|scan| &scan.variants).map(|it| it.name.clone());
         let names = Vec::from_iter(BTreeSet::from_iter(names));
         if !names.is_empty() {
-            agreed.moved = find(site, manifest, names, sum).await?;
+            agreed.moved =
+                variant_list::ask_once(site, manifest, ListQuery::Find(names), sum).await?;
+            agreed.moved.retain(|_, variant| *variant < manifest.variants);
         }
         Ok(agreed)
     }
@@ -89,29 +90,6 @@ impl EarlierVariants {
         }
         variants
     }
-}
-
-/// Finds the variants with these `names`. Reading a list takes seconds, so the last answer is saved.
-async fn find(
-    site: &GatewayState,
-    manifest: &SiteManifest,
-    names: Vec<String>,
-    sum: &mut impl SecureSum,
-) -> Result<MovedVariants, DeclineReason> {
-    let path = site.settings.state_dir.join("moved-variants");
-    let question = Digest::of("cofit moved variants", &(manifest.list, &names));
-    let saved = cache_file::read::<(Digest, MovedVariants)>(&path).filter(|it| it.0 == question);
-    let is_saved_by_all = !gather(saved.is_some(), sum).await.contains(&false);
-    if let Some((_, moved)) = saved.filter(|_| is_saved_by_all) {
-        return Ok(moved);
-    }
-    let moved = variant_list::ask(site, manifest, ListQuery::Find(names), sum).await?;
-    let mut moved: MovedVariants = moved.ok_or_else(variant_list::missing)?;
-    moved.retain(|_, variant| *variant < manifest.variants);
-    if let Err(error) = cache_file::write(&path, &(question, &moved)) {
-        tracing::warn!("cannot save {}: {error}", path.display());
-    }
-    Ok(moved)
 }
 
 /// Returns the folder that has an empty file for each refused scan on these conditioning `variants`.

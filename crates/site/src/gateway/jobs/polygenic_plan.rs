@@ -6,9 +6,10 @@
 //! The source scan takes none of the options for the variants' fits. They change its last digits, which the
 //! rounding of its scores would magnify into other offsets.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use cofit_core::{Digest, Outcome, Row, SecureSum};
+use cofit_core::{Outcome, Row, SecureSum, VariantIndex};
 use cofit_disclosure::MIN_SITES;
 use cofit_protocol::{BATCH_VARIANTS, Plan, PooledScore, SourceScan, Verdict};
 use cofit_regression::NullModel;
@@ -16,10 +17,11 @@ use cofit_regression::NullModel;
 use super::batch::BatchJob;
 use super::plan::{columns_digest, fit_segments};
 use super::{DeclineReason, GatewayState, VerifiedPlan, VerifiedScan};
-use super::{admitted_columns, first_choice, frozen_genotypes, gather};
+use super::{admitted_columns, frozen_genotypes, gather, variant_list};
 use crate::blocking::poll_with_permit;
 use crate::gateway::kept_columns;
 use crate::gateway::polygenic::{self, Checkpoint, MIN_FREQUENCY, MIN_PEOPLE, source_variants};
+use crate::list_query::ListQuery;
 
 /// The variants of a source scan that share their rounds. An interrupted job repeats only its last such step.
 const VARIANTS_AT_ONCE: usize = 16 * BATCH_VARIANTS as usize;
@@ -59,22 +61,16 @@ async fn add_offsets(
     let mut columns = admitted_columns::get(site, &plan, &manifest).await?;
     let min_sites = if site.charter().rules.policy.has_checks() { MIN_SITES as i64 } else { 1 };
 
-    // A site cannot check where the chromosomes end. If an analyst could move an end past one variant,
-    // two scans' offsets would differ by that variant's dosages.
-    let (mut chromosomes, autosomes) = (scan.request.chromosomes(), &scan.layout().autosomes);
-    chromosomes.retain(|(_, it)| it.start < autosomes.end && autosomes.start < it.end);
-    let ends = Digest::of("cofit chromosomes", &chromosomes);
-    let folder = site.settings.history_dir.join("chromosomes");
-    let has_moved = !first_choice::is_same(&folder, manifest.list, ends)?;
+    // If an analyst could move a chromosome's end past one variant, two scans' offsets would differ by that
+    // variant's dosages.
+    let listed = variant_list::ask_once(site, &manifest, ListQuery::Chromosomes, sum).await?;
+    let stated = Vec::from_iter(scan.request.chromosomes().into_iter().map(|it| it.1));
     let is_large = columns.analysed_count() >= MIN_PEOPLE;
-    let votes = sum.sum_i64(vec![has_moved.into(), is_large.into()]).await;
-    if votes[0] > 0 {
-        return Ok(Verdict::Refused(
-            "--polygenic needs the chromosomes to end where they did in this variant list's first such \
-             scan. If that scan was wrong, each site deletes `chromosomes` from its history folder"
-                .into(),
-        ));
-    } else if votes[1] < min_sites {
+    if !are_whole_autosomes(&stated, listed, &scan.layout().autosomes) {
+        let reason =
+            "the request for --polygenic misstates where the chromosomes of its variant list end";
+        return Ok(Verdict::Refused(reason.into()));
+    } else if sum.sum_i64(vec![is_large.into()]).await[0] < min_sites {
         return Ok(Verdict::Refused(format!(
             "--polygenic needs {MIN_PEOPLE} analysed people at each of {min_sites} or more sites; \
              leave it out"
@@ -124,6 +120,16 @@ async fn add_offsets(
     admitted.columns = gather(digest, sum).await;
     admitted.details.0.source_scan = Some(source);
     Ok(Verdict::Admitted(Box::new(admitted)))
+}
+
+/// Returns whether those `stated` chromosomes that reach into the `autosomes` are the `listed` ones.
+fn are_whole_autosomes(
+    stated: &[Range<VariantIndex>],
+    listed: Vec<Range<VariantIndex>>,
+    autosomes: &Range<VariantIndex>,
+) -> bool {
+    let is_autosome = |it: &&Range<VariantIndex>| it.start < autosomes.end;
+    stated.iter().filter(is_autosome).eq(listed.iter().filter(is_autosome))
 }
 
 /// Returns the score of a common variant that has an estimate. It shows nothing that the row does not.

@@ -1,10 +1,12 @@
 //! Lets all sites of a job learn something about the variant list, although only some have its file.
 
-use cofit_core::SecureSum;
+use cofit_core::{Digest, SecureSum};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{DeclineReason, GatewayState, gather};
 use crate::blocking::run_blocking;
+use crate::gateway::cache_file;
 use crate::gateway::worker_pool::SiteManifest;
 use crate::list_query::ListQuery;
 
@@ -33,8 +35,28 @@ pub(super) async fn ask<T: DeserializeOwned>(
         .map_err(|_| "another site's description of the variant list is malformed".into())
 }
 
-/// Returns the reason to decline a job for which [`ask`] had no answer.
-pub(super) fn missing() -> DeclineReason {
-    "no site has the file of the frozen variant list, which this scan needs; restore it where `variants` in \
-     a gateway's settings names it".into()
+/// Does the same, but declines if no site has the file. Reading a list takes seconds, so the answer is saved.
+pub(super) async fn ask_once<T: Serialize + DeserializeOwned>(
+    site: &GatewayState,
+    manifest: &SiteManifest,
+    query: ListQuery,
+    sum: &mut impl SecureSum,
+) -> Result<T, DeclineReason> {
+    let folder = site.settings.state_dir.join("list-answers");
+    let path = folder.join(Digest::of("cofit list query", &(manifest.list, &query)).to_string());
+    let saved = cache_file::read(&path);
+    let is_saved_by_all = !gather(saved.is_some(), sum).await.contains(&false);
+    if let Some(answer) = saved.filter(|_| is_saved_by_all) {
+        return Ok(answer);
+    }
+    let answer = ask(site, manifest, query, sum).await?.ok_or(
+        "no site has the file of the frozen variant list, which this scan needs; restore it where \
+         `variants` in a gateway's settings names it",
+    )?;
+    if let Err(error) =
+        std::fs::create_dir_all(folder).and_then(|()| cache_file::write(&path, &answer))
+    {
+        tracing::warn!("cannot save {}: {error}", path.display());
+    }
+    Ok(answer)
 }
