@@ -36,7 +36,7 @@ The threat model had said that this error is within the tolerance, which holds o
 The likelihood is linear in the trait and that term is not approximated, so the error should depend on dosages, covariates and fitted risks alone. Yet its rank correlation with the site's score at
 the pooled point was 0.13 over 6,121 rows, and 0.23 and 0.41 over 62 and 36. We think that both follow the carriers' expected cases, but holding `BETA`'s quartile fixed did not remove it.
 With the site's variance of dosage it was under 0.1. Nobody is told which rows these are, or whose error it is, so we listed it and left it. Only a fresh read's noise that grew with
-the error would hide it, and that would cost rounds.
+the error would hide it, and that would cost rounds. It has not been tried. `--full-newton` approximates nothing, so its rounds have no such error.
 
 ## The switch to a scan's own planes
 

@@ -9,6 +9,7 @@
 **Cause:** The file held a bare digest, so damage read as another choice. The leads of `--heterogeneity` are kept in the same way.
 
 **Fix:** The record has a checksum, and a damaged one counts as lost. One of release 0.3.0 gets its checksum when it is next confirmed, and until then its damage still refuses scans.
+The ends [now come from the variant list](one-partys-word.md), and only a copy of them is saved.
 
 **Cost:** None.
 

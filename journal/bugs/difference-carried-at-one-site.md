@@ -21,6 +21,8 @@ publish it, and differ by those men's alleles. Nothing says at which site they a
 Any two traits differ by their missing values, and allele counts do not depend on the trait. So these losses would add up over all earlier scans, until few rare variants had a row.
 A withheld row would also say that the difference has a carrier. The rule is cheap only for the sexes, where chance gave no such row.
 
-**Cost.** None so far, since nothing has changed.
+One part is fixed. If a column differs from an earlier one at only some of the analysing sites, three of those or none must carry the variant, where holding it was enough.
 
-**Test.** `test_a_stratum_does_not_show_the_other_carriers_at_one_site` in `tests/known_issues/test_disclosure.py`.
+**Cost.** Such scans lose the rare variants that one or two of those sites carry.
+
+**Test.** `test_a_stratum_does_not_show_the_other_carriers_at_one_site` in `tests/known_issues/test_disclosure.py`. `test_the_sites_at_which_a_trait_differs_must_carry_a_variant` shows the fixed part.

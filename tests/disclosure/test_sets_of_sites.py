@@ -51,7 +51,7 @@ def test_the_alleles_of_each_group_must_be_shared(tmp_path):
 def test_a_site_weighs_its_events_in_a_cox_model(tmp_path):
     study = Study(tmp_path, VARIANTS, sites=6, people=1000)
     study.table["y"] = 1 * (study.table.index % 100 < np.repeat([93, 2, 2, 2, 60, 60], 1000))
-    study.table["time"] = study.random.exponential(5, 6000).round(2) + 0.01
+    study.table["time"] = 1 + study.table.index * 37 % 1000
     study.dosages[ONE][study.at("ef")] = np.nan
     with Cluster(study.write(), tmp_path / "state", {}) as cluster:
         assert withheld(cluster, "--model", "cox", "--time", "time") == [variant_id(ONE)]
@@ -60,7 +60,7 @@ def test_a_site_weighs_its_events_in_a_cox_model(tmp_path):
 def test_a_site_with_most_events_needs_no_consent_and_keeps_its_founder_variants(tmp_path):
     study = Study(tmp_path, VARIANTS, sites=6, people=1000)
     study.table["y"] = 1 * (study.table.index % 100 < np.where(study.at("a"), 30, 4))
-    study.table["time"] = study.random.exponential(5, 6000).round(2) + 0.01
+    study.table["time"] = 1 + study.table.index * 37 % 1000
     study.dosages[ONE][1000:] = np.arange(5000) % 130 == 0
     with Cluster(study.write(), tmp_path / "state", {}) as cluster:
         assert withheld(cluster, "--model", "cox", "--time", "time") == [variant_id(ONE)]
@@ -92,3 +92,12 @@ def test_missing_calls_do_not_hide_that_a_proxy_differs_at_one_site(tmp_path):
         assert statuses(ONE) == ["COLLINEAR", "COLLINEAR", "OK"]
         assert statuses(ONE, "--coding", "recessive") == ["OK", "WITHHELD", "OK"]
         assert statuses(lone, "--coding", "recessive") == ["OK"] * 3
+
+
+def test_the_sites_at_which_a_trait_differs_must_carry_a_variant(tmp_path):
+    study = Study(tmp_path, VARIANTS, sites=6)
+    study.table["earlier"] = np.where(study.at("abc"), study.normal(), study.table.y)
+    study.dosages[ONE][study.at("bc")] = study.dosages[OTHER][study.at("abc")] = 0
+    with Cluster(study.write(), tmp_path / "state", {}) as cluster:
+        cluster.scan("--pheno", "earlier")
+        assert withheld(cluster) == [variant_id(ONE)]

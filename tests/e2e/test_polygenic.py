@@ -248,19 +248,11 @@ def test_no_stepwise_search_follows_it(cluster, tmp_path):
 
 
 def test_a_damaged_record_of_the_chromosome_ends_is_written_again(cluster):
-    (pin,) = (cluster.state / "archive/d").rglob("chromosomes/*")
+    (pin,) = (cluster.state / "state/d-gateway").rglob("list-answers/*")
     sound = pin.read_bytes()
     pin.write_bytes(bytes([sound[0] ^ 1]) + sound[1:])
     cluster.scan("--pheno", "height", *MODEL)
     assert pin.read_bytes() == sound
-
-
-def test_one_site_that_has_seen_other_chromosome_ends_refuses(cluster):
-    (pin,) = (cluster.state / "archive/d").rglob("chromosomes/*")
-    pin.write_bytes(bytes(32))
-    status = cluster.outcome(cluster.submit("--pheno", "height", *MODEL))
-    pin.unlink()
-    assert status["state"] == "refused" and "end where they did" in status["reason"]
 
 
 def test_the_strict_policy_refuses(tmp_path):
