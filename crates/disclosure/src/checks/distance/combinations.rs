@@ -136,7 +136,8 @@ async fn judge(
     let (columns, weights): (Vec<_>, Vec<_>) =
         weighed.into_iter().filter(|it| !failed.contains(&it.0)).unzip();
     if !columns.is_empty() {
-        let dominated = columns.into_iter().zip(are_dominated(&weights, sum).await);
+        let dominated =
+            columns.into_iter().zip(are_dominated(&weights, job.view.blur_secret, sum).await);
         failed.extend(dominated.filter(|it| it.1).map(|it| it.0));
     }
     Combinations { failed, explained, terms: Vec::new() }
