@@ -17,6 +17,8 @@ before anybody has approved or the site has consented. The share check's weights
 A site could test a shared column against its own spread alone. But among five people somebody nearly always has over a quarter of the variance, so a hold in a small stratum would name every column, and an approver
 could no longer tell a true outlier.
 
+A near copy of an earlier trait with an outlier is held for the outlier first, and then for its difference at that site. That second hold claimed that the trait had been scanned before, and now names this cause too.
+
 **Cost.** No further round.
 
 **Test.** `test_one_hold_names_a_lacking_site_and_an_outlier_in_a_site_covariate` passes. `test_a_scan_is_held_again_when_its_approver_is_revoked` shows what remains.

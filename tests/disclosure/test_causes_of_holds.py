@@ -56,3 +56,13 @@ def test_a_scan_is_held_since_it_would_show_the_people_whom_a_batch_separates(tm
     with Cluster(study.write(), tmp_path / "state") as cluster:
         shown = alleles_left_out(cluster, *scans, "predict exactly")
     assert shown == [dosages[is_separated].sum() for dosages in study.dosages.values()]
+
+
+def test_the_hold_of_a_new_trait_says_that_it_may_be_a_near_copy(tmp_path):
+    study = Study(tmp_path)
+    edits = (study.table.index % 10 == 0) * np.where(study.at("a"), 3, 0.3)
+    study.table["near"] = study.table.y + edits
+    with Cluster(study.write(), tmp_path / "state") as cluster:
+        first = run(cluster, "y")["id"]
+        reason = run(cluster, "near")["reason"]
+    assert "nearly equals a trait" in reason and f"scan {first} (y)" in reason

@@ -320,7 +320,8 @@ impl fmt::Display for Hold {
             }
             Cause::SiteSets { column, role, listed } => write!(
                 f,
-                "{}{} has been scanned on other sets of sites or people{}, and subtracting the scans could \
+                "{}{} has been scanned on other sets of sites or people, or nearly equals a trait that \
+                 has been scanned{}, and subtracting the scans could \
                  expose one or two sites, which supply nearly all of the difference or \
                  have changed groups. Use the same --sites and filters as before, or {APPROVE}, and \
                  the sites that differ must then consent",
