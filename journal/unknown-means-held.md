@@ -39,7 +39,10 @@ The same runs were repeated for two later rules. The example's option `study` su
 | | a study, 450 in all | 12 | 13 | 13 |
 | | the same with `awkward` | 48 | 49 | 49 |
 | 620,000 | a week | 0 | not run | 0 |
+| | a study | 8 | not run | 8 |
+| | the same with `awkward` | 18 | not run | 18 |
 
+Judging all sites on one scale, which came later, changed no count at 30,000 people.
 A week's job now takes 20 or more rounds. At 620,000 people, the largest site took 10 to 18 s for it, against 5 to 12 s before, on one thread of an overloaded machine.
 
 ## Rules that we did not build

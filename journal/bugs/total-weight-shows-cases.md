@@ -10,8 +10,13 @@ It was not tried with covariates or with more sites.
 
 **Cause.** In such a model a site's weights add up to `cases * controls / people`. The total has 15 digits, and only one way to divide the cases fits it.
 
-**Fix.** None has been tried. Rounding this total would not be enough, since the null fit's likelihood is another exact function of the same counts.
+**Fix.** A continuous covariate did not help as much as we had said. The sites still opened exact functions of the counts: the trait's squares within sites, and either the first step's loss or
+the test for different case rates. Each site now rounds its part of those three.
 
-**Cost.** None so far, since nothing has changed.
+Scans with site intercepts and no such covariate remain. Rounding the plan's totals would pass the test and close nothing: each variant's score is the cases' alleles less every site's allele count times its case rate, and must be exact.
+Holding those scans would close it, but they are the plainest that a charter allows, and each would need every site's consent. We did not build that.
+
+**Cost.** A null fit whose covariates have no effect at all takes one more round.
 
 **Test.** `test_the_plan_does_not_show_each_sites_number_of_cases` in `tests/known_issues/test_disclosure.py`, which is expected to fail.
+The rounding has `totals_that_follow_only_from_the_sites_cases_are_coarse` in `crates/regression`.

@@ -7,6 +7,8 @@ use crate::linalg::total;
 
 /// The standard normal quantile for a one-sided p of 0.001.
 const CRITICAL_Z: f64 = 3.09;
+/// A site rounds its term to a multiple of this. An exact total could be solved for each site's number of cases.
+const TERM_STEP: f64 = 0.25;
 
 /// Returns whether Pearson's chi-squared test finds a difference. `sites` is the number of sites
 /// that analyse any sample, and `rate` is their pooled case rate.
@@ -20,7 +22,8 @@ pub(super) async fn differ(
     let excess = total(outcomes) - samples * rate;
     // The floor keeps one case at a tiny site from looking like a difference.
     let variance = (samples * rate * (1.0 - rate)).max(1.0);
-    let statistic = add(sum, vec![excess * excess / variance]).await[0];
+    let statistic =
+        add(sum, vec![(excess * excess / variance / TERM_STEP).round() * TERM_STEP]).await[0];
     // Wilson and Hilferty (1931): the cube root of a chi-square is nearly normal.
     let spread = 2.0 / (9.0 * (sites - 1.0));
     sites > 1.0 && libm::cbrt(statistic / (sites - 1.0)) > 1.0 - spread + CRITICAL_Z * spread.sqrt()

@@ -47,7 +47,9 @@ impl CountingShares {
     ) -> Self {
         let outcome = null.outcome_scale.apply(&columns.of_analysed(&columns.outcome));
         let squares = squares_about_mean(&outcome);
-        let all_squares = add(sum, vec![squares]).await[0];
+        // An exact total for a binary trait could be solved for each site's number of cases.
+        let sent = if null.family == Family::Logistic { squares.round() } else { squares };
+        let all_squares = add(sum, vec![sent]).await[0];
         let of_people = outcome.len() as f64 / f64::from(null.samples);
         let of_trait =
             if all_squares > 0.0 { of_people.min(squares / all_squares) } else { of_people };

@@ -21,6 +21,8 @@ pub(super) const MAX_SQUARED_LENGTH: f64 = 1e8;
 /// A limited step may double the size of anybody's log odds, and add this much. Tuned: their weight
 /// then keeps enough digits for the step back.
 const MAX_GROWTH: f64 = 4.0;
+/// With site intercepts, each site rounds its first loss up to a multiple of this.
+const FIRST_LOSS_STEP: f64 = 0.125;
 
 /// The way in which a fit steps.
 #[derive(Clone, Copy, PartialEq)]
@@ -65,7 +67,13 @@ pub(super) async fn fit_logistic(
                 predictor
             }
         };
-        let (regression, mine) = contribution(data, shared, &predictor);
+        let (regression, mut mine) = contribution(data, shared, &predictor);
+        // Until the shared covariates have an effect, an exact loss could be solved for each site's number
+        // of cases. It is needed only as a bound for the first step.
+        let is_bound = best.is_none() && null.site_intercepts && !step.is_empty();
+        if is_bound {
+            mine[0] = (mine[0] / FIRST_LOSS_STEP).ceil() * FIRST_LOSS_STEP;
+        }
         let mut totals = add(sum, mine).await;
         let information =
             PackedTriangle::try_from(totals.split_off(1 + step.len())).unwrap_or_default();
@@ -89,7 +97,7 @@ pub(super) async fn fit_logistic(
         }
         let decrement = dot(&step, score);
         let has_stalled = (last_decrement..MAX_STALLED_SQUARED_DECREMENT).contains(&decrement);
-        let has_converged = decrement < CONVERGED_SQUARED_DECREMENT || has_stalled;
+        let has_converged = !is_bound && (decrement < CONVERGED_SQUARED_DECREMENT || has_stalled);
         last_decrement = decrement;
         if has_converged || !is_well_conditioned(&information, &factor) {
             null.basis.remix(&whitener);
