@@ -148,8 +148,12 @@ async fn are_of_few_people(remainders: &[Remainder], sum: &mut impl SecureSum) -
     let coarse = |left: &Remainder| SQUARES_RATIO.powf(left.squares.log(SQUARES_RATIO).round());
     let pooled = sum.sum_f64(remainders.iter().map(coarse).collect()).await;
     let mine = remainders.iter().zip(pooled).flat_map(|(left, pooled)| {
-        let people =
-            if left.largest_square > MIN_SHARE_OF_POOLED * pooled { left.people } else { 0 };
+        let people = match left.people {
+            _ if left.largest_square <= MIN_SHARE_OF_POOLED * pooled => 0,
+            // Rounding hides a difference that is hardly larger.
+            0 => MIN_DIFFERING_PEOPLE,
+            people => people,
+        };
         let share =
             if (1..MIN_DIFFERING_PEOPLE).contains(&people) { coarse(left) / pooled } else { 0.0 };
         [people as i64, (SHARE_STEPS * share).round() as i64]

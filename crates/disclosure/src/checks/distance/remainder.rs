@@ -8,8 +8,9 @@ use super::factor::{Factor, Reader};
 use crate::checks::column_difference::MIN_SHARE_OF_LARGEST;
 use crate::checks::history::{HistoryError, Vector, pack};
 
-/// A residual of under this many units is taken for rounding.
-const MAX_ROUNDING_UNITS: f64 = 1e-3;
+/// A residual of under this many units is taken for rounding. Close powers of one column leave nearly as
+/// much at its extremes.
+const MAX_ROUNDING_UNITS: f64 = 0.02;
 /// The pursuit is tried only if a few people have this share of the residual's squares. It saves work:
 /// a fit with a term for every second person still leaves them half on average.
 const MIN_SHARE_OF_FEW: f64 = 0.25;
@@ -51,10 +52,8 @@ pub(super) fn remainders_of(
 ) -> Result<Vec<Remainder>, HistoryError> {
     let residuals = factor.map_residuals(columns, people, read, Residual::of)?;
     let count = |(&column, residual): (&(usize, f64), Residual)| {
-        if residual.largest < MAX_ROUNDING_UNITS {
-            return Ok(Remainder::default());
-        }
         let few = match residual.squares_of_few > MIN_SHARE_OF_FEW * residual.squares {
+            _ if residual.largest < MAX_ROUNDING_UNITS => Some(0),
             true => pursue(factor, column, residual, people, read)?,
             false => None,
         };
