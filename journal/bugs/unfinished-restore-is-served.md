@@ -10,6 +10,6 @@
 
 **Fix.** The mark names the backup's published position, which a coordinator treats as one that a site remembers. The sites or a second restore supply it, or an approver gives it up, which removes the mark. A leader that lacks a published position marks its database as a standby does, and removes that mark only when it lacks none.
 
-**Cost.** One more read at each election. A restore or a repair that adds entries removes the leader's mark, so the check then passes until a coordinator finds that more are missing.
+**Cost.** One more read at each election. After a restore into a marked database, its check fails until a coordinator has served it, since that backup may be too old as well. A repair that finishes a rebuild removes the mark.
 
 **Test.** `test_an_unfinished_restore_is_not_served` and `test_a_database_that_is_known_to_lack_entries_passes_no_check_and_no_backup` in `tests/faults/test_rollbacks.py`.

@@ -21,6 +21,7 @@ def test_a_repeated_approval_waits_for_half_of_the_sites(tmp_path):
         scan = cluster.submit(*model, "--keep-if", "keep=1")
         assert cluster.outcome(scan)["state"] == "held"
         cluster.stop(*(absent := [f"{site}-gateway" for site in others]))
+        assert "waiting for the sites" in cluster.run("scan", "status", scan, check=False).stderr
         approve = ("scan", "approve", scan, "--reason", "minute 12")
         for _ in range(2):
             words = [COFIT, *approve, "--profile", cluster.state / "approver.toml"]

@@ -51,3 +51,5 @@ def test_a_replaced_sole_coordinator_does_not_deny_a_published_scan(tmp_path):
             assert answer.returncode and "waiting for the sites to confirm" in answer.stderr
         assert "earlier" in answers[-1].stdout
         assert cluster.results("earlier").read_bytes() == rows
+        (bare := tmp_path / "bare.tsv").write_bytes(rows)
+        cluster.run("verify", bare)

@@ -414,3 +414,18 @@ def test_an_unfinished_restore_is_not_served(start, remedy):
     else:
         assert cluster.results(scan).read_bytes() == rows
     cluster.ledger("check", check=True)
+
+
+def test_a_restore_that_is_still_too_old_does_not_make_the_check_pass(start):
+    cluster = start()
+    old = cluster.backup("old")
+    cluster.finish(*HEIGHT)
+    cluster.lose_every_copy_of_a_scan()
+    shutil.rmtree(cluster.state.parent / "lost")
+    cluster.roll_back(old)
+    cluster.launch(HUB, *GATEWAYS)
+    cluster.refusal()
+    until(lambda: "rolled back" in cluster.ledger("check").stderr, "the check to fail")
+    cluster.stop(HUB)
+    cluster.ledger("restore", cluster.state.parent / "backup", check=True)
+    assert "rolled back" in cluster.ledger("check").stderr

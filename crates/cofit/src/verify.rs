@@ -164,7 +164,7 @@ async fn against_ledger(
     let is_named = named.is_some();
     let candidates: Vec<ScanId> = match named {
         Some(scan) => vec![crate::scan::full_id(&mut analyst, &scan).await?],
-        None => analyst.list().await?.into_iter().rev().map(|status| status.id).collect(),
+        None => analyst.known_scans().await?.into_iter().rev().map(|status| status.id).collect(),
     };
     let mut nearest: Option<Mismatch> = None;
     let mut unreadable = None;
@@ -203,6 +203,10 @@ async fn against_ledger(
                 nearest = nearest.into_iter().chain([mismatch]).max_by_key(|m| m.rows_matched)
             }
         }
+    }
+    if !is_named {
+        // Only the sites can confirm that there is no other scan to compare the file with.
+        analyst.list().await?;
     }
     if let Some((lacking, id)) = cut.into_iter().min_by_key(|(rows, _)| *rows) {
         let doubt = unreadable.map_or_else(String::new, |error| format!("\n{error:#}"));

@@ -100,6 +100,8 @@ pub(crate) async fn results(
     let id = full_id(analyst, &args.scan.id).await?;
     let snapshot = snapshot(analyst, &id).await?;
     if let Some(why) = snapshot.status.why_not_exportable() {
+        // Only a status has the sites confirm a hold.
+        require_rows(analyst, &id).await?;
         bail!(why);
     }
     let Exported { text, object, problem } =

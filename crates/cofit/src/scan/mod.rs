@@ -123,7 +123,8 @@ pub(crate) async fn run(
 /// Approves a held scan, and says what that risks.
 async fn approve(analyst: &mut Analyst, scan: &str, reason: &str) -> Result<()> {
     let id = full_id(analyst, scan).await?;
-    let study = analyst.status(&id).await?.study.map(|place| place.name);
+    let known = analyst.known_scans().await?.into_iter().find(|scan| scan.id == id);
+    let study = known.and_then(|scan| scan.study).map(|place| place.name);
     let mut shown = None;
     for subject in study.iter().chain([&id.0]) {
         let listing = ShownHolds::to_analyst(analyst, subject).read()?;

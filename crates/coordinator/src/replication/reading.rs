@@ -44,8 +44,9 @@ impl Coordinator {
         let is_absent_or_stopped = |id: &ScanId| {
             let registry = self.view.registry.borrow();
             registry.scans.get(id).is_none_or(|recorded| {
-                let state = self.view.published().part_of(recorded).state();
-                state.has_ended() && !matches!(state, ScanState::Complete | ScanState::Held)
+                // A status says so itself if a resume or an approval awaits the sites.
+                let states = [recorded.state(), self.view.published().part_of(recorded).state()];
+                states.iter().all(|state| state.has_ended() && *state != ScanState::Complete)
             })
         };
         match request {
@@ -62,10 +63,12 @@ impl Coordinator {
                         .any(|scan| scan.request.body.dry_run || is_absent_or_stopped(&scan.id))
             }
             Request::Overview => self.view.published().registry.freeze.is_none(),
-            Request::Status(id)
-            | Request::Snapshot(id)
-            | Request::ControlNumber(id)
-            | Request::Approve(id, _) => is_absent_or_stopped(id),
+            Request::Status(id) | Request::ControlNumber(id) => is_absent_or_stopped(id),
+            // An approval needs both, and is confirmed only once it is published.
+            Request::Snapshot(id) | Request::Approve(id, _) => {
+                is_absent_or_stopped(id)
+                    && self.view.scan(id).is_none_or(|it| it.state() != ScanState::Held)
+            }
             Request::ScanControl(control) => is_absent_or_stopped(&control.body.scan),
             _ => false,
         }

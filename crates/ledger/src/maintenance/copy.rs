@@ -85,13 +85,10 @@ pub async fn restore(backup: &LedgerCopy, url: &str) -> Result<LedgerPosition> {
     let destination = Location::parse(url)?;
     require_another_place(backup, destination)?;
     let target = destination.open().await?;
-    let held = target.head().await?;
-    if backup.contains(held).await? {
+    if backup.contains(target.head().await?).await? {
         RestoreMark::of(backup).await?.write(&*target).await?;
     }
-    if replay(backup, &*target).await? != held {
-        mark_as_current(&*target).await?;
-    }
+    replay(backup, &*target).await?;
     let head = fill_and_check(backup, &*target, destination, "the restored ledger").await;
     require_finished(&LedgerCopy::open_at(destination).await?).await?;
     let head = head?;

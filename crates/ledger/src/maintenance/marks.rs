@@ -1,7 +1,7 @@
 //! Marks a database that lacks its end, so that nobody takes it for the whole ledger.
 //!
 //! A mark is the name of a lease, and so is not copied with the entries. A coordinator's stays until
-//! one leads with all that is published, or a restore or a repair adds entries. A restore's names the
+//! one leads with all that is published, or a repair adds entries. A restore's names the
 //! backup's length and published position, and stays until a coordinator leads with that position, or
 //! an approver gives it up. It also shows that the database's term does not date all of its entries.
 
