@@ -119,7 +119,7 @@ def reversed_by_a_variant(folder, value):
     return rows[["BETA", "SE"]].to_numpy(), np.array(expected)
 
 
-@pytest.mark.parametrize("value", [-80, -1e4])
+@pytest.mark.parametrize("value", [-80, -1e4, -1e7, -3e8])
 def test_a_variant_that_gives_an_outlier_a_large_hazard_is_fitted(tmp_path, value):
     found, expected = reversed_by_a_variant(tmp_path, value)
     assert found == pytest.approx(expected, abs=1e-6)

@@ -131,3 +131,23 @@ def test_a_site_stays_within_its_memory_although_one_batchs_sums_exceed_it(tmp_p
         assert [cluster.outcome(line.split()[0])["state"] for line in submitted] == ["complete"] * 8
         assert peak_mb(cluster, WORKER) < 150
         assert peak_mb(cluster, "site01-gateway") < 300
+
+
+def test_cox_null_fits_with_many_levels_stay_within_a_gateways_memory(tmp_path):
+    gateway, limit_mb = "site01-gateway", 800
+    data = synth(tmp_path / "data", sites=3, people=60_000, variants=4)
+    random, traits = np.random.default_rng(1), [f"trait{index}" for index in range(32)]
+    for path in sorted(data.glob("sites/*/phenotypes.tsv")):
+        table = pd.read_csv(path, sep="\t", dtype=str, keep_default_na=False)
+        table["batch"] = np.arange(len(table)) % (100 if "site01" in path.parts else 3)
+        table["time"] = random.integers(1, 10, len(table))
+        table[traits] = random.integers(2, size=(len(table), len(traits)))
+        table.to_csv(path, sep="\t", index=False)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=1) as cluster:
+        limit(cluster, gateway, limit_mb)
+        model = ["--model", "cox", "--time", "time", "--site-cat-covar", "batch"]
+        cluster.run("scan", "submit", "--pheno", *traits, *model)
+        is_within = lambda: peak_mb(cluster, gateway) < limit_mb
+        plans = lambda: audit_log(cluster, gateway).count("verdict on")
+        until(lambda: plans() == len(traits) or not is_within(), "the plans", interval_s=0.5)
+        assert peak_mb(cluster, gateway) < limit_mb

@@ -5,6 +5,7 @@ import pandas as pd
 import pytest
 from oracle import Data, Model, compare_model, read_results
 from oracle.separation import exactly_separated
+from scipy import special
 from threadpoolctl import threadpool_limits
 
 from . import separations
@@ -228,6 +229,40 @@ def test_nobody_is_left_out_for_a_vast_value(tmp_path, option):
     status = status_of(tmp_path, drawn)
     assert status["state"] == "failed", f"{status['people']} of 650 people were analysed"
     assert "the covariate vast has a value that is a billion" in status["reason"]
+
+
+def test_a_site_whose_only_case_has_a_code_for_missing_values_is_fitted(tmp_path):
+    """Nobody at that site has any weight, so the estimates are those without it."""
+    site, kinds = np.repeat(range(3), [900, 600, 300]), [separations.dose, separations.code]
+    drawn = separations.draw(np.random.default_rng(5522), site, kinds)
+    table = pd.DataFrame({"y": drawn.trait, **drawn.covar, **drawn.site_covar})
+    dosages = np.random.default_rng(0).binomial(2, 0.3, (12, len(site)))
+    data = write_sites(tmp_path / "data", site, table, dosages)
+    model = Model("y", list(drawn.covar), site_covar=list(drawn.site_covar), site_intercepts=True)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        rows = pd.read_csv(cluster.scan(*model.arguments()), sep="\t")
+    kept = ~exactly_separated(drawn.design(), drawn.trait)
+    assert set(rows.N) == {kept.sum()}
+    shared = [values[kept] for values in drawn.covar.values() if np.ptp(values[kept]) > 0]
+    columns = [*(site[kept] == number for number in set(site[kept])), *shared]
+    is_ml = (rows.METHOD == "ML").to_numpy()
+    expected = [plain_fit(np.array([*columns, g[kept]]), drawn.trait[kept]) for g in dosages[is_ml]]
+    assert set(rows.STATUS) == {"OK"} and is_ml.sum() >= 8
+    assert rows[is_ml][["BETA", "SE"]].to_numpy() == pytest.approx(np.array(expected), abs=1e-6)
+
+
+def plain_fit(x, y):
+    """Returns the last coefficient and its SE, by damped Newton-Raphson on the raw columns."""
+    signed, theta = x * (2 * y - 1), np.zeros(len(x))
+    loss = lambda theta: np.logaddexp(0, -theta @ signed).sum()
+    for _ in range(300):
+        miss = special.expit(-theta @ signed)
+        inverse = np.linalg.inv(x * miss * (1 - miss) @ x.T + 1e-14 * np.eye(len(x)))
+        step = inverse @ (signed @ miss)
+        while loss(theta + step) > loss(theta) + 1e-12:
+            step /= 2
+        theta += step
+    return theta[-1], inverse[-1, -1] ** 0.5
 
 
 def test_a_separation_that_needs_the_coded_covariate_is_fitted(tmp_path):

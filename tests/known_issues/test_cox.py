@@ -5,7 +5,6 @@ import pandas as pd
 import pytest
 from e2e.cluster import SMALL_GROUPS
 from e2e.survival import PooledCox, at_risk
-from e2e.test_cox_extremes import reversed_by_a_variant
 
 from .marker import known_issue, require
 from .study import Study, snps
@@ -89,14 +88,6 @@ def test_a_first_event_with_an_extreme_covariate_is_fitted(start, study):
     for name in names:
         rows = scan(cluster, *COX, "--site-covar", name)
         assert list(rows.BETA) == pytest.approx(list(without.BETA), abs=1e-6)
-
-
-@known_issue("the covariate's information leaves the range of the sums")
-def test_a_variant_that_reverses_a_covariate_with_a_huge_value_is_fitted(tmp_path):
-    found, expected = reversed_by_a_variant(tmp_path, -1e7)
-    is_fitted = ~np.isnan(found)
-    assert found[is_fitted] == pytest.approx(expected[is_fitted], abs=1e-6)
-    require(is_fitted.all(), "a variant has no estimate")
 
 
 def test_an_approved_value_near_1e12_does_not_drop_its_covariate(start, study):

@@ -40,6 +40,7 @@ const ROUNDING: [(&str, usize, usize); 2] =
 /// The kind whose features depend on the seed.
 const COMBINED: &str = "combined";
 const FAR_LEVELS: &str = "far levels";
+const SHARED_MARKS: &str = "shared marks";
 const HUGE_VALUES: &str = "huge values";
 const FAINT_PROXIES: &str = "faint proxies by Firth";
 
@@ -190,6 +191,13 @@ fn draw(kind: &str, seed: u64, [people, variants]: [Option<usize>; 2]) -> Cohort
     }
     if kind == FAR_LEVELS {
         return far_levels::draw(people.unwrap_or(600), variants.unwrap_or(24), rng);
+    } else if kind == SHARED_MARKS {
+        let mut cohort = draw(FAR_LEVELS, seed, [people, variants]);
+        for scan in &mut cohort.scans {
+            scan.site_covariates.clear();
+            scan.covariates.append(scan.plain_site_covariates.as_mut().unwrap());
+        }
+        return cohort;
     } else if kind == HUGE_VALUES {
         return huge_values::draw(people.unwrap_or(900), variants.unwrap_or(24), rng);
     } else if kind == FAINT_PROXIES {
@@ -205,7 +213,7 @@ fn draw(kind: &str, seed: u64, [people, variants]: [Option<usize>; 2]) -> Cohort
 fn every_row_of_every_kind_is_the_pooled_fit() {
     let wanted = env::var("COFIT_KINDS").unwrap_or_default();
     let kinds = ROUNDING.iter().map(|it| it.0).chain(RECIPES.iter().map(|it| it.0));
-    let kinds = kinds.chain([COMBINED, FAR_LEVELS, HUGE_VALUES, FAINT_PROXIES]);
+    let kinds = kinds.chain([COMBINED, FAR_LEVELS, SHARED_MARKS, HUGE_VALUES, FAINT_PROXIES]);
     let kinds =
         Vec::from_iter(kinds.filter(|kind| wanted.split('|').any(|text| kind.contains(text))));
     let jobs = kinds.iter().flat_map(|&kind| seeds().map(move |seed| (kind, seed)));
@@ -289,21 +297,11 @@ fn one_scan_of_far_levels(seed: u64, scan: usize) -> Cohort {
     cohort
 }
 
-/// A known issue.
+/// The first seed's null fit failed by its last step, the second needs the trust region, and the third
+/// Armijo's rule.
 #[test]
-#[should_panic(expected = "the shared marks cost")]
 fn a_shared_covariate_that_marks_only_weightless_people_is_fitted() {
-    let tallies = [(0, 0), (0, 15), (1, 6), (1, 19)].map(|(seed, scan)| {
-        let mut cohort = one_scan_of_far_levels(seed, scan);
-        let scan = &mut cohort.scans[0];
-        scan.site_covariates.clear();
-        scan.covariates.append(scan.plain_site_covariates.as_mut().unwrap());
-        check(&cohort, FAR_LEVELS)
-    });
-    let Tally { absent: rows, scans_without_model: scans, wrong, .. } =
-        tallies.into_iter().fold(Tally::default(), Tally::plus);
-    assert!(wrong.iter().all(|row| row.contains("NoConvergence")), "{wrong:?}");
-    assert!(rows + scans == 0, "the shared marks cost {rows} estimates and {scans} scans");
+    assert_kind_is_right(SHARED_MARKS, &[0, 5, 9], 3456);
 }
 
 /// The promised climb depends only on the columns' span, so two estimates must agree. It may have none

@@ -39,7 +39,7 @@ pub(crate) fn draw(people: usize, variants: usize, rng: &mut Rng) -> Cohort {
     };
     let variants = (0..variants).map(variant).collect();
 
-    let scan = |_| {
+    let scan = |number: usize| {
         let (sd, size) = (rng.power_of_ten(-4.0, -1.0), rng.power_of_ten(1.5, 9.0).round());
         let (effect, code) = (rng.normal(sd), rng.one_of(&[-size, size]));
         let by_lead = rng.one_of(&[0.0, 0.0, 0.3, 2.0]);
@@ -53,6 +53,11 @@ pub(crate) fn draw(people: usize, variants: usize, rng: &mut Rng) -> Cohort {
         let mut columns = [vec![age.clone()], Vec::new()];
         columns[usize::from(is_own)].insert(0, coded);
         rng.shuffle(&mut columns[0]);
+        if number % 2 == 1 {
+            let linked =
+                |i: usize| neutral[i] + (by_lead + 0.3) * lead[i] + 0.02 * age[site.len() - 1 - i];
+            columns[usize::from(is_own)].push(everybody().map(linked).collect());
+        }
         let [covariates, site_covariates] = columns;
         Scan {
             name: format!("{count} of {code:e}, site intercepts {site_intercepts}, own {is_own}"),

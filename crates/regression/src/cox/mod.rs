@@ -11,6 +11,7 @@ mod centred;
 mod likelihood;
 mod null;
 mod profile;
+mod profile_source;
 mod strata;
 
 pub use self::likelihood::CoxDesign;

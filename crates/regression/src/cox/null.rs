@@ -5,6 +5,8 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use super::profile::Profile;
+use super::profile_source::ProfileSource;
+use super::strata::limiting_sets;
 use super::{CoxDesign, MAX_LOSS_RISE, MAX_SQUARED_DECREMENT, MIN_LAST_LOG_DETERMINANT};
 use crate::NullModel;
 use crate::elimination::Elimination;
@@ -71,18 +73,18 @@ impl CoxNull {
         sum: &mut impl SecureSum,
     ) -> Result<Self, CoxError> {
         let shared = logistic.coefficients.len();
-        let site = Profile::new(columns, logistic.site_residuals(columns).covariates, shared);
+        let site = ProfileSource::new(logistic, columns);
         let mut whitener = PackedTriangle::identity(shared);
         let mut climb = Climb::from(vec![0.0; shared]);
         for _ in 0..MAX_STEPS {
-            let fitted = site.fit(&climb.point(), &whitener);
+            let fitted = site.with(|site| Some((site.own, site.fit(&climb.point(), &whitener)?.1)));
             // A site without sums must not send a placeholder, so the others first learn of it.
             let is_fitted_everywhere = sum.sum_i64(vec![fitted.is_none().into()]).await == [0];
-            let Some((mut point, sums)) = fitted.filter(|_| is_fitted_everywhere) else {
+            let Some((own, sums)) = fitted.filter(|_| is_fitted_everywhere) else {
                 climb.halve()?;
                 continue;
             };
-            let elimination = Elimination::new(sums.information, site.own);
+            let elimination = Elimination::new(sums.information, own);
             let (score, part) = (elimination.split(&sums.score).1, elimination.schur_complement());
             let totals = add(sum, [&[sums.loss], &score[..], part.packed()].concat()).await;
             let (loss, (score, information)) = (totals[0], totals[1..].split_at(shared));
@@ -105,12 +107,15 @@ impl CoxNull {
             }
             let slack = |i, j| MAX_INFORMATION_SHARE * pooled[(i, j)] - part[(i, j)];
             let dominates = PackedTriangle::from_fn(shared, slack).cholesky().is_none();
-            point.remix(&elimination.inverse_factor(&whiten));
-            let mine = [
-                !site.is_resolved(columns, &point),
-                must_be_shared && dominates,
-                !site.suits_light_rounds(&point),
-            ];
+            let mine = site.with(|site| {
+                let mut point = site.fit(&climb.point(), &whitener).expect("it was fitted above").0;
+                point.remix(&elimination.inverse_factor(&whiten));
+                [
+                    !site.is_resolved(columns, &point),
+                    must_be_shared && dominates,
+                    !site.suits_light_rounds(&point),
+                ]
+            });
             return match sum.sum_i64(mine.map(i64::from).into()).await[..] {
                 [0, 0, extreme] => Ok(Self {
                     coefficients: climb.point(),
@@ -139,7 +144,8 @@ impl CoxNull {
         let shared = self.coefficients.len();
         let whitener = self.whitener.clone().and_then(|packed| packed.try_into().ok());
         let whitener = whitener.unwrap_or_else(|| PackedTriangle::identity(shared));
-        let site = Profile::new(columns, design.into(), shared);
+        let sets = limiting_sets(columns).expect("a Cox model's columns have times");
+        let site = Profile::new(columns, sets, design.into(), shared);
         let fitted = site.fit(&self.coefficients, &whitener).expect("the null fit did the same");
         site.into_design(fitted.0)
     }

@@ -6,7 +6,7 @@
 use cofit_core::{Columns, RiskSets};
 
 use super::likelihood::{has_drowned_column, running_sums, sums};
-use super::strata::{limiting_sets, site_covariates};
+use super::strata::site_covariates;
 use super::{CoxDesign, MAX_LOSS_RISE, MAX_SQUARED_DECREMENT, MIN_LAST_LOG_DETERMINANT};
 use crate::Evaluation;
 use crate::elimination::Elimination;
@@ -62,13 +62,14 @@ impl Point {
 }
 
 impl Profile {
-    /// Takes the `columns` of the logistic design, of which the last are `shared`.
-    ///
-    /// # Panics
-    ///
-    /// Panics if `data` has no times.
-    pub(super) fn new(data: &Columns, mut columns: Vec<Vec<f64>>, shared: usize) -> Self {
-        let sets = limiting_sets(data).expect("a Cox model's columns have times");
+    /// Takes the limiting risk `sets` of `data`, and the `columns` of its logistic design, of which the last are
+    /// `shared`.
+    pub(super) fn new(
+        data: &Columns,
+        sets: RiskSets,
+        mut columns: Vec<Vec<f64>>,
+        shared: usize,
+    ) -> Self {
         let (outcome, periods) = (data.of_analysed(&data.outcome), sets.periods());
         let (own, predictor) = (columns.len() - shared, vec![0.0; outcome.len()]);
         let squares = Vec::from_iter(columns.iter().map(|column| dot(column, column)));

@@ -9,6 +9,7 @@
 
 use cofit_core::{Columns, Family, RiskSets, SiteCovariate, SiteValues};
 
+use super::profile_source::wait_if_wide;
 use crate::leave_out_separated;
 use crate::logistic::BOTH_CLASSES;
 
@@ -22,6 +23,7 @@ struct Pair {
 /// Returns the risk sets of the limit. They are the plain ones if every coefficient is finite.
 pub(super) fn limiting_sets(columns: &Columns) -> Option<RiskSets> {
     let sets = RiskSets::of(columns)?;
+    let _turn = wait_if_wide(columns);
     let (covariates, outcome) = (site_covariates(columns), columns.of_analysed(&columns.outcome));
     if covariates.is_empty() {
         return Some(sets);

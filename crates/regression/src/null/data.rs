@@ -14,6 +14,10 @@ const OWN_FIT_TOLERANCE: f64 = 1e-16;
 /// enough digits for a first step.
 const MAX_STARTING_LOG_ODDS: f64 = 10.0;
 
+/// The larger class at a site is kept from lying wholly beyond these log odds. Derived: a million people there
+/// have a loss of 1e-20.
+const MAX_NEAREST_LOG_ODDS: f64 = 60.0;
+
 /// Returns the analysed samples' outcomes in the null model, where a Cox model's events have [`BOTH_CLASSES`].
 pub(super) fn null_outcome(columns: &Columns) -> Vec<f64> {
     let unit = if columns.has_times() { BOTH_CLASSES } else { 1.0 };
@@ -112,6 +116,27 @@ impl<'a> AnalysedData<'a> {
 
     /// Adds the combination of the own columns to `predictor` that maximises the likelihood.
     pub(crate) fn fit_own_columns(&self, predictor: &mut [f64]) {
+        if self.site_intercepts {
+            self.keep_some_weight(predictor);
+        }
         self.own.maximise(predictor, &self.outcome, OWN_FIT_TOLERANCE);
+    }
+
+    /// Moves the intercept if the cases and controls are so far apart that every weight could underflow.
+    ///
+    /// The likelihood is flat across that gap, so its edge is as good a maximum as its middle.
+    fn keep_some_weight(&self, predictor: &mut [f64]) {
+        let margins = || {
+            predictor
+                .iter()
+                .zip(&self.outcome)
+                .map(|(at, &status)| ((2.0 * status - 1.0) * at, status))
+        };
+        if margins().all(|(margin, _)| margin > MAX_NEAREST_LOG_ODDS) {
+            let larger = f64::from(2.0 * total(&self.outcome) > self.outcome.len() as f64);
+            let nearest = margins().filter(|it| it.1 == larger).fold(f64::MAX, |a, b| a.min(b.0));
+            let shift = (2.0 * larger - 1.0) * (MAX_NEAREST_LOG_ODDS - nearest);
+            predictor.iter_mut().for_each(|value| *value += shift);
+        }
     }
 }

@@ -105,7 +105,9 @@ pub(super) async fn fit_logistic(
             null.coefficients = factor.transposed_times(&null.coefficients);
             step = factor.transposed_times(&step);
             if has_converged {
-                add_scaled(&mut null.coefficients, 1.0, &step);
+                // Nothing checks the last step, and rounding can make it long for people without weight.
+                let is_short = decrement * squared_length < 1.0;
+                add_scaled(&mut null.coefficients, is_short.into(), &step);
                 return true;
             }
         }

@@ -3,12 +3,13 @@
 
 use cofit_core::{Estimate, Method, Outcome, Test};
 
+use super::has_extremes;
 use super::system::{Rest, System};
 use crate::batch::calls::GenotypeColumn;
 use crate::batch::newton::{LogFPenalty, MAX_ML_BETA_OR_SE};
 use crate::cox::MAX_LOSS_RISE;
 use crate::linalg::add_scaled;
-use crate::{CoxNull, NewtonPoint, SiteModel, normal_log10p};
+use crate::{NewtonPoint, SiteModel, normal_log10p};
 
 /// A fit ends when its last step would change the SE by at most this. That step is added to β, whose error
 /// is then far smaller.
@@ -29,8 +30,9 @@ const MAX_SE_FROM_COVARIATES: f64 = 1e-7;
 const MAX_LIGHT_ROUNDS: u32 = 16;
 /// The most that one step changes β, unless half of β is more. Tuned for speed.
 const MAX_BETA_STEP: f64 = 2.5;
-/// A fit is reported as not converged after this many rounds.
-const MAX_ROUNDS: u32 = 150;
+/// A fit is reported as not converged after this many rounds. Derived: it takes about a hundred to find
+/// the point at which somebody with a value of 1e9 gains weight.
+const MAX_ROUNDS: u32 = 300;
 /// Below this |β|, the likelihood ratio comes from the derivatives at both ends, because the losses would
 /// cancel. Derived: that rule's relative error is at most |β|³ / 40.
 const MAX_INTERPOLATED_BETA: f64 = 0.01;
@@ -60,6 +62,9 @@ pub(super) struct CoxFit {
     step: Vec<f64>,
     loss: f64,
     information: f64,
+    /// The share of the whole step that the last one was. It doubles after each step that stands, since
+    /// whatever cut one short is likely to cut the next.
+    stride: f64,
     /// The genotype's score and information at the null fit, without a penalty.
     at_null: Option<(f64, f64)>,
 }
@@ -69,7 +74,7 @@ impl CoxFit {
         let columns = model.shape().columns;
         // Any earlier projection was on the columns of the logistic design.
         column.genotype.projection_coefficients = vec![0.0; columns];
-        let has_extremes = model.cox.as_ref().is_some_and(CoxNull::has_extremes);
+        let has_extremes = has_extremes(model);
         Self {
             column,
             is_full: has_extremes || !model.null.shortcuts,
@@ -80,6 +85,7 @@ impl CoxFit {
             step: Vec::new(),
             loss: f64::INFINITY,
             information: 0.0,
+            stride: 1.0,
             at_null: None,
         }
     }
@@ -181,6 +187,7 @@ impl CoxFit {
         } else {
             self.step.iter_mut().for_each(|part| *part *= 0.5);
             add_scaled(&mut self.coefficients, -1.0, &self.step);
+            self.stride *= 0.5;
             self.is_full = true;
         }
         self.is_full |= self.rounds >= MAX_LIGHT_ROUNDS || self.beta().abs() > MAX_ML_BETA_OR_SE;
@@ -206,11 +213,14 @@ impl CoxFit {
         let bound = if self.is_penalised { f64::INFINITY } else { MAX_ML_BETA_OR_SE };
         let max_step = MAX_BETA_STEP.max(0.5 * self.beta().abs());
         let beta = (self.beta() + change.clamp(-max_step, max_step)).clamp(-bound, bound);
+        self.stride = (2.0 * self.stride).min(1.0);
+        let beta = self.stride * beta + (1.0 - self.stride) * self.beta();
         let change = beta - self.beta();
         let projection = &mut self.column.genotype.projection_coefficients;
         add_scaled(projection, 1.0, &system.projection);
         (self.loss, self.information) = (system.loss, system.information);
         self.step = system.covariate_step;
+        self.step.iter_mut().for_each(|part| *part *= self.stride);
         add_scaled(&mut self.step, -change, projection);
         add_scaled(&mut self.coefficients, 1.0, &self.step);
         self.coefficients[self.step.len()] = beta;

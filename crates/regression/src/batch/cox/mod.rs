@@ -14,10 +14,14 @@ use self::system::{LocalPart, System};
 use super::calls::GenotypeColumn;
 use super::context::{BatchContext, BatchError};
 use super::{IterationBudget, projection};
-use crate::{CoxNull, Partials, Work, Workers};
+use crate::{CoxNull, Partials, SiteModel, Work, Workers};
 
 /// The most rounds of a first pass. Tuned for speed: nearly all fits without a penalty need fewer.
 const MAX_FIRST_PASS_ROUNDS: usize = 8;
+
+fn has_extremes(model: &SiteModel) -> bool {
+    model.cox.as_ref().is_some_and(CoxNull::has_extremes)
+}
 
 /// Fits variants in ascending order as far as `budget` allows, and adds a row for each fit that ends.
 pub(super) async fn run(
@@ -30,7 +34,7 @@ pub(super) async fn run(
     let (model, sites) = (context.model, context.sum.site_count());
     let projected = projection::project(context, columns, rows).await?;
     let mut fits = Vec::from_iter(projected.into_iter().map(|it| CoxFit::new(model, it.column)));
-    let [light, full] = [false, true].map(|is_full| system::layout(&model.null, sites, is_full));
+    let [light, full] = [false, true].map(|is_full| system::layout(model, sites, is_full));
     let max_rounds = match budget {
         IterationBudget::FirstPass => MAX_FIRST_PASS_ROUNDS,
         IterationBudget::NewtonRounds(max) => max as usize,

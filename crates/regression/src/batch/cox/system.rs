@@ -2,35 +2,43 @@
 
 use std::iter::repeat_n;
 
+use super::has_extremes;
 use crate::batch::newton::LogFPenalty;
 use crate::elimination::Elimination;
 use crate::fixed_point::{FixedPointLayout, Guess, WordCount};
 use crate::linalg::{PackedTriangle, dot};
-use crate::{CoxNull, Evaluation, NullModel, SiteModel};
+use crate::{CoxNull, Evaluation, SiteModel};
 
 /// The unit in which the sums travel. Derived: at an SE of 5, a hundred sites' rounding moves β by 1e-8.
 const UNIT: f64 = 2e-11;
 /// No site sends a sum above this for each of the scan's events. Derived: the genotype's information is at
 /// most 1 for each, and the rest is a margin. A larger sum halves the step.
 const MAX_SUM_PER_EVENT: f64 = 16.0;
+/// With extreme values, sums may be this many times larger, and take two words. Derived: somebody who gains
+/// weight multiplies a covariate's information by up to their value over its spread.
+const MAX_GROWTH_BY_EXTREMES: f64 = 1e10;
 /// The loss, the genotype's score and its information come before the sums of the shared columns.
 const HEAD: usize = 3;
 
-fn max_sum(null: &NullModel) -> f64 {
-    MAX_SUM_PER_EVENT * f64::from(null.case_count().unwrap_or(0).max(1000))
+fn max_sum(model: &SiteModel) -> f64 {
+    let growth = if has_extremes(model) { MAX_GROWTH_BY_EXTREMES } else { 1.0 };
+    growth * MAX_SUM_PER_EVENT * f64::from(model.null.case_count().unwrap_or(0).max(1000))
 }
 
 /// Returns the layout of one variant's numbers. After the head come the shared columns' scores and their
 /// information with the genotype, and in a full round with each other.
-pub(super) fn layout(null: &NullModel, sites: usize, is_full: bool) -> FixedPointLayout {
-    let shared = null.coefficients.len();
+pub(super) fn layout(model: &SiteModel, sites: usize, is_full: bool) -> FixedPointLayout {
+    let (null, shared) = (&model.null, model.null.coefficients.len());
     let counts = [1, 1, 1, shared, shared, usize::from(is_full) * shared * (shared + 1) / 2];
     let spreads = [1.0, null.weight().sqrt(), null.weight(), 1e-3, 1.0, 1.0];
     let guesses = (0..).zip(counts).zip(spreads).flat_map(|((kind, count), spread)| {
         repeat_n(Guess { centre: 0.0, spread, unit: UNIT, kind }, count)
     });
-    let bounds = repeat_n(max_sum(null) * sites as f64, counts.iter().sum());
-    FixedPointLayout::new(bounds, WordCount::One).with_guesses(guesses, sites)
+    let bounds = repeat_n(max_sum(model) * sites as f64, counts.iter().sum());
+    match has_extremes(model) {
+        true => FixedPointLayout::new(bounds, WordCount::Two),
+        false => FixedPointLayout::new(bounds, WordCount::One).with_guesses(guesses, sites),
+    }
 }
 
 /// The part of a variant's equations that stays at the site: that of its own columns.
@@ -64,7 +72,7 @@ impl LocalPart {
         if is_full {
             mine.extend(elimination.schur_complement().packed());
         }
-        let max = max_sum(&model.null);
+        let max = max_sum(model);
         let local =
             Self { elimination, score: own_score, with_genotype: own, shared: with_shared.len() };
         (local, mine.iter().all(|sum| sum.abs() < max).then_some(mine))

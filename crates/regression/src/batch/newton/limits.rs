@@ -62,7 +62,14 @@ pub(super) const MAX_SCORING_ROUNDS: u32 = 400;
 pub(super) const MAX_ROUNDS_FROM_GUESS: u32 = 30;
 /// One from the null fit has stalled after this many rounds in a row that gained nothing. Derived: its
 /// step is then too short for float64, or has long been lost in the rounding of the sums.
-pub(super) const MAX_ROUNDS_WITHOUT_GAIN: u32 = 100;
+pub(super) const MAX_ROUNDS_WITHOUT_GAIN: u32 = 400;
+/// A step of such a climb may move the shared covariates this many times as far as the last. Tuned for speed.
+pub(super) const TRUST_GROWTH: f64 = 3.0;
+/// It may always move the log odds by this root mean square. Tuned, so that no ordinary step is shortened.
+pub(super) const MIN_TRUSTED_MOVE: f64 = 10.0;
+/// It must gain this share of what its slope promises (Armijo's rule, with the usual constant). It could
+/// otherwise swing between two equally likely points for ever.
+pub(super) const MIN_GAIN_PER_SLOPE: f64 = 1e-4;
 /// Such a climb raises each site covariate's information by this share. Derived: it is twice the share
 /// below which elimination takes a column for singular.
 pub(super) const OWN_DAMPING_SHARE: f64 = 2e-13;

@@ -19,6 +19,11 @@ pub(super) const LOCAL_DECREMENT: usize = 2;
 /// of their information, is larger than this. It is far beyond the values at any useful point.
 const MAX_LOCAL_MAGNITUDE: f64 = 1e5;
 
+/// Each shared column's information is raised as if everybody had this much more weight. A column that only
+/// people without weight have would otherwise be singular. Derived: it is above the square of float64's
+/// precision, and under 1e-8 of the mean weight of a column with a value of 1e10 times its spread.
+const MIN_MEAN_WEIGHT: f64 = 1e-30;
+
 /// Returns the position of the score. The two numbers about own columns are sent only if the
 /// sites have their own intercepts.
 pub(super) fn score_start(null: &NullModel) -> usize {
@@ -124,7 +129,10 @@ impl NewtonSystem {
         totals[LOSS] += penalty.loss;
         totals[start + shared - 1] += penalty.score;
         *totals.last_mut()? += penalty.information;
-        let information = PackedTriangle::try_from(totals.split_off(start + shared)).ok()?;
+        let mut information = PackedTriangle::try_from(totals.split_off(start + shared)).ok()?;
+        for (j, length) in null.lengths.iter().enumerate() {
+            information[(j, j)] += MIN_MEAN_WEIGHT * length * length;
+        }
         let factor = information.cholesky()?;
         let score = totals.split_off(start);
         let inverse_factor = factor.inverse();
@@ -190,6 +198,11 @@ impl NewtonSystem {
     pub(crate) fn length_of(&self, step: &[f64]) -> f64 {
         let whitened = self.factor.transposed_times(step);
         dot(&whitened, &whitened).sqrt()
+    }
+
+    /// Returns the objective's slope along a step in the shared coordinates, with a bound for the sites' own.
+    pub(crate) fn slope(&self, step: &[f64]) -> f64 {
+        dot(&self.score, step) + self.local_decrement * self.local_decrement
     }
 
     /// Extends a step in the shared coordinates to all of this site's coefficients.

@@ -9,7 +9,7 @@ use cofit_core::Firth;
 use super::super::likelihood_ratio::Maximum;
 use super::super::limits::{
     MAX_ML_BETA_OR_SE, MAX_ROUNDS_FROM_GUESS, MAX_ROUNDS_WITHOUT_GAIN, MAX_SE_CHANGE_RATE,
-    MAX_STEP_BEYOND_LIMIT,
+    MAX_STEP_BEYOND_LIMIT, MIN_GAIN_PER_SLOPE, MIN_TRUSTED_MOVE, TRUST_GROWTH,
 };
 use super::super::log_f::{ExponentialProfile, LogFPenalty};
 use super::super::precision::Outlook;
@@ -65,7 +65,7 @@ impl NewtonFit {
         let rate = (MAX_SE_CHANGE_RATE * se).max(0.5 * null.leverage.longest_covariates());
         let too_flat = se > 1.1 * MAX_ML_BETA_OR_SE * libm::exp(rate * decrement);
         if converged && (is_within || self.policy.is_approximate() && !too_flat) {
-            self.set_step(system, &system.inverse_factor.transposed_times(&whitened));
+            self.set_trusted_step(null, system, &system.inverse_factor.transposed_times(&whitened));
             return Some(self.maximum(beta + change, se));
         }
         // The profile likelihood is concave, so if it still rises beyond the limit, it has no
@@ -85,7 +85,7 @@ impl NewtonFit {
             // β waits at its limit while the other coefficients settle.
             let furthest = beta.abs().max(MAX_ML_BETA_OR_SE) + MAX_STEP_BEYOND_LIMIT;
             *along_genotype = change.clamp(-furthest - beta, furthest - beta) / se;
-            self.set_step(system, &system.inverse_factor.transposed_times(&whitened));
+            self.set_trusted_step(null, system, &system.inverse_factor.transposed_times(&whitened));
         }
         None
     }
@@ -93,9 +93,9 @@ impl NewtonFit {
     /// Chooses the next step of the log-F fit. Returns the maximum if the fit has converged.
     pub(super) fn log_f(&mut self, null: &NullModel, system: &NewtonSystem) -> Option<Maximum> {
         let step = system.inverse_factor.squared_times(&system.score);
-        self.set_step(system, &step);
-        self.has_converged(null, system)
-            .then(|| self.maximum(last(&self.best_point) + last(&step), system.se()))
+        let converged = self.has_converged(null, system);
+        self.set_trusted_step(null, system, &step);
+        converged.then(|| self.maximum(last(&self.best_point) + last(&step), system.se()))
     }
 
     /// Returns whether the present stage of the fit may end at the point of `system`.
@@ -112,12 +112,30 @@ impl NewtonFit {
         may_end
     }
 
+    /// Sets the next step, which may go a few times as far as the last one that stood.
+    ///
+    /// Along a column that only people without weight have, a step can be 1e12 times too long. Without
+    /// this trust region, each such step would need forty halvings.
+    fn set_trusted_step(&mut self, null: &NullModel, system: &NewtonSystem, shared: &[f64]) {
+        let moves = shared.iter().zip(&null.lengths).map(|(part, length)| part.abs() * length);
+        let (whole, wanted) =
+            (moves.fold(0.0, |sum, part| sum + part), self.set_step(system, shared));
+        let least = MIN_TRUSTED_MOVE * f64::from(null.sample_count()).sqrt();
+        let share = wanted.min(self.trust_radius.max(least) / whole);
+        if share < wanted {
+            self.step.iter_mut().for_each(|part| *part *= share / wanted);
+            self.settling = Settling::default();
+        }
+        self.trust_radius = TRUST_GROWTH * share * whole;
+        self.required_gain = MIN_GAIN_PER_SLOPE * share * system.slope(shared);
+    }
+
     /// Returns the largest share of a step that can be worth trying.
     ///
     /// Where a small site's weights have vanished at a person whom the fit gets wrong, the step can be 1e10
     /// times too long. The gain that it promises is then far more than the whole loss.
     pub(super) fn max_step_share(&self, system: &NewtonSystem, shared: &[f64]) -> f64 {
-        let slope = dot(&system.score, shared) + system.local_decrement * system.local_decrement;
+        let slope = system.slope(shared);
         if self.is_firth() || slope <= 2.0 * system.loss { 1.0 } else { 2.0 * system.loss / slope }
     }
 

@@ -63,6 +63,10 @@ pub(crate) struct NewtonFit {
     last_gain: u32,
     /// The step from `best_point` to the point being tried.
     step: Vec<f64>,
+    /// How far a concave climb's next step may move the shared covariates' part of the log odds.
+    trust_radius: f64,
+    /// What `step` must add to the objective.
+    required_gain: f64,
     settling: Settling,
     lbfgs: Lbfgs,
     /// While Firth's fit uses Fisher scoring, this site's information matrix from the last round.
@@ -141,6 +145,8 @@ impl NewtonFit {
             best_se: f64::INFINITY,
             last_gain: 0,
             step: start,
+            trust_radius: f64::INFINITY,
+            required_gain: 0.0,
             settling: Settling::default(),
             lbfgs: Lbfgs::default(),
             scoring: Some(PackedTriangle::default()),
@@ -383,10 +389,12 @@ impl NewtonFit {
     fn accept(&mut self, system: Option<NewtonSystem>, penalty: f64) -> Option<NewtonSystem> {
         let objective = |system: &NewtonSystem| penalty * system.log_determinant - system.loss;
         let rounding = 1e-9 + 1e-12 * self.objective.abs() + self.policy.max_discontinuity();
-        let Some(system) = system.filter(|system| objective(system) >= self.objective - rounding)
-        else {
+        let least = self.objective + self.required_gain - rounding;
+        let Some(system) = system.filter(|system| objective(system) >= least) else {
             self.step.iter_mut().for_each(|part| *part *= 0.5);
             self.lbfgs.clear();
+            self.trust_radius *= 0.5;
+            self.required_gain *= 0.5;
             self.settling = Settling::default();
             return None;
         };
