@@ -3,7 +3,8 @@
     ./test.sh --setup && cargo build --release
     .venv/bin/python bench/fresh_rows
 
-Every column of every fitted row is checked. Exits 1 if any row is wrong, or if a scan fails.
+Every column of every fitted row is checked. Exits 1 if any row is wrong, or if a scan fails
+although its pooled model exists.
 """
 
 import argparse
@@ -30,9 +31,6 @@ SIZES += [(40_000, 300), (2_500, 2_400), (300_000, 100)]
 # The clusters start side by side, so each chooses from ports of its own.
 PORTS_PER_CLUSTER = 200
 RULES = {**NO_ADMISSION, "min_carriers": 3}
-# A small stratum of a rare trait can rightly end with one of these.
-FAIR_REFUSALS = ["nobody can be analysed", "has too few carriers", "so the model has no fit"]
-FAIR_REFUSALS += ["the trait is constant"]
 
 
 def scan(cluster: Cluster, cohort: Cohort, models: list[Model]) -> list[Path | str]:
@@ -69,14 +67,15 @@ def check(options: argparse.Namespace, number: int) -> Report:
             outcomes = scan(cluster, cohort, models)
         checker = Checker(data)
         for model, outcome in zip(models, outcomes):
-            if isinstance(outcome, str):
-                is_fair = any(text in outcome for text in FAIR_REFUSALS)
-                report = Report([] if is_fair else [f"the scan failed: {outcome}"])
-            else:
-                try:
+            try:
+                if not isinstance(outcome, str):
                     report = checker.check(model, read_results(outcome))
-                except (ArithmeticError, ValueError) as error:
-                    report = Report([f"the pooled fit failed: {error!r}"])
+                elif checker.has_model(model, RULES["min_carriers"]):
+                    report = Report([f"the scan failed: {outcome}"])
+                else:
+                    report = Report()
+            except (ArithmeticError, ValueError) as error:
+                report = Report([f"the pooled fit failed: {error!r}"])
             if report.problems or report.worst > options.show:
                 print(f"cohort {number}, {' '.join(model.arguments())}: {report}", flush=True)
             whole.add(report)

@@ -6,9 +6,9 @@ import numpy as np
 import oracle.design
 from oracle import Data, Model, Report, Variant
 from oracle.comparison import _check_row, _variant
-from oracle.design import Design, Fit
+from oracle.design import Design, Fit, NobodyLeft
 from oracle.options import _PooledFit
-from oracle.rows import Expected
+from oracle.rows import Expected, passes_carrier_filter
 from pooled import Floats, PooledFits, quickly_separated
 
 oracle.design.separated = quickly_separated
@@ -33,6 +33,18 @@ class Checker:
             table = site.phenotypes([name for name in names if name != "IID"])
             site.has = table.__contains__
             site.phenotypes = lambda names, table=table: table[list(names)].copy()
+
+    def has_model(self, model: Model, min_carriers: int) -> bool:
+        """Whether a scan must complete. A small stratum of a rare trait can be without anybody who
+        is not separated, or without enough carriers of a conditioning variant."""
+        try:
+            design = _PooledFit(self.data, model, self.variants).design
+        except NobodyLeft:
+            return False
+        given = (self.data.dosages(self.variants[id_]) for id_ in model.condition)
+        return all(
+            passes_carrier_filter(it, design.analysed, min_carriers, design.own) for it in given
+        )
 
     def check(self, model: Model, rows: list[dict[str, str]]) -> Report:
         """The carrier filter is not checked, and withheld rows are not counted."""

@@ -57,6 +57,10 @@ class Fit(NamedTuple):
     likelihood_ratio: Optional[float] = None
 
 
+class NobodyLeft(ValueError):
+    """Everybody lacks a value or is separated, so the model has no fit."""
+
+
 class Design:
     """
     sites      the site set
@@ -90,6 +94,8 @@ class Design:
                 chosen[site] = chosen[site] & ~np.isnan(own).any(axis=1)
         while True:
             self.analysed = {site: people for site, people in chosen.items() if people.any()}
+            if not self.analysed:
+                raise NobodyLeft
             self._build(scan, tables, more_columns)
             if not (self.logistic and (left_out := separated(self.x, self.y)).any()):
                 break
