@@ -11,7 +11,9 @@ use crate::{Digest, MIN_SITE_SHARE, SecureSum};
 /// The fewest people with whom a site takes a part in a scan.
 pub const MIN_ANALYSED_PEOPLE: usize = 5;
 /// The most that one site may weigh, as a multiple of all the others together. That is 90%.
-const MAX_ODDS: f64 = 9.0;
+pub const MAX_ODDS: f64 = 9.0;
+/// The largest share of a column's variance that one person may contribute.
+pub const MAX_VARIANCE_SHARE: f64 = 0.25;
 /// The ratio between neighbouring values to which weights are rounded.
 const GRID_RATIO: f64 = 1.2;
 /// The largest weight that is added. It is far inside the range of a secure sum.

@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 
 use cofit_core::SecureSum;
+pub(crate) use cofit_core::shares::MAX_VARIANCE_SHARE;
 
 use super::column::Role;
 use super::coverage;
@@ -17,8 +18,6 @@ use super::job::CheckJob;
 use super::pair::Pairs;
 use crate::counts::count_sites;
 
-/// The largest share of a column's variance that one person may contribute.
-pub(crate) const MAX_VARIANCE_SHARE: f64 = 0.25;
 /// Under the strict policy, the most standard deviations that a person may lie from the mean.
 const MAX_DEVIATIONS: f64 = 12.0;
 /// How many of their site's standard deviations a person must have lain from its mean in a column

@@ -11,7 +11,7 @@ use cofit_core::{Columns, Family, MIN_SITE_SHARE, SecureSum};
 
 use super::null_columns::NullColumns;
 use super::sharing::MIN_VOTERS;
-use super::{AnalysedData, NullFitError, NullModel, add};
+use super::{AnalysedData, NullFitError, NullModel, add, concentration};
 use crate::linalg::{PackedTriangle, dot, total};
 
 /// The votes that every combination needs. Two sites cannot give more than 2.
@@ -33,15 +33,19 @@ const MIN_RESOLVED_SHARE: f64 = 1e-7;
 /// any site that they expose. So where they are not spread, the test asks only that the model makes
 /// that no worse.
 #[derive(Clone, Copy)]
-pub(super) struct CountingShares {
+pub(super) struct CountingShares<'a> {
+    /// The model without any offset.
+    whole: &'a NullModel,
+    /// The pooled squares of the standardised trait about each site's mean.
+    within_sites: f64,
     by_people: Option<f64>,
     by_trait: Option<f64>,
 }
 
-impl CountingShares {
+impl<'a> CountingShares<'a> {
     /// Finds them in two rounds.
     pub(super) async fn pool(
-        null: &NullModel,
+        null: &'a NullModel,
         columns: &Columns,
         sum: &mut impl SecureSum,
     ) -> Self {
@@ -64,6 +68,8 @@ impl CountingShares {
             (totals[0] >= MIN_VOTERS.into()).then_some(counting)
         };
         Self {
+            whole: null,
+            within_sites: all_squares,
             by_people: counting(of_people, &totals[..2]),
             by_trait: counting(of_trait, &totals[2..]),
         }
@@ -93,23 +99,28 @@ impl CountingShares {
             });
         }
         let Some(counting) = self.by_trait else { return Ok(()) };
-        match unshared_direction(&share_with_trait(null, columns), counting, sum).await {
-            Some(_) => Err(NullFitError::TraitNotShared),
-            None => Ok(()),
+        let (share, residuals) = share_with_trait(null, columns);
+        match (unshared_direction(&share, counting, sum).await, residuals) {
+            (Some(_), _) => Err(NullFitError::TraitNotShared),
+            (None, Some(residuals)) => {
+                concentration::test(residuals, self.whole, self.within_sites, columns, sum).await
+            }
+            (None, None) => Ok(()),
         }
     }
 }
 
 /// Returns this site's share of what the offsets and its own columns leave of the trait. For a linear
 /// model that comes with the shared columns, and for a logistic model it is the share of the weights.
-fn share_with_trait(null: &NullModel, columns: &Columns) -> PackedTriangle {
+/// Also returns a linear model's residuals.
+fn share_with_trait(null: &NullModel, columns: &Columns) -> (PackedTriangle, Option<Vec<f64>>) {
     let NullColumns { outcome, weights, columns: mut all, own, .. } =
         NullColumns::new(null, &AnalysedData::of(columns, null.offset));
     if null.family == Family::Logistic {
-        return PackedTriangle::from_fn(1, |_, _| total(&weights) / null.weight());
+        return (PackedTriangle::from_fn(1, |_, _| total(&weights) / null.weight()), None);
     }
     all.push(outcome);
-    PackedTriangle::gram(&all[own..], &weights)
+    (PackedTriangle::gram(&all[own..], &weights), all.pop())
 }
 
 /// Returns the sum of squares of `values` about their mean, which is exactly zero for a constant.

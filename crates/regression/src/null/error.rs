@@ -87,9 +87,9 @@ pub enum NullFitError {
     /// What the model leaves of the trait fails that test, so the scan must be refused.
     #[error(
         "the trait is not shared: what the covariates, the offsets or the intercept leave of it is \
-         almost only at one or two sites, so a total would be those sites' own sum. No approval \
-         allows that. Pass --site-intercepts, and drop any covariate or offsets from which some \
-         sites compute the trait"
+         almost only at one or two sites, or largely one person's, so a total would be their own. No \
+         approval allows that. Pass --site-intercepts, and drop any covariate or offsets from which \
+         some sites compute the trait"
     )]
     TraitNotShared,
     /// An offset fails that test, so the scan must be refused.

@@ -7,6 +7,7 @@ mod case_rates;
 mod checked_fit;
 mod codes;
 mod combinations;
+mod concentration;
 mod data;
 mod error;
 mod formulas;
