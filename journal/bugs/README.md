@@ -156,6 +156,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A site went on declining a scan after its clock was set right](corrected-clock-still-declines.md)
 - [Insertions that plink2 corrected end the doubt about those that it did not](corrected-insertions-end-doubt.md)
 - [Correcting a mistaken rotation cut the site off](corrected-rotation-cuts-site-off.md)
+- [Covariates that nearly determine a trait left it to one person](covariates-leave-one-person.md)
 - [An extreme covariate failed a Cox scan, or left it without estimates](cox-extreme-values.md)
 - [A sound Cox scan was held for its cumulative hazards](cox-held-for-hazard.md)
 - [A Cox scan's report calls hazard ratios odds ratios](cox-report-says-odds-ratio.md)

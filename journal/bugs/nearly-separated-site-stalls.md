@@ -1,6 +1,6 @@
 # A site that its own covariates nearly separate lost estimates, and could get wrong ones
 
-**Status.** Fixed, but for the case under "What remains", which is a known issue.
+**Status.** Fixed.
 
 **Found by.** `bench/fresh_rows --seed 8684253 --only 14`, at `60b49111`. The wrong rows were found while we fixed that.
 
@@ -56,6 +56,16 @@ Seeds 1 to 29 now give 164 pairs that agree, none that differ, and 628 without a
 The rule also takes the estimates of the 42 pairs that agreed. It cannot tell a ridge from one person with an extreme covariate, whose climb may have a single end.
 We did not try to place the start more exactly, and did not find out whether the null fit's error or the first steps' chose the side.
 
-**What remains.** Shared columns get no such care as the weak own ones. With the marks as shared covariates, none of 10,320 rows was wrong, but 142 had no estimate, and 25 of 240 scans had no null fit.
+**Shared columns** at first got no such care. With the marks as shared covariates, none of 10,320 rows was wrong, but 142 had no estimate, and 25 of 240 scans had no null fit.
+Their rounding errors do no harm at the maximum, so only the way there was changed. Each step is measured on top of those before it.
 
-**Test.** `a_site_covariate_that_marks_only_weightless_people_is_fitted` in `crates/kernels/tests/exactness`, `firths_fit_does_not_depend_on_how_site_covariates_are_written` and the kind `far levels` there.
+| | rows | no estimate | scans without a null fit |
+|---|---|---|---|
+| before | 22,368 | 452 | 14 |
+| The null fit skips its unchecked last step if that could be long, and a variant's steps keep to a trust region, with 400 rounds to make a gain | 13,824 | 174 | 0 |
+| Each shared column gets a trace of information from everybody, and the region grows threefold in place of fourfold | 13,824 | 2 | 0 |
+| A step must gain something (Armijo's rule), since some swung between two equally likely points | 46,080 | 0 | 0 |
+
+No row was wrong, and the worst error was 1.1e-7. A climb that stalls now takes 400 rounds in place of 100 before it ends.
+
+**Test.** `a_shared_covariate_that_marks_only_weightless_people_is_fitted` and `a_site_covariate_that_marks_only_weightless_people_is_fitted` in `crates/kernels/tests/exactness`, `firths_fit_does_not_depend_on_how_site_covariates_are_written` and the kind `far levels` there.

@@ -1,6 +1,6 @@
-# A scan can fail as "cannot be fitted accurately" if a site's only case has a code for missing values
+# A scan could fail as "cannot be fitted accurately" if a site's only case has a code for missing values
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** The generated cohorts of the fix for [other such failures](fit-called-inaccurate.md).
 
@@ -9,9 +9,9 @@
 **Cause.** The search proves that a maximum exists. But there the code puts the case so far from the site's controls that every weight at that
 site is zero in float64, and the site's check of its own columns has no answer.
 
-**Fix.** None yet. The further searches of that fix do not help, since nobody is separated. Leaving the site out would give the right `BETA` of maximum
-likelihood, but not the model's `N`, and Firth's penalty depends on the weights that were lost. That was not built.
+**Fix.** The site's likelihood is flat across the gap between its cases and controls. So its intercept now stays near the edge, where the nearest person of the larger class has log odds
+of about 60. Leaving the site out would have given the same `BETA`, but not the model's `N`.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** None for other sites. Such a site's weight is too small for [Firth's climb](nearly-separated-site-stalls.md) to start.
 
-**Test.** `tests/known_issues/test_firth.py::test_a_site_whose_only_case_has_a_code_for_missing_values_is_fitted`, which is expected to fail.
+**Test.** `test_a_site_whose_only_case_has_a_code_for_missing_values_is_fitted` in `tests/e2e/test_separation.py`, which now also compares the estimates.

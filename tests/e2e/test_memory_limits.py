@@ -134,9 +134,9 @@ def test_a_site_stays_within_its_memory_although_one_batchs_sums_exceed_it(tmp_p
 
 
 def test_cox_null_fits_with_many_levels_stay_within_a_gateways_memory(tmp_path):
-    gateway, limit_mb = "site01-gateway", 800
-    data = synth(tmp_path / "data", sites=3, people=60_000, variants=4)
-    random, traits = np.random.default_rng(1), [f"trait{index}" for index in range(32)]
+    gateway, limit_mb = "site01-gateway", 350
+    data = synth(tmp_path / "data", sites=3, people=12_000, variants=4)
+    random, traits = np.random.default_rng(1), [f"trait{index}" for index in range(24)]
     for path in sorted(data.glob("sites/*/phenotypes.tsv")):
         table = pd.read_csv(path, sep="\t", dtype=str, keep_default_na=False)
         table["batch"] = np.arange(len(table)) % (100 if "site01" in path.parts else 3)
