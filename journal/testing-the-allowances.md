@@ -15,6 +15,13 @@ Both finds needed a covariate with extreme values, and neither came from an allo
 The sum has no negative terms, and starts again after every 32, so its additions lose at most 1.9e-6 of it. Each row now counts that bound on top of the allowance, which is left to cover the terms' own rounding.
 The test is `a_very_rare_variants_information_is_within_its_slack`. We know of no published row that this made wrong.
 
+## Rows at the limit of float64
+
+[A conditioned linear row](fresh-rows.md#the-runs) had been 8.7e-7 from a reference in float64. We did not draw that row again. We ran the kinds with proxies, large units and hostile rounding for the seeds 3000 to 3149, with 3,000 people, before the fixes above.
+Of 574,626 estimates, none was wrong. The worst error was 6.0e-7, and 4.7e-7 in the kind for Firth's fit. So those allowances stay as they are.
+
+Cox regression was tried with one value of 20 to 3e8 times the spread, beside variants that cancel or reverse that covariate's effect. None of 1,080 rows was wrong, and the worst error was 1.8e-7.
+
 ## Firth's maxima
 
 The reference usually starts Firth's climb at the published `BETA`. For one run it started at the null fit, in steps of 0.02, on 96 scans of 300 people with values of up to 1e7 and `--firth all`.

@@ -62,10 +62,10 @@ Their rounding errors do no harm at the maximum, so only the way there was chang
 | | rows | no estimate | scans without a null fit |
 |---|---|---|---|
 | before | 22,368 | 452 | 14 |
-| The null fit skips its unchecked last step if that could be long, and a variant's steps keep to a trust region, with 400 rounds to make a gain | 13,824 | 174 | 0 |
+| The null fit skips its unchecked last step if that could be long, and a variant's steps keep to a trust region | 13,824 | 174 | 0 |
 | Each shared column gets a trace of information from everybody, and the region grows threefold in place of fourfold | 13,824 | 2 | 0 |
 | A step must gain something (Armijo's rule), since some swung between two equally likely points | 46,080 | 0 | 0 |
 
-No row was wrong, and the worst error was 1.1e-7. A climb that stalls now takes 400 rounds in place of 100 before it ends.
+No row was wrong, and the worst error was 1.1e-7. The middle runs allowed 400 rounds without a gain, but the last needs only the usual 100.
 
 **Test.** `a_shared_covariate_that_marks_only_weightless_people_is_fitted` and `a_site_covariate_that_marks_only_weightless_people_is_fitted` in `crates/kernels/tests/exactness`, `firths_fit_does_not_depend_on_how_site_covariates_are_written` and the kind `far levels` there.

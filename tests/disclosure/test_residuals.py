@@ -12,7 +12,9 @@ def test_a_trait_given_what_it_was_computed_from(tmp_path, fault):
     table["total"], table["fats"] = (5.8 + study.normal()).round(2), (4 + study.normal()).round(2)
     table["ldl"] = (table.total - table.fats / 2.2).round(2)
     if fault == "a mistyped value":
-        table["ldl"] = (table.ldl + 0.02 * study.normal() + (table.index == 7)).round(2)
+        # Without these lesser errors, the distance check would hold the scan.
+        lesser = 0.2 * (table.index % 60 == 0)
+        table["ldl"] = (table.ldl + lesser + (table.index == 7)).round(2)
     elif fault == "one site's rounding":
         table["ldl"] = table.ldl.mask(study.at("c"), table.ldl.round(1))
     with Cluster(study.write(), tmp_path / "state") as cluster:
@@ -22,5 +24,5 @@ def test_a_trait_given_what_it_was_computed_from(tmp_path, fault):
             if fault == "none":
                 assert status["state"] == "complete", status["reason"]
             else:
-                assert (status["state"], status["published"]) == ("refused", 0)
+                assert (status["state"], status["published"]) == ("refused", 0), status["reason"]
                 assert "the trait is not shared" in status["reason"]
