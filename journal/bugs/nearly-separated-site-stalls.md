@@ -66,6 +66,9 @@ Their rounding errors do no harm at the maximum, so only the way there was chang
 | Each shared column gets a trace of information from everybody, and the region grows threefold in place of fourfold | 13,824 | 2 | 0 |
 | A step must gain something (Armijo's rule), since some swung between two equally likely points | 46,080 | 0 | 0 |
 
-No row was wrong, and the worst error was 1.1e-7. The middle runs allowed 400 rounds without a gain, but the last needs only the usual 100.
+No row was wrong, and the worst error was 1.1e-7. Another 69,120 rows of fresh seeds were all right too.
+
+With the marks as site covariates, 10 of 69,120 fresh rows then had no estimate, although they had one before [fits had to settle](extreme-value-hides-maximum.md).
+So a climb now counts as stalled after 400 rounds without a gain, in place of 100, and all of them have their estimate again.
 
 **Test.** `a_shared_covariate_that_marks_only_weightless_people_is_fitted` and `a_site_covariate_that_marks_only_weightless_people_is_fitted` in `crates/kernels/tests/exactness`, `firths_fit_does_not_depend_on_how_site_covariates_are_written` and the kind `far levels` there.

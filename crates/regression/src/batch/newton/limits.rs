@@ -62,7 +62,7 @@ pub(super) const MAX_SCORING_ROUNDS: u32 = 400;
 pub(super) const MAX_ROUNDS_FROM_GUESS: u32 = 30;
 /// One from the null fit has stalled after this many rounds in a row that gained nothing. Derived: its
 /// step is then too short for float64, or has long been lost in the rounding of the sums.
-pub(super) const MAX_ROUNDS_WITHOUT_GAIN: u32 = 100;
+pub(super) const MAX_ROUNDS_WITHOUT_GAIN: u32 = 400;
 /// A step of such a climb may move the shared covariates this many times as far as the last. Tuned for speed.
 pub(super) const TRUST_GROWTH: f64 = 3.0;
 /// It may always move the log odds by this root mean square. Tuned, so that no ordinary step is shortened.

@@ -180,6 +180,6 @@ fn every_start_gives_log_f_for_a_nearly_constant_variant() {
 #[test]
 fn a_stalled_climb_is_no_reason_for_a_penalty() {
     let mut sites = draw(|is_case, rng| carries(if is_case { 0.2 } else { 0.7 }, rng));
-    sites[0].unsound_rounds = 3..150;
+    sites[0].unsound_rounds = 3..super::limits::MAX_ROUNDS_WITHOUT_GAIN as usize + 50;
     assert!(matches!(fit(&sites, 0)[..], [Outcome::NoConvergence(_)]));
 }
