@@ -187,10 +187,11 @@ impl Regressions<'_> {
             left.share_left =
                 Some(left.squares * (unit / spread.deviation).powi(2) / spread.people as f64);
             if left.people < MIN_DIFFERING_PEOPLE {
-                let alone = remainder_of_last(2, unit, values.people, &|at: usize| {
-                    read([0, position][at])
-                })?;
-                remainders[place] = Remainder { cancels: left.people < alone.people, ..left };
+                let alone = || {
+                    remainder_of_last(2, unit, values.people, &|at: usize| read([0, position][at]))
+                };
+                let cancels = left.people == 0 || left.people < alone()?.people;
+                remainders[place] = Remainder { cancels, ..left };
             } else if lost.is_empty() {
                 remainders[place] = left;
             }
