@@ -44,6 +44,7 @@ The same runs were repeated for two later rules. The example's option `study` su
 
 Judging all sites on one scale, which came later, changed no count at 30,000 people.
 A week's job now takes 20 or more rounds. At 620,000 people, the largest site took 10 to 18 s for it, against 5 to 12 s before, on one thread of an overloaded machine.
+A study took 27 to 49 s against 14 to 24 s. A test that admits twelve scans with 498 covariates each took 72 s against 17 s.
 
 ## Rules that we did not build
 

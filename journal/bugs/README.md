@@ -19,6 +19,7 @@ They also list some that have no page.
 - [Under `standard`, some differences of scans still isolate a few people](few-people-in-other-differences.md)
 - [Scans with a site that left under 0.1.0 do not export at first](former-sites-scans-need-old-charter.md)
 - [Two holds give advice that does not apply](holds-with-wrong-advice.md)
+- [Two ordinary scans gave one control's genotypes](one-controls-genome.md)
 - [A frozen coordinator blocks the others of an embedded ledger](frozen-coordinator-blocks-others.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
 - [A copied file blocks freezes at a site whose earlier store lacks another](new-date-blocks-freezes.md)
@@ -463,7 +464,6 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [An old lease token passes after a restore](old-lease-token-after-restore.md)
 - [An old `.sample` gives a new BGEN's people the traits of others](old-sample-file-renames-people.md)
 - [A site forgets a lost position when it is given an older one](older-lost-position-overwrites.md)
-- [Two ordinary scans gave one control's genotypes](one-controls-genome.md)
 - [One call that differs between two batches costs a site the variant](one-discordant-call-costs-variant.md)
 - [A/T and C/G SNPs that are flipped in one of a site's files are used](one-file-on-other-strand.md)
 - [One halved male costs an imputing site all of X](one-male-costs-array-x.md)
