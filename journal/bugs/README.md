@@ -17,6 +17,7 @@ They also list some that have no page.
 - [A sound Cox scan can be held](early-leavers-hold-cox-scan.md)
 - [An emptied audit log passes its check after a restart](emptied-audit-log.md)
 - [Under `standard`, some differences of scans still isolate a few people](few-people-in-other-differences.md)
+- [Two scans can still differ in a few people at variants that others lack](few-people-with-calls.md)
 - [Scans with a site that left under 0.1.0 do not export at first](former-sites-scans-need-old-charter.md)
 - [Two holds give advice that does not apply](holds-with-wrong-advice.md)
 - [Two ordinary scans gave one control's genotypes](one-controls-genome.md)

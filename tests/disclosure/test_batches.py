@@ -55,3 +55,11 @@ def test_sites_that_have_lost_their_patterns_find_them_again(tmp_path):
         cluster.up()
         cluster.scan("--pheno", "y", "--region", "1")
         assert_held(cluster, "even")
+
+
+def test_a_variant_of_three_small_sites_holds_no_scan(tmp_path):
+    study = Study(tmp_path, people=[2000, 2000, 300, 300, 300])
+    next(iter(study.dosages.values()))[study.at("ab")] = np.nan
+    study.table.loc[::200, "y"] = np.nan
+    with Cluster(study.write(), tmp_path / "state", SMALL_GROUPS) as cluster:
+        assert cluster.outcome(cluster.submit("--pheno", "y"))["state"] == "complete"

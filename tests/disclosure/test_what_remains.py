@@ -1,7 +1,6 @@
 """Attacks that no check stops. docs/threat-model.md lists them, and these tests keep it honest."""
 
 import numpy as np
-import pandas as pd
 import pytest
 from e2e.cluster import Cluster, cofit
 
@@ -47,14 +46,8 @@ def test_scans_with_and_without_site_intercepts_show_each_sites_allele_counts(st
 
 
 def test_the_standard_policy_does_not_stop_a_difference_at_three_sites(standard):
-    whole = standard.scan("level0").copies[COMMON]
-    # Site e lacks a variant, at which the scans would differ in only eight people.
-    with pytest.raises(Held, match="variants that only some people have"):
-        standard.scan("level0_less_ten")
-    table = standard.cluster.scan("--pheno", "level0_less_ten", "--region", f"1:1-{len(COMMON)}")
-    rows = pd.read_csv(table, sep="\t")
-    found = whole - (2 * rows.ALT_FREQ * rows.N_CALLED).round().to_numpy()
-    assert (found == GENOTYPES.loc[WORLD.among("abcde", [11, 12]), COMMON].sum()).all()
+    found = standard.scan("level0").copies - standard.scan("level0_less_ten").copies
+    assert (found[COMMON] == GENOTYPES.loc[WORLD.among("abcde", [11, 12]), COMMON].sum()).all()
 
 
 @pytest.mark.parametrize("sites, groups, is_warned", [(4, 1, True), (9, 1, False), (10, 2, False)])

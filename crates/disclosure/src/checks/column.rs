@@ -172,8 +172,9 @@ pub trait ColumnSource: Sync {
         None
     }
 
-    /// Returns the patterns of missing calls, if the job may need them. Either all sites return `None`, or none does.
-    fn missing_calls(&self) -> Option<&crate::MissingCalls> {
+    /// Returns the patterns of missing calls and the first variant after X, if the job may need them.
+    /// Either all sites return `None`, or none does.
+    fn missing_calls(&self) -> Option<(&crate::MissingCalls, cofit_core::VariantIndex)> {
         None
     }
 

@@ -344,8 +344,8 @@ impl<'a> Evaluator<'a> {
         self.source.analysis(&scan.recipe)
     }
 
-    /// Returns the patterns of missing calls, if the job needs them.
-    pub(crate) fn missing_calls(&self) -> Option<&crate::MissingCalls> {
+    /// Returns the patterns of missing calls and the first variant after X, if the job needs them.
+    pub(crate) fn missing_calls(&self) -> Option<(&crate::MissingCalls, cofit_core::VariantIndex)> {
         self.source.missing_calls()
     }
 

@@ -4,6 +4,9 @@
 //! variants that only one batch has. So the sites tell each other which variants have the same
 //! [pattern of missing calls](crate::MissingCalls). Those that agree in that at every site are a *class*,
 //! and the check is repeated for each, under either policy.
+//!
+//! Variants that only whole sites lack form a class only after X, where that is what cohorts of women do.
+//! Elsewhere, one variant of a few small sites would hold most scans.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,7 +48,7 @@ pub(super) async fn sum(
     values: &Values<'_>,
     sum: &mut impl SecureSum,
 ) -> Result<Vec<(usize, Distance)>, HistoryError> {
-    let Some(missing) = evaluator.missing_calls() else { return Ok(Vec::new()) };
+    let Some((missing, after_x)) = evaluator.missing_calls() else { return Ok(Vec::new()) };
     let variants = |column| job.scan_of(column).map(|scan| &scan.submission.variants);
     let mut new = Vec::from_iter(sets.iter().filter_map(|&it| Some((it, variants(it)?))));
     let passed = new.iter().map(|&(column, own)| has_passed(job, pairs, column, own));
@@ -57,7 +60,8 @@ pub(super) async fn sum(
     new.retain(|_| has_patterns && totals.next() == Some(0));
     let Some(&(_, list)) = new.first() else { return Ok(Vec::new()) };
 
-    let classes = find_classes(missing, &Vec::from_iter(new.iter().map(|it| it.1)), sum).await?;
+    let classes =
+        find_classes(missing, after_x, &Vec::from_iter(new.iter().map(|it| it.1)), sum).await?;
     let (entries, new) = (&job.view.entries, &new);
     let results = in_lockstep(classes, sum, |(codes, members), mut sum| async move {
         let has_rows = |own: &TestedVariants| own.has_any(&members);
@@ -101,6 +105,7 @@ fn has_passed(job: &CheckJob, pairs: &Pairs, column: usize, variants: &TestedVar
 /// Returns the classes to test, among the variants of these `scans` that some people lack.
 async fn find_classes(
     missing: &MissingCalls,
+    after_x: VariantIndex,
     scans: &[&TestedVariants],
     sum: &mut impl SecureSum,
 ) -> Result<Vec<Class>, HistoryError> {
@@ -113,7 +118,8 @@ async fn find_classes(
     }
     let mine = zstd::encode_all(&mine[..], 1).expect("memory does not fail to be written");
     let all = gather(ByteBuf::from(mine), sum).await?;
-    let classes = classify(&all, is_tested.len() as VariantIndex).ok_or(HistoryError::Peer)?;
+    let classes =
+        classify(&all, after_x, is_tested.len() as VariantIndex).ok_or(HistoryError::Peer)?;
 
     let (mut classes, mut seen, mut count) = (Vec::from_iter(classes), BTreeSet::new(), 0);
     classes.sort_by_key(|(_, members)| Reverse(members.len()));
@@ -129,6 +135,7 @@ async fn find_classes(
 /// Groups this many `variants` by the sites' `compressed` codes.
 fn classify(
     compressed: &[ByteBuf],
+    after_x: VariantIndex,
     variants: VariantIndex,
 ) -> Option<BTreeMap<Vec<u8>, Vec<VariantIndex>>> {
     let mut readers = Vec::new();
@@ -141,7 +148,8 @@ fn classify(
             *code = reader.next()?.ok()?;
         }
         let holders = codes.iter().filter(|&&code| code != NONE_CALLED).count();
-        if holders >= MIN_SITES && codes.iter().any(|&code| code != ALL_CALLED) {
+        let least = if variant < after_x { FIRST_PATTERN } else { NONE_CALLED };
+        if holders >= MIN_SITES && codes.iter().any(|&code| code >= least) {
             classes.entry(codes.clone()).or_default().push(variant);
         }
     }

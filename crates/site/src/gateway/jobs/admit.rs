@@ -63,7 +63,9 @@ pub(super) async fn decide(
         _ => SiteData::read(site, manifest)?,
     };
     let tested = Vec::from_iter(scans.iter().map(|scan| &scan.request.variants));
-    data.missing_calls = Some(missing_calls::find(site, &data.manifest, &tested).await?);
+    let layout = &freeze.record.request.layout;
+    let after_x = layout.autosomes.end.max(layout.x.end);
+    data.missing_calls = Some((missing_calls::find(site, &data.manifest, &tested).await?, after_x));
 
     let is_used = |name: &String| {
         scans.iter().any(|scan| registered::is_covariate_of(&scan.request.analysis, name))

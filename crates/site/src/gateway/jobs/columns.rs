@@ -31,7 +31,8 @@ pub(super) struct SiteData {
     dosages: BTreeMap<VariantIndex, Vec<f64>>,
     /// The principal components of all who have not withdrawn, if they have been fetched.
     site_pcs: Option<SitePcs>,
-    pub missing_calls: Option<Arc<MissingCalls>>,
+    /// The patterns of missing calls, and the first variant after X.
+    pub missing_calls: Option<(Arc<MissingCalls>, VariantIndex)>,
 }
 
 impl SiteData {
@@ -297,8 +298,8 @@ impl ColumnSource for SiteData {
         Some(Recipe::from_stored(recipe).ok()?.model.analysis().clone())
     }
 
-    fn missing_calls(&self) -> Option<&MissingCalls> {
-        self.missing_calls.as_deref()
+    fn missing_calls(&self) -> Option<(&MissingCalls, VariantIndex)> {
+        self.missing_calls.as_ref().map(|(missing, after_x)| (&**missing, *after_x))
     }
 
     fn registered(&self, name: &str, role: Role) -> Result<Vec<f64>, String> {
