@@ -22,6 +22,7 @@ They also list some that have no page.
 - [Two holds give advice that does not apply](holds-with-wrong-advice.md)
 - [Two ordinary scans gave one control's genotypes](one-controls-genome.md)
 - [A frozen coordinator blocks the others of an embedded ledger](frozen-coordinator-blocks-others.md)
+- [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
 - [A copied file blocks freezes at a site whose earlier store lacks another](new-date-blocks-freezes.md)
 - [One party's word was taken in three places](one-partys-word.md)
@@ -361,6 +362,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A site that joins a reduced scan skips the check of the trait's coding](joining-site-skips-coding-check.md)
 - [Sites that have yet to start block results](joining-sites-block-results.md)
 - [A scan from before the upgrade cannot be reduced if it has the label `NONE`](kept-copy-lacks-declaration.md)
+- [A key in use was taken for an abandoned one](key-in-use-taken-for-abandoned.md)
 - [A key that was installed while its node was stopped was used at once](key-installed-while-stopped.md)
 - [A label that nobody has changed the model unnoticed](label-matches-nobody.md)
 - [The labels 2019.1 and 2019.10 become one level](labels-merged-as-numbers.md)
@@ -613,6 +615,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [An indel that PLINK 1 reversed supplies its mirror image](reversed-indel-feeds-its-mirror.md)
 - [A revocation does not reach the other coordinators while the amended one cannot write to the ledger](revocation-misses-other-coordinator.md)
 - [A revocation on an old copy of the charter was ignored](revocation-on-another-branch.md)
+- [Revoking a lost key brought a mistaken key back](revocation-revives-mistaken-key.md)
 - [Revoking a key revived the one before it](revocation-revives-retired-key.md)
 - [A revoked approver's approval counted once another lifted a later hold](revoked-approval-carried-on.md)
 - [Revoking an approver stranded the scans that they had approved](revoked-approver-strands-scan.md)

@@ -13,8 +13,8 @@ the charter has revoked that key.
 **Fix.** Sites that impute keep the custodian up to date in [exchanges](restored-coordinator-refuses-sites.md). A key that is replaced before it has endorsed anything is abandoned
 at once, and what it signs afterwards is ignored unless a member passes it on. A gateway without either folder has lost its only record of a coordinator's switch, so only a revocation helps there.
 
-**Cost.** Once the charter has been amended, an imputing gateway asks the custodian every 30 s. A node that switched to a key just before that was replaced, and whose endorsement
-reached nobody, must be restarted with its newest key.
+**Cost.** Once the charter has been amended, an imputing gateway asks the custodian every 30 s. The rule at first [refused keys that were in use](key-in-use-taken-for-abandoned.md),
+and [a revocation undid it](revocation-revives-mistaken-key.md).
 
 **Test.** `test_the_key_of_a_corrected_rotation_opens_no_connection`, `test_a_custodian_with_no_route_to_a_coordinator_refuses_a_retired_key`,
 and `an_abandoned_key_cannot_put_itself_in_use` in `crates/protocol`.

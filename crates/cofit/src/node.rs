@@ -167,7 +167,7 @@ pub(crate) fn gateway(args: &NodeArgs) -> Result<()> {
 /// Returns a moment after the site has accepted another name, when its charter file has that name.
 async fn until_renamed(Membership { charter, identity, .. }: Membership) {
     let name_in = |charter: &CharterChain| charter.site_using(&identity.get().public());
-    let name = name_in(&charter.get());
+    let name = name_in(&charter.get().with_proof_by(&identity.get()));
     charter.wait_for(|now| name_in(now).is_some_and(|now| Some(now) != name)).await;
     tracing::info!("the charter has renamed this site, so the gateway starts again");
     tokio::time::sleep(Duration::from_secs(1)).await;

@@ -49,7 +49,7 @@ impl OutgoingKey {
         identity: &Live<Identity>,
         charter: &CharterChain,
     ) -> Self {
-        let (mut copies, mut resumed) = (BTreeSet::new(), None);
+        let (mut copies, mut old_keys) = (BTreeSet::new(), Vec::new());
         // A key may have been rotated again before it was ever used.
         let mut newer_keys = vec![Identity::clone(&identity.get())];
         while let Some(newer) = newer_keys.pop() {
@@ -57,18 +57,23 @@ impl OutgoingKey {
                 let Ok(sealed) = std::fs::read(&path) else { continue };
                 let is_new = copies.insert(path.clone());
                 let Some(old) = newer.unseal(&sealed).filter(|_| is_new) else { continue };
-                if resumed.is_none() && charter.user_of(&old.public()).is_some() {
-                    tracing::info!(
-                        "a rotation is unfinished, so the old key stays in use; to start on the new \
-                         one, delete {} while this node is stopped",
-                        copy_path(folder, &identity.get()).display()
-                    );
-                    resumed = Some(old.public());
-                    identity.set(old.clone());
-                }
+                old_keys.push(old.clone());
                 newer_keys.push(old);
             }
         }
+        let is_usable = |old: &&Identity| charter.user_of(&old.public()).is_some();
+        let has_proof =
+            |old: &&Identity| charter.with_proof_by(old).user_of(&old.public()).is_some();
+        let in_use = old_keys.iter().find(is_usable).or_else(|| old_keys.iter().find(has_proof));
+        if let Some(old) = in_use {
+            tracing::info!(
+                "a rotation is unfinished, so the old key stays in use; to start on the new one, \
+                 delete {} while this node is stopped",
+                copy_path(folder, &identity.get()).display()
+            );
+            identity.set(old.clone());
+        }
+        let resumed = in_use.map(Identity::public);
         let (folder, key_path) = (folder.into(), key_path.into());
         Self { folder, key_path, copies, written: None, resumed, is_refused: false.into() }
     }

@@ -166,7 +166,7 @@ impl Coordinator {
         ledger: Arc<dyn Ledger>,
     ) -> Result<Arc<Self>, NotInCharter> {
         let (charter, identity) = (charter.into(), identity.into());
-        let (key, first) = (identity.get().public(), charter.get());
+        let (key, first) = (identity.get().public(), charter.get().with_proof_by(&identity.get()));
         let Some(("coordinator", name)) = first.user_of(&key) else {
             return Err(NotInCharter(key));
         };

@@ -325,6 +325,11 @@ impl CharterChain {
         named.is_some()
     }
 
+    /// Returns the key that `key` has named as its successor.
+    pub(crate) fn successor_of(&self, key: &PublicKey) -> Option<PublicKey> {
+        self.successors.get(key).copied()
+    }
+
     /// Returns this chain with those of `other`'s endorsements that are valid for it.
     pub fn with_endorsements_of(&self, other: &Self) -> Self {
         let mut chain = self.clone();
@@ -364,7 +369,7 @@ impl CharterChain {
     /// Returns the index of the newest edition that `key` or one of its successors has endorsed,
     /// or 0 if there is none.
     pub(crate) fn last_endorsed_by(&self, key: PublicKey) -> usize {
-        let keys = std::iter::successors(Some(key), |key| self.successors.get(key).copied());
+        let keys = std::iter::successors(Some(key), |key| self.successor_of(key));
         let keys: Vec<_> = keys.take(self.editions.len()).collect();
         let is_signed =
             |at: &usize| keys.iter().any(|key| self.endorsements.contains_key(&(*at as u32, *key)));

@@ -5,48 +5,60 @@
 //! endorsed an edition, or until it is revoked. If a rotation is corrected before its key was ever
 //! used, that key is abandoned, and the one before it is still retiring. An analyst's previous key is
 //! never retiring.
+//!
+//! A chain that lacks endorsements takes a key that is in use for an abandoned one. Its holder corrects
+//! that by showing the signature with which the key before it handed over.
 
 use cofit_core::{SiteName, SiteSet};
-use cofit_masking::PublicKey;
+use cofit_masking::{Identity, PublicKey};
 
 use crate::{Charter, CharterChain, Coordinator, Freeze, Member};
 
 impl CharterChain {
     /// Returns the keys that a site or coordinator may use under the edition with index `at`:
     /// `key`, and then its retiring one, if it has one.
-    ///
-    /// The editions say which key replaced which, since a revocation takes a key out of
-    /// `former_keys`. No key before a revoked one is retiring, because the revoked one may have
-    /// been in use.
     pub(crate) fn keys_in_use(
         &self,
         at: usize,
         key: PublicKey,
         former_keys: &[PublicKey],
     ) -> Vec<PublicKey> {
-        let (mut keys, mut oldest) = (vec![key], key);
+        std::iter::once(key).chain(self.back_to_retiring(at, key, former_keys).pop()).collect()
+    }
+
+    /// Returns the keys before `key`, newest first, as far as the one that is retiring under the
+    /// edition with index `at`.
+    ///
+    /// The editions say which key replaced which, since a revocation takes a key out of
+    /// `former_keys`. Revoking any of these keys leaves none retiring: an earlier one may have been
+    /// out of use, and a later one was abandoned.
+    fn back_to_retiring(
+        &self,
+        at: usize,
+        key: PublicKey,
+        former_keys: &[PublicKey],
+    ) -> Vec<PublicKey> {
         if former_keys.is_empty() || self.is_endorsed_by(1, &key) {
-            return keys;
+            return Vec::new();
         }
-        for pair in self.editions()[..=at].windows(2).rev() {
-            let (before, after) = (&pair[0].charter, &pair[1].charter);
-            if before.holder_of(&oldest).is_some() {
-                continue;
-            }
-            let holder = after.holder_of(&oldest);
-            let replaced =
-                before.holders().find(|(role, name, _)| Some((*role, name.as_str())) == holder);
-            let Some((.., replaced)) = replaced.filter(|(.., old)| former_keys.contains(old))
-            else {
-                break;
-            };
-            keys = vec![key, replaced];
-            if self.is_endorsed_by(1, &replaced) {
-                break;
-            }
-            oldest = replaced;
-        }
-        keys
+        let earlier = || {
+            let editions = &self.editions()[..=at];
+            let last = editions.iter().rposition(|it| it.charter.holder_of(&key).is_none())?;
+            let (before, after) = (&editions[last].charter, &editions.get(last + 1)?.charter);
+            let (replaced, its_former) = before
+                .node_keys()
+                .find(|(old, _)| before.holder_of(old) == after.holder_of(&key))?;
+            Some([vec![replaced], self.back_to_retiring(last, replaced, its_former)].concat())
+        };
+        earlier().filter(|keys| keys.iter().all(|it| former_keys.contains(it))).unwrap_or_default()
+    }
+
+    /// Returns the key that `key` has named as its successor, unless `key` itself went on to endorse
+    /// the replacement of that one.
+    fn handed_over_to(&self, key: &PublicKey) -> Option<PublicKey> {
+        let next = self.successor_of(key)?;
+        let last = self.editions().iter().rposition(|it| it.charter.holder_of(&next).is_some())?;
+        (!self.is_endorsed_by(last + 1, key)).then_some(next)
     }
 
     /// Returns the keys that `site` may use now, starting with its current one.
@@ -76,10 +88,25 @@ impl CharterChain {
 
     /// Returns a chain that a peer with no accepted key has `shown`, without the endorsements of keys
     /// that this chain knows to be out of use. An abandoned key could otherwise put itself in use.
+    ///
+    /// A key only seems abandoned if the retiring key has handed over to it, directly or through others.
     pub fn screen(&self, shown: &Self) -> Self {
-        let former = self.node_keys().flat_map(|(_, former)| former);
-        let unusable: Vec<_> = former.filter(|key| self.user_of(key).is_none()).collect();
+        let (both, mut unusable) = (self.with_endorsements_of(shown), Vec::new());
+        for (key, former) in self.node_keys() {
+            let retiring = self.back_to_retiring(self.editions().len() - 1, key, former).pop();
+            let next = |key: &_| both.handed_over_to(key).filter(|next| former.contains(next));
+            let heard = Vec::from_iter(std::iter::successors(retiring, next).take(former.len()));
+            unusable.extend(former.iter().filter(|key| !heard.contains(key)));
+        }
         shown.without_endorsements_by(&unusable)
+    }
+
+    /// Returns this chain with what the holder of `identity` can prove about its key to a member who
+    /// has only this chain.
+    pub fn with_proof_by(&self, identity: &Identity) -> Self {
+        let mut shown = self.clone();
+        shown.endorse_as_node(identity);
+        self.with_endorsements_of(&self.screen(&shown))
     }
 
     /// Returns the address that `coordinator` had before its present one, with the index of the last

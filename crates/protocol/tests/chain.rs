@@ -212,6 +212,58 @@ fn an_abandoned_key_cannot_put_itself_in_use() {
     assert_eq!(own.following_sites(&own.screen(&shown)), own);
 }
 
+/// Returns a chain with no endorsements, in which the first site has had each of `keys` in turn.
+fn rotated_through(keys: &[&Identity]) -> CharterChain {
+    keys.iter().fold(first(), |chain, key| amended(&chain, "", rotate_first_site(key)))
+}
+
+fn revoke_first_key(charter: &mut Charter) {
+    charter.sites[0].former_keys.remove(0);
+}
+
+fn admits(chain: &CharterChain, key: &Identity) -> bool {
+    chain.with_proof_by(key).site_using(&key.public()).is_some()
+}
+
+#[test]
+fn a_revocation_brings_no_abandoned_key_back() {
+    for mistaken in [key('A'), key('a').rotated()] {
+        let revoked = amended(&rotated_through(&[&mistaken, &key('B')]), "", revoke_first_key);
+        assert_eq!(
+            [&key('a'), &mistaken, &key('B')].map(|k| admits(&revoked, k)),
+            [false, false, true]
+        );
+        let later = amended(&revoked, "", rotate_first_site(&key('C')));
+        assert!(!admits(&later, &mistaken) && admits(&later, &key('B')));
+    }
+}
+
+#[test]
+fn a_key_in_use_outlasts_the_revocation_of_the_one_before() {
+    let mut chain = rotated_through(&[&key('A'), &key('B')]);
+    chain.endorse(&key('A'));
+    assert!(admits(&amended(&chain, "", revoke_first_key), &key('A')));
+}
+
+#[test]
+fn a_key_proves_that_it_is_in_use_unless_the_one_before_endorsed_its_replacement() {
+    let second = key('a').rotated();
+    let mut chain = rotated_through(&[&second, &key('B')]);
+    assert!(admits(&chain, &second) && !admits(&chain.with_proof_by(&second), &key('a')));
+    chain.endorse(&key('a'));
+    assert!(!admits(&chain, &second));
+}
+
+#[test]
+fn a_chain_without_endorsements_follows_several_handovers() {
+    let second = key('a').rotated();
+    let third = second.rotated();
+    let own = rotated_through(&[&second, &third, &key('B')]);
+    let shown = own.with_proof_by(&second).with_proof_by(&third);
+    let trusted = own.following_sites(&own.screen(&shown));
+    assert_eq!(trusted.site_keys(&own.sites[0]), [key('B').public(), third.public()]);
+}
+
 #[test]
 fn signatures_on_different_editions_add_up() {
     let second = amended(&first(), "a", renamed("second"));

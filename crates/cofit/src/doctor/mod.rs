@@ -124,7 +124,8 @@ fn membership(
     if role == "analyst" && charter.user_of(&key).is_none() {
         key = identity.as_ref()?.predecessor().map_or(key, |(former, _)| former);
     }
-    let Some((_, name)) = charter.user_of(&key).filter(|&(held_as, _)| held_as == role) else {
+    let proven = charter.with_proof_by(identity.as_ref()?);
+    let Some((_, name)) = proven.user_of(&key).filter(|&(held_as, _)| held_as == role) else {
         findings.fail(
             "charter",
             format!("no {role} of {} has this key now", charter.name),

@@ -200,7 +200,8 @@ impl Gateway {
             );
             as_member = as_member.up_to(removal - 1);
         }
-        let name = as_member.site_using(&key).ok_or(GatewayError::NotInCharter(key))?;
+        let proven = as_member.with_proof_by(&self.membership.identity.get());
+        let name = proven.site_using(&key).ok_or(GatewayError::NotInCharter(key))?;
         let (directory, secret, me) =
             (self.history_dir.join("checks"), self.history_secret(), name.clone());
         let names = as_member.names_of(&name);
