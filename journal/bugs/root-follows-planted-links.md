@@ -12,7 +12,7 @@ imputed file or a model.
 
 **Fix.** In part. Root opens each folder on the path in turn, and follows another user's link only to a folder that this user may change. So sound setups can keep
 folders behind links. Records, charters and stores are then written through the last folder's descriptor, which a later swap cannot move.
-Exports, keys, models, imputed files and ledgers' folders get the same check, also for devices, but are then opened by their paths. The `.partial` files are made afresh.
+Exports, keys, models, imputed files and the folders of ledgers, studies and synthetic data get the same check, also for devices, but are then opened by their paths. The `.partial` files are made afresh.
 
 `local`, a running node's other files and the files beside a ledger's database have no check yet. SQLite opens its files by path, in a helper process.
 

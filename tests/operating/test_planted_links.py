@@ -85,3 +85,16 @@ def test_no_backup_or_key_of_roots_follows_a_planted_link(cluster, tmp_path, els
     for words in [("ledger", "backup", "--ledger", cluster.state / "ledger"), ("key", "new")]:
         assert "another user's link" in cofit(*words, folder / "today", check=False).stderr
     assert not any(elsewhere.iterdir())
+
+
+def test_root_makes_no_folder_through_a_planted_link(cluster, tmp_path, elsewhere):
+    plant(folder := tmp_path / "home/kept", elsewhere)
+    (tmp_path / "study.tsv").write_text("name\tpheno\na\theight\n")
+    cluster.run("study", "submit", tmp_path / "study.tsv", "--name", "planted")
+    cluster.run("study", "wait", "planted")
+    for words in [
+        ("study", "export", "planted", "--profile", cluster.profile),
+        ("synth", "--sites", "3", "--people", "300", "--variants", "100"),
+    ]:
+        assert "another user's link" in cofit(*words, "--out", folder / "new", check=False).stderr
+    assert not any(elsewhere.iterdir())

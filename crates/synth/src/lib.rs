@@ -259,7 +259,9 @@ fn write_folder(
 }
 
 fn make_dir(path: &Path) -> Result<(), SynthError> {
-    fs::create_dir_all(path).map_err(|source| SynthError::Write { path: path.into(), source })
+    cofit_core::durable::follow_links(&path.join("variants.tsv"))
+        .and_then(|_| fs::create_dir_all(path))
+        .map_err(|source| SynthError::Write { path: path.into(), source })
 }
 
 /// Reads a file of variant ids, and returns their indices in genome order without duplicates.

@@ -131,7 +131,9 @@ async fn export_all(
         Some(ExportFormat::Ssf) => "tsv.gz",
         Some(ExportFormat::Parquet) => "parquet",
     };
-    std::fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+    cofit_core::durable::follow_links(&folder.join(extension))
+        .and_then(|_| std::fs::create_dir_all(folder))
+        .with_context(|| format!("cannot make {}", folder.display()))?;
     let (mut text, mut files, mut problems) = (String::new(), Map::new(), Vec::new());
     for scan in &scans {
         let name = status::name(scan);
