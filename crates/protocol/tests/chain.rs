@@ -259,7 +259,7 @@ fn a_chain_without_endorsements_follows_several_handovers() {
     let second = key('a').rotated();
     let third = second.rotated();
     let own = rotated_through(&[&second, &third, &key('B')]);
-    let shown = own.with_proof_by(&second).with_proof_by(&third);
+    let shown = own.up_to(1).with_proof_by(&second).merged_with(&own).with_proof_by(&third);
     let trusted = own.following_sites(&own.screen(&shown));
     assert_eq!(trusted.site_keys(&own.sites[0]), [key('B').public(), third.public()]);
 }
