@@ -237,6 +237,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [An earlier store's X is published although its males are known to be halved](earlier-store-keeps-halved-males.md)
 - [A store of 0.2.0 whose files are gone was scanned without a notice](earlier-store-scanned-unnoticed.md)
 - [A site whose first message is a disk error still counts as a keeper](early-disk-error-keeps-copies.md)
+- [A site's endorsement of a move was lost if the site accepted first](early-endorsement-of-move-dropped.md)
 - [A few people who left before the first event held a Cox scan](early-leaver-held-cox-scan.md)
 - [One refusal of a key made a later rotation switch too early](early-refusal-spoils-rotation.md)
 - [An edit of a site's offsets stops a scan that then has to be reduced](edited-offsets-stop-rerun.md)

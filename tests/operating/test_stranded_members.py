@@ -81,6 +81,26 @@ def test_an_analyst_follows_the_only_coordinator_to_a_new_address(tmp_path):
         assert old not in findings(cluster.profile)
 
 
+def test_sites_that_accept_a_move_before_the_coordinator_still_leave_their_endorsements(tmp_path):
+    with consortium(tmp_path) as cluster:
+        hub, edited = separate_charters(cluster), tmp_path / "edited.toml"
+        old, new = settings_of(cluster.config(COORDINATOR))["listen"], f"127.0.0.1:{free_port()}"
+        edited.write_text(hub.read_text().replace(old, new, 1))
+        charter("amend", master := shutil.copy(hub, tmp_path / "master.toml"), "--from", edited)
+        for site in SITES:
+            accept(cluster, site, master)
+
+        def has_shown(site):
+            logs = (disk(cluster, f"{site}-gateway") / "audit").iterdir()
+            return sum(it.read_bytes().count(b"showed charter") for it in logs if it.is_file()) > 1
+
+        until(lambda: all(map(has_shown, SITES)), "the sites to show it again", timeout=60)
+        replace(hub, master)
+        latest = Path(f"{hub}.latest")
+        signatures = lambda: latest.exists() and latest.read_text().count("edition = 1")
+        until(lambda: signatures() >= 3, "most sites' endorsements to arrive", timeout=60)
+
+
 def test_an_analyst_comes_back_from_a_move_that_was_called_off(tmp_path):
     with consortium(tmp_path) as cluster:
         hub, scan = separate_charters(cluster), finish(cluster, *HEIGHT)

@@ -60,8 +60,11 @@ impl Exchanger {
             let charter = self.site.settings.membership.charter.get();
             let Some((address, last)) = charter.former_address(&coordinator) else { return };
             let before = charter.up_to(last);
+            // A coordinator drops the endorsement of an edition that it has yet to read.
+            let is_settled =
+                |standing| charter_in(&standing).is_none_or(|it| it.includes(&charter));
             if before.following_sites(&charter).extends(&before)
-                || self.exchange_with(&coordinator, address).await.is_ok()
+                || self.exchange_with(&coordinator, address).await.is_ok_and(is_settled)
             {
                 return;
             }
