@@ -234,6 +234,8 @@ def test_leaving_sites_that_lack_the_coordinators_new_key_are_named(tmp_path, st
         replace(cluster.state / "charter.toml", hub)
         for site in SITES:
             accept(cluster, site, hub)
+        if COORDINATOR not in stopped:
+            until(lambda: "switched to the new key" in cluster.log(COORDINATOR), "the new key")
         start_nodes(cluster, *stopped)
         advice = "know only the coordinator's former key"
         until(lambda: advice in findings(cluster.profile), "the cause", timeout=60)
