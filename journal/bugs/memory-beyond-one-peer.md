@@ -10,14 +10,15 @@ scan, and one scan's checks take memory in proportion to it. Each cancel, resume
 
 **Cause.** `peer_memory_mb` applies to each peer alone, and to what a link holds. The history and the traces outlive every link.
 
-**Fix.** Only for [workers' sums](unbounded-worker-replies.md), and for analysts' links, which now share a pool of twice the limit. When it is nearly full,
-only an analyst beyond an equal share loses a link. Sites and coordinators have no such pool. Their honest work would fill it, since a total counts once for each site that is sent it.
+**Fix.** Only for [workers' sums](unbounded-worker-replies.md), and for all of a coordinator's links, which share a pool of twice the limit. When it is nearly full,
+only a peer beyond an equal share loses a link. A message that is sent to many sites counts once in the pool, as it does in memory, so honest work does not fill it early.
+A gateway has no such pool. Coordinators that share a scan's jobs also share its models, which would first have to count only once.
 
 Ending a link would not free the rest. A limit on the history would stop all scans for good once it was reached, and
 a limit on the traces would refuse a cancel, so both need a way to shorten what is stored.
 
-**Cost.** Two analysts who flood a coordinator can cut off a third one's large request.
+**Cost.** Two members who flood a coordinator can cut off a third one's large message, and so restart a job.
 
 **Test.** `several_members_together_stay_near_the_limit` in `testing/attacks` passes, where ten analysts took seven times the limit of one.
-`several_sites_together_stay_near_the_limit` is expected to fail. The growth of the history and of the traces has no test, and only a run at full size
+So does `several_sites_together_stay_near_the_limit`. `several_coordinators_together_stay_near_a_gateways_limit` is expected to fail. The growth of the history and of the traces has no test, and only a run at full size
 shows the memory of thirty scans.

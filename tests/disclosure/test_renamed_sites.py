@@ -99,6 +99,8 @@ def test_a_site_that_cannot_read_its_withdrawals_waits_until_the_list_is_confirm
             return "cofit withdrawals confirm-list" in (status["reason"] or "")
 
         until(is_stopped, "the site to decline")
+        findings = cofit("doctor", cluster.config("site04-gateway"), check=False).stdout
+        assert "it pins this site's present genotypes" in findings, findings
         listed.write_text("s4p1\n")
         cofit("withdrawals", "confirm-list", "--gateway", cluster.config("site04-gateway"))
         assert cluster.outcome(scan)["people"] == people

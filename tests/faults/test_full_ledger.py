@@ -71,6 +71,27 @@ def test_a_ledger_that_is_only_read_is_synchronised(full, tmp_path):
         assert disk.calls()
 
 
+def test_an_idle_coordinator_stops_saying_that_its_disk_is_full_once_it_has_room(full):
+    cluster, scan, disk = full
+    cluster.start(COORDINATOR)
+    assert cluster.scan_status(scan)["state"] == "complete"
+    (disk / "filler").unlink()
+    until(lambda: not cluster.run("scan", "list", check=False).returncode, "the coordinator")
+    cluster.wait(cluster.submit("--pheno", "height"))
+
+    def is_called_full():
+        return "disk is full" in cofit("doctor", cluster.config(GATEWAY), check=False).stdout
+
+    with closing(sqlite3.connect(disk / "ledger/ledger.sqlite")) as db:
+        db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    with suppress(OSError):
+        (disk / "filler").write_bytes(bytes(32 << 20))
+    assert cluster.run("scan", "submit", "--pheno", "disease", check=False).returncode
+    assert is_called_full()
+    (disk / "filler").unlink()
+    until(lambda: not is_called_full(), "the doctor to see the room")
+
+
 @pytest.fixture
 def undo():
     with ExitStack() as stack:

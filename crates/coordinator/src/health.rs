@@ -61,6 +61,11 @@ impl Coordinator {
             health.is_catching_up &= !is_standby;
             health
         };
+        // Since an earlier link, the site may have got other genotypes or another key.
+        let reported_genotypes = |site| {
+            let reports = self.stopped_scans.borrow();
+            reports.get(site).filter(|(_, link)| !link.is_closed()).map(|(it, _)| it.genotypes)
+        };
         let unreleased_sites = self.unreleased_sites();
         let unknown = self.sites_with_unknown_key();
         HealthReport {
@@ -70,8 +75,7 @@ impl Coordinator {
                 .cloned()
                 .collect(),
             sites_on_another_branch: shown.clone().filter(has_diverged).cloned().collect(),
-            reported_genotypes: ready_site
-                .and_then(|site| Some(self.stopped_scans.borrow().get(site)?.genotypes)),
+            reported_genotypes: ready_site.and_then(reported_genotypes),
             editions: charter.editions().iter().map(|edition| edition.digest).collect(),
             scans_lacking_copies: self.keepers.short_scans(),
             published_editions: crate::lock(&self.view.recorded_charter).editions_upto(watermark),

@@ -10,6 +10,7 @@ use cofit_ledger::{Lease, LedgerError};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
+use crate::ledger_view::LedgerStatus;
 use crate::{Coordinator, lock};
 
 /// How long a dead coordinator's scans wait before another can take them. This affects only speed:
@@ -29,6 +30,7 @@ pub(crate) async fn renew_regularly(coordinator: Arc<Coordinator>) {
         let mut held = std::mem::take(&mut *lock(held_leases));
         held.retain(|(_, work)| !work.is_closed());
         if held.is_empty() {
+            coordinator.retry_failed_write().await;
             continue;
         }
         // While reads hang, so does the work, and the leases must pass to another coordinator.
@@ -54,6 +56,18 @@ impl Coordinator {
             .map(|lease| lease.filter(|lease| !self.is_replaced_in(lease.term)))
             .inspect(|_| self.view.forget_old_write_error())
             .or_else(|error| self.view.record_write_error(Err(error)))
+    }
+
+    /// Tries a small write if the last one failed, so that an idle coordinator does not go on reporting
+    /// a fault that is over.
+    async fn retry_failed_write(&self) {
+        let is_verified = *self.view.status.borrow() == LedgerStatus::Verified;
+        if is_verified
+            && self.view.write_error().is_some()
+            && let Ok(Some(lease)) = self.take_lease(&format!("probe/{}", self.name)).await
+        {
+            self.view.ledger.release(&lease).await.ok();
+        }
     }
 
     /// Returns whether another process of this coordinator has begun `term`. It has the same name, and

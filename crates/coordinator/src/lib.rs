@@ -79,7 +79,7 @@ use cofit_protocol::analyst::{Request, Response};
 use cofit_protocol::history::ConsentGiven;
 use cofit_protocol::peer::FromRelay;
 use cofit_protocol::site::{StoppedScans, ToSite};
-use cofit_transport::{HandshakeError, Link, Live, MemoryBudget, MemoryPool, handshake};
+use cofit_transport::{HandshakeError, Link, Live, MemoryBudget, MemoryPool, Sender, handshake};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
@@ -108,8 +108,8 @@ pub struct Coordinator {
     site_charters: std::sync::Mutex<BTreeMap<SiteName, CharterChain>>,
     /// The key that a gateway has last claimed for each site, if no edition listed it.
     unknown_keys: std::sync::Mutex<BTreeMap<SiteName, PublicKey>>,
-    /// The scans that each site last said a withdrawal has stopped.
-    stopped_scans: watch::Sender<BTreeMap<SiteName, StoppedScans>>,
+    /// The scans that each site last said a withdrawal has stopped, and the link on which it said so.
+    stopped_scans: watch::Sender<BTreeMap<SiteName, (StoppedScans, Sender)>>,
     /// Held while a submission takes its place in the ledger.
     submitting: tokio::sync::Mutex<()>,
     identity: Live<Identity>,
@@ -141,8 +141,8 @@ pub struct Coordinator {
     /// One budget for each member rather than each link, since a member can open any number of
     /// links.
     memory_budgets: std::sync::Mutex<BTreeMap<PublicKey, MemoryBudget>>,
-    /// The memory that all analysts and approvers hold together.
-    analysts_memory: Arc<MemoryPool>,
+    /// The memory that all peers make it hold together.
+    peers_memory: Arc<MemoryPool>,
 }
 
 /// The error for a coordinator whose key the charter does not list as a coordinator's.
@@ -202,7 +202,7 @@ impl Coordinator {
             last_rejections: std::sync::Mutex::default(),
             web_login: OnceLock::new(),
             peer_memory_bytes: OnceLock::new(),
-            analysts_memory: Arc::default(),
+            peers_memory: Arc::default(),
             memory_budgets: std::sync::Mutex::default(),
         }))
     }
@@ -286,13 +286,9 @@ impl Coordinator {
         let leaving = charter.former_site(&link.peer).filter(|_| self.admits(&link.peer));
         let former = leaving.as_ref().map(|(name, _)| ("former site", name.as_str()));
         let Some((role, name)) = holder.or(former) else { return };
-        self.analysts_memory.set_peers(charter.analysts.len());
-        let new_budget = || match role {
-            "site" | "former site" | "coordinator" | "custodian" => {
-                MemoryBudget::new(self.peer_memory_bytes())
-            }
-            _ => MemoryBudget::within(self.peer_memory_bytes(), &self.analysts_memory),
-        };
+        let members = charter.sites.len() + charter.analysts.len() + charter.coordinators.len();
+        self.peers_memory.set_peers(members);
+        let new_budget = || MemoryBudget::within(self.peer_memory_bytes(), &self.peers_memory);
         link.set_budget(lock(&self.memory_budgets).entry(link.peer).or_insert_with(new_budget));
         match handshake(&mut link, Some(charter.root())).await {
             Ok(()) => drop(lock(&self.last_rejections).remove(&link.peer)),

@@ -57,7 +57,7 @@ impl Coordinator {
     ) -> Result<Infallible, Box<dyn Error + Send + Sync>> {
         let charter = self.charter();
         let mut link = dialer.dial_any(&peer.address, &charter.coordinator_keys(peer)).await?;
-        link.set_budget(&MemoryBudget::new(self.peer_memory_bytes()));
+        link.set_budget(&MemoryBudget::within(self.peer_memory_bytes(), &self.peers_memory));
         handshake(&mut link, Some(charter.root())).await?;
         let relay = self.relays.connect(&peer.name, link.sender);
         let mut poll = tokio::time::interval(POLL_INTERVAL);

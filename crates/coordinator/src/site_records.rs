@@ -56,7 +56,7 @@ impl Coordinator {
             () = self.show_withdrawals_and_ends(site, &link, reports) => {}
             () = self.show_approvals(&link) => {}
             () = self.record_withdrawals(site, reports) => {}
-            () = self.note_stopped_scans(site, reports) => {}
+            () = self.note_stopped_scans(site, &link, reports) => {}
         }
     }
 
@@ -190,11 +190,17 @@ impl Coordinator {
         self.view.catch_up().await
     }
 
-    async fn note_stopped_scans(&self, site: &SiteName, reports: &WithdrawalReports) {
+    async fn note_stopped_scans(
+        &self,
+        site: &SiteName,
+        link: &Sender,
+        reports: &WithdrawalReports,
+    ) {
         let mut stopped = reports.stopped.subscribe();
         loop {
             if let Some(now) = stopped.borrow_and_update().clone() {
-                self.stopped_scans.send_modify(|all| drop(all.insert(site.clone(), now)));
+                self.stopped_scans
+                    .send_modify(|all| drop(all.insert(site.clone(), (now, link.clone()))));
             }
             stopped.changed().await.expect("the reports outlive this borrow");
         }
@@ -206,7 +212,7 @@ impl Coordinator {
             (self.stopped_scans.subscribe(), self.view.registry.subscribe());
         let mut plans = BTreeMap::new();
         loop {
-            let reported = |(site, report): (&SiteName, &StoppedScans)| {
+            let reported = |(site, (report, _)): (&SiteName, &(StoppedScans, _))| {
                 let frozen = freeze.genotypes.get(freeze.sites.index_of(site)?)?;
                 let columns = report.scans.get(id).filter(|_| report.genotypes.matches(frozen))?;
                 Some((site.clone(), columns.clone()))

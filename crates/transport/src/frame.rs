@@ -7,6 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::LinkError;
+use crate::link::SharedCharge;
 
 /// Each frame starts with its message's length, as a little-endian `u32`.
 pub(crate) const PREFIX_BYTES: usize = 4;
@@ -15,7 +16,12 @@ pub(crate) const HEARTBEAT_PREFIX: [u8; PREFIX_BYTES] = [0xff; PREFIX_BYTES];
 
 /// An encoded message, which can be sent on any number of links. Clones share the bytes.
 #[derive(Clone)]
-pub struct Frame(Arc<Vec<u8>>);
+pub struct Frame(Arc<Encoded>);
+
+struct Encoded {
+    bytes: Vec<u8>,
+    charge: SharedCharge,
+}
 
 impl Frame {
     /// Encodes `message`.
@@ -30,16 +36,20 @@ impl Frame {
         // A length that does not fit is far beyond the backlog limit, and so is never written.
         let length = (bytes.len() - PREFIX_BYTES) as u32;
         bytes[..PREFIX_BYTES].copy_from_slice(&length.to_le_bytes());
-        Self(Arc::new(bytes))
+        Self(Arc::new(Encoded { bytes, charge: SharedCharge::default() }))
     }
 
     /// Returns the frame's size on the wire, including its length prefix.
     pub fn size_bytes(&self) -> usize {
-        self.0.len()
+        self.0.bytes.len()
     }
 
     pub(crate) fn bytes(&self) -> &[u8] {
-        &self.0
+        &self.0.bytes
+    }
+
+    pub(crate) fn charge(&self) -> &SharedCharge {
+        &self.0.charge
     }
 }
 

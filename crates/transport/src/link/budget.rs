@@ -5,7 +5,7 @@
 //! every node already recovers from a lost link.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 /// A limit on the memory held for one peer. Clones share the limit and the count.
 #[derive(Clone)]
@@ -43,6 +43,34 @@ impl MemoryPool {
     }
 }
 
+/// Counts bytes against a pool until it is dropped.
+struct PoolCharge {
+    pool: Arc<MemoryPool>,
+    bytes: usize,
+}
+
+impl Drop for PoolCharge {
+    fn drop(&mut self) {
+        self.pool.used_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+/// Makes memory that several links hold, such as a total that all sites are sent, count only once in a pool.
+#[derive(Default)]
+pub(crate) struct SharedCharge(Mutex<Weak<PoolCharge>>);
+
+impl SharedCharge {
+    fn join(&self, pool: &Arc<MemoryPool>, bytes: usize) -> Arc<PoolCharge> {
+        let mut known = self.0.lock().expect("nothing panics under this lock");
+        known.upgrade().unwrap_or_else(|| {
+            pool.used_bytes.fetch_add(bytes, Relaxed);
+            let charge = Arc::new(PoolCharge { pool: pool.clone(), bytes });
+            *known = Arc::downgrade(&charge);
+            charge
+        })
+    }
+}
+
 impl MemoryBudget {
     /// Creates an unused budget of `limit_bytes`.
     pub fn new(limit_bytes: usize) -> Self {
@@ -54,17 +82,20 @@ impl MemoryBudget {
         Self { pool: Some(pool.clone()), ..Self::new(limit_bytes) }
     }
 
-    /// Counts `bytes` whether or not they fit, and returns the limit if it is now exceeded.
-    fn take(&self, bytes: usize) -> Option<usize> {
+    /// Counts `bytes` whether or not they fit, and returns the limit if it is now exceeded. The pool
+    /// counts `pooled_bytes` of them.
+    fn take(&self, bytes: usize, pooled_bytes: usize) -> Option<usize> {
         let used = self.used_bytes.fetch_add(bytes, Relaxed) + bytes;
-        let limit =
-            self.pool.as_ref().map_or(self.limit_bytes, |it| it.take(bytes, self.limit_bytes));
+        let limit = self
+            .pool
+            .as_ref()
+            .map_or(self.limit_bytes, |it| it.take(pooled_bytes, self.limit_bytes));
         (used > limit).then_some(limit)
     }
 
-    fn release(&self, bytes: usize) {
+    fn release(&self, bytes: usize, pooled_bytes: usize) {
         self.used_bytes.fetch_sub(bytes, Relaxed);
-        self.pool.as_ref().map(|pool| pool.used_bytes.fetch_sub(bytes, Relaxed));
+        self.pool.as_ref().map(|pool| pool.used_bytes.fetch_sub(pooled_bytes, Relaxed));
     }
 }
 
@@ -87,7 +118,7 @@ impl LinkUsage {
     pub(super) fn set_budget(&self, budget: &MemoryBudget) {
         let mut state = self.state();
         assert!(state.budget.is_none(), "a link has one budget");
-        budget.take(state.bytes);
+        budget.take(state.bytes, state.bytes);
         state.budget = Some(budget.clone());
     }
 
@@ -97,11 +128,18 @@ impl LinkUsage {
     }
 
     /// Counts `bytes`, and also returns the budget's limit if it is now exceeded.
-    pub(super) fn reserve(&self, bytes: usize) -> (Reservation, Option<usize>) {
+    pub(super) fn reserve(
+        &self,
+        bytes: usize,
+        shared: Option<&SharedCharge>,
+    ) -> (Reservation, Option<usize>) {
         let mut state = self.state();
         state.bytes += bytes;
-        let exceeded = state.budget.as_ref().and_then(|budget| budget.take(bytes));
-        (Reservation { bytes, usage: self.clone() }, exceeded)
+        let budget = state.budget.as_ref();
+        let charge = shared.and_then(|shared| Some(shared.join(budget?.pool.as_ref()?, bytes)));
+        let reservation = Reservation { bytes, usage: self.clone(), charge };
+        let exceeded = budget.and_then(|budget| budget.take(bytes, reservation.pooled_bytes()));
+        (reservation, exceeded)
     }
 }
 
@@ -110,9 +148,15 @@ impl LinkUsage {
 pub struct Reservation {
     bytes: usize,
     usage: LinkUsage,
+    /// Counts the bytes in the pool, if other links may hold them too.
+    charge: Option<Arc<PoolCharge>>,
 }
 
 impl Reservation {
+    fn pooled_bytes(&self) -> usize {
+        if self.charge.is_some() { 0 } else { self.bytes }
+    }
+
     /// Returns the number of bytes that are reserved.
     pub fn bytes(&self) -> usize {
         self.bytes
@@ -123,7 +167,7 @@ impl Drop for Reservation {
     fn drop(&mut self) {
         let mut state = self.usage.state();
         state.bytes -= self.bytes;
-        state.budget.as_ref().inspect(|budget| budget.release(self.bytes));
+        state.budget.as_ref().inspect(|budget| budget.release(self.bytes, self.pooled_bytes()));
     }
 }
 
@@ -136,9 +180,24 @@ mod tests {
         let pool = Arc::<MemoryPool>::default();
         pool.set_peers(5);
         let [a, b, c] = [(); 3].map(|()| MemoryBudget::within(100, &pool));
-        assert_eq!([a.take(100), b.take(50), c.take(10)], [None; 3]);
-        assert_eq!(b.take(1), Some(10));
-        b.release(51);
-        assert_eq!(c.take(40), None);
+        assert_eq!([a.take(100, 100), b.take(50, 50), c.take(10, 10)], [None; 3]);
+        assert_eq!(b.take(1, 1), Some(10));
+        b.release(51, 51);
+        assert_eq!(c.take(40, 40), None);
+    }
+
+    #[test]
+    fn a_frame_that_many_links_hold_counts_once_in_the_pool() {
+        let (pool, frame) = (Arc::<MemoryPool>::default(), SharedCharge::default());
+        let mut held = Vec::from_iter((0..20).map(|_| {
+            let link = LinkUsage::default();
+            link.set_budget(&MemoryBudget::within(100, &pool));
+            link.reserve(90, Some(&frame))
+        }));
+        while !held.is_empty() {
+            assert_eq!(pool.used_bytes.load(Relaxed), 90);
+            assert_eq!(held.remove(0).1, None);
+        }
+        assert_eq!(pool.used_bytes.load(Relaxed), 0);
     }
 }

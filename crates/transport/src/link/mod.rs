@@ -17,6 +17,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 pub(crate) use self::driver::BUFFER_BYTES;
 use crate::frame::{self, Frame, PREFIX_BYTES};
 use crate::{HEARTBEAT_INTERVAL, LinkError};
+pub(crate) use budget::SharedCharge;
 pub use budget::{MemoryBudget, MemoryPool, Reservation};
 use queues::LinkQueues;
 

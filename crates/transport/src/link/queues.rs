@@ -83,7 +83,10 @@ impl LinkQueues {
 
     /// Counts `bytes` against the budget, and ends the link if that exceeds it.
     pub(super) fn reserve(&self, bytes: usize) -> Reservation {
-        let (reservation, exceeded) = self.usage.reserve(bytes);
+        self.enforce(self.usage.reserve(bytes, None))
+    }
+
+    fn enforce(&self, (reservation, exceeded): (Reservation, Option<usize>)) -> Reservation {
         if let Some(limit) = exceeded {
             self.state().outgoing.clear();
             self.abandon(LinkError::OverBudget { limit });
@@ -92,7 +95,8 @@ impl LinkQueues {
     }
 
     pub(super) fn push_outgoing(&self, frame: Frame) {
-        let reservation = self.reserve(frame.size_bytes() + FRAME_OVERHEAD_BYTES);
+        let memory_bytes = frame.size_bytes() + FRAME_OVERHEAD_BYTES;
+        let reservation = self.enforce(self.usage.reserve(memory_bytes, Some(frame.charge())));
         let mut state = self.state();
         if state.ended.is_some() {
             return;

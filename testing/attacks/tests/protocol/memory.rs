@@ -3,16 +3,18 @@
 //! An allocator measures the peak memory of all nodes together, the attacker included. Without a
 //! memory budget an attack must take several times the budget, and with one it must stay near it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use cofit_core::{Digest, DisclosureThresholds, defence};
-use cofit_masking::{KeyExchange, Masked};
+use cofit_masking::{KeyExchange, Masked, PublicKey};
 use cofit_protocol::analyst::{Request, RequestError, Response};
 use cofit_protocol::site::{
     AnyId, ContextId, FromSite, IterationBudget, JobContext, JobId, Reply, ToSite,
 };
-use cofit_protocol::{FreezeRequest, Member, Signed, keys};
-use cofit_transport::{AbortOnDrop, Frame, Link, handshake, spawn};
+use cofit_protocol::{Coordinator, FreezeRequest, Member, Signed, keys};
+use cofit_transport::{AbortOnDrop, Dial, Frame, Link, handshake, spawn};
+use futures::future::BoxFuture;
 use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
@@ -242,10 +244,44 @@ fn several_members_together_stay_near_the_limit() {
     assert!(ten < 3 * BUDGET_BYTES, "the members together took {} MiB", ten / MIB);
 }
 
-/// This is an open bug: see `journal/bugs/memory-beyond-one-peer.md`.
 #[test]
-#[should_panic(expected = "the sites together took")]
 fn several_sites_together_stay_near_the_limit() {
     let peak = peak_of_unfinished_messages(Testbed::without_admission(), &SITES.map(String::from));
     assert!(peak < 3 * BUDGET_BYTES, "the sites together took {} MiB", peak / MIB);
+}
+
+/// Plays coordinators that each leave a message of almost the budget unfinished.
+struct StallingCoordinators(Arc<[u8]>);
+
+impl Dial for StallingCoordinators {
+    fn dial(&self, _address: &str, peer: PublicKey) -> BoxFuture<'static, std::io::Result<Link>> {
+        let ((near, mut far), part) = (tokio::io::duplex(1 << 16), self.0.clone());
+        tokio::spawn(async move {
+            let parts = BUDGET_BYTES / part.len() - 1;
+            far.write_u32_le((parts * part.len() + 1) as u32).await?;
+            for _ in 0..parts {
+                far.write_all(&part).await?;
+            }
+            tokio::io::copy(&mut far, &mut tokio::io::sink()).await
+        });
+        Box::pin(async move { Ok(Link::over(near, peer)) })
+    }
+}
+
+/// This is an open bug: see `journal/bugs/memory-beyond-one-peer.md`.
+#[test]
+#[should_panic(expected = "the coordinators together took")]
+fn several_coordinators_together_stay_near_a_gateways_limit() {
+    let mut testbed = Testbed::without_admission();
+    testbed.peer_memory_bytes = BUDGET_BYTES;
+    let listed = |name| Coordinator::new(name, name, identity(name).public());
+    testbed.amend(|charter| charter.coordinators.extend(["c2", "c3", "c4", "c5"].map(listed)));
+    let attack = async {
+        let [_, worker] = testbed.dialers("a");
+        testbed.write_phenotypes("a", |text| text);
+        testbed.start_with("a", [Arc::new(StallingCoordinators(vec![0; MIB].into())), worker]);
+        sleep(Duration::from_secs(2)).await;
+    };
+    let peak = allocation_counter::measure(|| crate::run(None, attack)).bytes_max as usize;
+    assert!(peak < 3 * BUDGET_BYTES, "the coordinators together took {} MiB", peak / MIB);
 }
