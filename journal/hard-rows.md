@@ -51,7 +51,7 @@ A single row gets all six again, so that a passing fault refuses nothing. The sa
 With this alone, and Firth's fit not yet fixed, the stopped scan of the outside test ended with one row refused.
 
 A fault of every variant would be divided for days. So the smallest half runs first, and a scan stops after 32 refusals with no success in between.
-More than 32 faulty variants in a scan's last jobs can therefore leave sound ones refused with them. And a scan of fewer than 32 variants, at a site whose workers
+That can refuse sound variants too, so it [goes on if few are left](bugs/run-of-refusals-stops-scan.md). And a scan of fewer than 32 variants, at a site whose workers
 get everything wrong, now ends as `incomplete` where it used to wait for that site.
 
 ## The state machine

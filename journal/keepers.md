@@ -80,6 +80,9 @@ full, which each site checks every ten seconds. A site with a smaller quota than
 We also considered a reserve beyond the quota, after which a site would stop storing the log. Rows alone fill a quota in ordinary use, so sound sites would drop out one by one.
 Each new entry would have fewer copies, and once most had dropped out, no revocation or withdrawal could be published. This was ruled out on paper.
 
+There is no fourth way: an entry that a full site has no room for is stored there all the same, has one copy fewer, or is not made. A full site could skip entries only while
+the others make a quorum. But it would then have to fetch them all, and pass its quota, just when another site fails, and until then every entry would have less slack.
+
 ## What remains
 
 Nothing deletes a surplus copy, such as that of a keeper which returns after it was replaced, or a batch that was stored and

@@ -180,7 +180,7 @@ as the site's workers answer nothing. Our first fix still took 3,602 s, because 
 **What is not one clock.** A reply cancels a silence, and nothing cancels an absence. One setback costs at most a quarter of the timeout, and a site that returns has five minutes to answer. Tests pin each of these, for [the reason above](#lasting-debts).
 The detector is no shorter than it was.
 
-**What remains.** Each further set of scans that gets the slots waits 3 s. A coordinator that restarts forgets how long its scans have been queued. A scan that was queued for its whole timeout behind one hung chunk gives up, even if it would not have read that chunk.
+**What remained.** A coordinator that restarted [forgot how long its scans had been queued](bugs/restart-forgets-queue-time.md), and a queued scan [gave up over a hung chunk that it did not need](bugs/queued-scan-gives-up-untried.md). Both are fixed. Each further set of scans that gets the slots now waits 10 s.
 
 ### Without workers
 

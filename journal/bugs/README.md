@@ -38,6 +38,7 @@ They also list some that have no page.
 - [A restart ends sign-in links](restart-ends-links.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
+- [A run of refused variants stops a scan](run-of-refusals-stops-scan.md)
 - [A study can need a second approval](second-approval.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
@@ -208,6 +209,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Men who are diploid beside haploid ones are read as women](diploid-men-read-as-women.md)
 - [A scan that had lost its slot blamed a site that was back](displaced-scan-blames-sound-site.md)
 - [An approval of the distance check outlived its data](distance-approval-outlives-data.md)
+- [`doctor` wrongly said that a gateway and its workers hold different genotypes](doctor-compares-an-old-report.md)
 - [An analyst's `doctor` failed after a coordinator's key was rotated](doctor-fails-analyst-after-rotation.md)
 - [A coordinator's `doctor` hangs while the ledger's primary has a hung disk](doctor-hangs-with-primary.md)
 - [`doctor` passes PostgreSQL's settings when it cannot read them](doctor-ignores-unread-settings.md)
@@ -318,6 +320,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A full disk at an upgrade leaves a site declining scans](full-disk-at-upgrade-blocks-site.md)
 - [A site's full disk is named for only a few seconds](full-disk-called-unreachable.md)
 - [A scan was refused for a full disk, but was recorded and ran](full-disk-refuses-recorded-scan.md)
+- [`doctor` went on calling a coordinator's disk full](full-disk-reported-after-it-is-freed.md)
 - [After a full disk, the audit log can lose its end unnoticed](full-disk-unprotects-audit-log.md)
 - [A coordinator on a full disk could show the sites a commit that was not durable](full-ledger-read-unsynchronised.md)
 - [A standby with a full disk took the lead and kept it](full-standby-keeps-lead.md)
@@ -524,6 +527,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Python reads no result while an event is damaged](python-needs-list-of-scans.md)
 - [Python showed a notice only for the first scan of a loop](python-warns-once.md)
 - [A lost query hung a polygenic scan](query-replaced-in-queue.md)
+- [A queued scan gave up over hung work that it did not need](queued-scan-gives-up-untried.md)
 - [A queued scan inherits an old loss, and loses a sound site early](queued-scan-inherits-old-loss.md)
 - [Scans beyond the running slots wait several timeouts](queued-scans-have-no-timeout.md)
 - [PostgreSQL's exceeded quota counted as damage](quota-counts-as-damage.md)
@@ -594,6 +598,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [One scan held rows of two versions of a site's data](rerun-reads-edited-data.md)
 - [A restart after a second unfinished rotation stopped scans](restart-after-second-rotation.md)
 - [A gateway that restarted during its key's rotation stopped scans](restart-during-rotation.md)
+- [A restarted coordinator forgot how long its scans had been queued](restart-forgets-queue-time.md)
 - [A coordinator cannot restart if root has filled the ledger's disk](restart-on-disk-filled-by-root.md)
 - [A coordinator that restarts on a full disk serves nothing](restart-on-full-disk.md)
 - [A restart replaces a site's only store of genotypes](restart-replaces-the-only-store.md)
@@ -650,6 +655,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A sound scan with two coded covariates was refused](second-coded-covariate-refuses-scan.md)
 - [A second coordinator serves nothing on a full embedded ledger](second-coordinator-on-full-disk.md)
 - [`covariates.csv` beside `covariates.tsv` is ignored](second-covariate-file-ignored.md)
+- [A site that declined twice was not asked again while the rerun stood still](second-decline-awaits-an-advance.md)
 - [A newer backup is set aside once old disks have begun a second history](second-history-outranks-backup.md)
 - [A second probe on the other strand is subtracted as a third allele](second-probe-spoils-snp.md)
 - [A second record in one file does not fill the first one's missing calls](second-record-calls-lost.md)

@@ -161,6 +161,7 @@ impl RegisteredScan {
     /// Applies a request from the ledger.
     pub(crate) fn apply_control(
         &mut self,
+        sequence: u64,
         request: Signed<ControlRequest>,
         charter: &CharterChain,
     ) {
@@ -172,7 +173,7 @@ impl RegisteredScan {
         if matches!(control, ScanControl::Cancel) {
             self.terminal_status.take_if(|status| status.state == ScanState::Incomplete);
         }
-        self.apply_unsigned_control(control);
+        self.apply_unsigned_control(sequence, control);
         let is_for_sites = !matches!(control, ScanControl::Prioritise(_));
         let owner =
             self.controls.latest.as_ref().map_or_else(|| self.request.detached(), |it| it.0);
@@ -182,14 +183,14 @@ impl RegisteredScan {
     }
 
     /// Applies a change as releases up to 0.2.0 did, in which a cancel left a scan incomplete.
-    pub(crate) fn apply_unsigned_control(&mut self, control: ScanControl) {
+    pub(crate) fn apply_unsigned_control(&mut self, sequence: u64, control: ScanControl) {
         match (control, self.state()) {
             (ScanControl::Prioritise(priority), _) => self.priority = priority,
             (
                 ScanControl::Resume,
                 ScanState::Incomplete | ScanState::Cancelled | ScanState::Held,
             ) => {
-                (self.terminal_status, self.waits) = (None, Vec::new());
+                (self.terminal_status, self.waits, self.opened) = (None, Vec::new(), sequence);
             }
             (ScanControl::Resume, _) => {}
             (ScanControl::Cancel, _) => {

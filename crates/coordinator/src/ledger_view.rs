@@ -29,7 +29,7 @@ use crate::control::ScanControls;
 use crate::lock;
 use crate::loss::{AcceptedLoss, DecidedLoss, PossibleLoss};
 use crate::published::Published;
-use crate::scan::SiteWait;
+use crate::scan::{SiteWait, WaitGrowth};
 
 /// The longest wait for the sites to store a write. It is short because most of them may be
 /// unreachable.
@@ -105,6 +105,8 @@ pub(crate) struct RegisteredScan {
     pub analyst: String,
     /// The sequence number of the entry that submitted the scan.
     pub submitted: u64,
+    /// The same for the entry that last resumed or released it, if any has.
+    pub opened: u64,
     pub priority: i32,
     /// The site sets that have a plan for the scan, oldest first.
     pub site_sets: Vec<SiteSet>,
@@ -116,6 +118,7 @@ pub(crate) struct RegisteredScan {
     pub ended: u64,
     /// The sites that the scan was waiting for when its driver last said.
     pub waits: Vec<SiteWait>,
+    pub wait_growth: WaitGrowth,
     /// Whether the scan has ever ended as incomplete, even if it was resumed since.
     pub has_had_refusals: bool,
     /// Whether the scan was unfinished when a loss was accepted. It can then never run again.
@@ -547,7 +550,7 @@ impl ScanRegistry {
                 self.last_withdrawal = sequence;
                 self.withdrawals.entry(site).or_default().push(part)
             }
-            LedgerEvent::Admission(event) => self.apply_admission(event, charter),
+            LedgerEvent::Admission(event) => self.apply_admission(sequence, event, charter),
             LedgerEvent::SubmittedAfter(previous, request) => {
                 if self.scans.get(&previous).is_some_and(|scan| scan.submitted + 1 == sequence) {
                     self.apply(sequence, LedgerEvent::Submitted(request), charter);
@@ -561,12 +564,14 @@ impl ScanRegistry {
                     size_bytes: request.size_bytes(),
                     request,
                     submitted: sequence,
+                    opened: sequence,
                     priority: 0,
                     site_sets: Vec::new(),
                     cohort: None,
                     terminal_status: None,
                     ended: 0,
                     waits: Vec::new(),
+                    wait_growth: WaitGrowth::default(),
                     has_had_refusals: false,
                     is_closed_by_loss: false,
                     admission: ScanAdmission::default(),
@@ -594,14 +599,17 @@ impl ScanRegistry {
                 scan.terminate(terminal_status)
             }),
             LedgerEvent::Controlled(scan, control) => {
-                self.update(&scan, |scan| scan.apply_unsigned_control(control))
+                self.update(&scan, |scan| scan.apply_unsigned_control(sequence, control))
             }
             LedgerEvent::SignedControl(request) => {
                 if let Some(scan) = self.scans.get_mut(&request.body.scan) {
-                    scan.apply_control(*request, charter);
+                    scan.apply_control(sequence, *request, charter);
                 }
             }
-            LedgerEvent::Waiting(scan, waits) => self.update(&scan, |scan| scan.waits = waits),
+            LedgerEvent::Waiting(scan, waits) => self.update(&scan, |scan| {
+                scan.wait_growth.note(sequence, &waits);
+                scan.waits = waits;
+            }),
         }
     }
 

@@ -20,6 +20,8 @@ pub(crate) struct QueuedScans(BTreeMap<ScanId, QueuedScan>);
 struct QueuedScan {
     /// When it was first seen without a slot.
     since: Instant,
+    /// How long it had been waiting by then, as the ledger shows.
+    before: Duration,
     /// What its sites have cost it since.
     waits: Vec<SiteWait>,
     /// The waits from the time when it had a slot that are not over, once they have been looked up.
@@ -27,11 +29,13 @@ struct QueuedScan {
 }
 
 impl QueuedScans {
-    /// Charges the `queued` scans with the waits that the scans with a slot now have.
+    /// Charges the `queued` scans with the waits that the scans with a slot now have. `waited_before` says
+    /// how long a scan that is new here has already waited.
     pub(crate) fn charge<'a>(
         &mut self,
         queued: impl IntoIterator<Item = (&'a ScanId, &'a SiteSet)>,
         waits: impl IntoIterator<Item = &'a SiteWait>,
+        waited_before: impl Fn(&ScanId) -> Duration,
     ) {
         let mut longest = BTreeMap::<&SiteName, &SiteWait>::new();
         // A decline concerns only its own scan.
@@ -42,11 +46,18 @@ impl QueuedScans {
             }
         }
         for (id, sites) in queued {
-            let new = || QueuedScan { since: Instant::now(), waits: Vec::new(), earlier: None };
-            let QueuedScan { since, waits, .. } = self.0.entry(id.clone()).or_insert_with(new);
+            let new = || QueuedScan {
+                since: Instant::now(),
+                before: waited_before(id),
+                waits: Vec::new(),
+                earlier: None,
+            };
+            let QueuedScan { since, before, waits, .. } =
+                self.0.entry(id.clone()).or_insert_with(new);
+            let queued_for = *before + since.elapsed();
             let own = longest.values().filter(|wait| sites.contains(&wait.site));
             *waits = own
-                .map(|&wait| SiteWait { waited: wait.waited.min(since.elapsed()), ..wait.clone() })
+                .map(|&wait| SiteWait { waited: wait.waited.min(queued_for), ..wait.clone() })
                 .collect();
         }
     }
@@ -143,16 +154,18 @@ mod tests {
             wait("d", WaitCause::NoReply, 50),
         ];
         let mut queued = QueuedScans::default();
-        queued.charge([(&early, &sites), (&last, &sites)], []);
+        queued.charge([(&early, &sites), (&last, &sites)], [], |_| Duration::ZERO);
         tokio::time::advance(Duration::from_secs(90)).await;
-        queued.charge([(&late, &sites)], []);
+        queued.charge([(&late, &sites)], [], |_| Duration::ZERO);
         tokio::time::advance(Duration::from_secs(10)).await;
-        queued.charge([(&early, &sites), (&late, &sites), (&last, &sites)], &waits);
+        queued.charge([(&early, &sites), (&late, &sites), (&last, &sites)], &waits, |_| {
+            Duration::ZERO
+        });
         assert_eq!(queued.waits(&early), [wait("a", WaitCause::Unreachable, 50)]);
         assert_eq!(queued.waits(&late), [wait("a", WaitCause::Unreachable, 10)]);
         let overdue = queued.overdue(|_| Some(Duration::from_secs(50)));
         assert_eq!(Vec::from_iter(overdue), [&early, &last]);
-        queued.charge([(&last, &sites)], []);
+        queued.charge([(&last, &sites)], [], |_| Duration::ZERO);
         assert_eq!(queued.waits(&last), []);
     }
 

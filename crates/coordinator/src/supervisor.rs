@@ -192,7 +192,11 @@ impl Supervisor {
             waits.into_iter().map(|wait| (wait, scan.request.body.freeze))
         });
         self.coordinator.slots.note_waits(recorded.collect());
-        self.queued.charge(queued.iter().map(|(&id, scan)| (id, &scan.request.body.sites)), &waits);
+        let waited_before = |id: &ScanId| {
+            running().map(|it| it.wait_growth.since(queued[id].opened)).max().unwrap_or_default()
+        };
+        let site_sets = queued.iter().map(|(&id, scan)| (id, &scan.request.body.sites));
+        self.queued.charge(site_sets, &waits, waited_before);
         let awaited = BTreeSet::from_iter(waits.iter().map(|wait| &wait.site));
         let is_at_fault = |site: &_| awaited.contains(site) || self.absences.contains(site);
         for (id, scan) in queued {

@@ -70,7 +70,12 @@ pub(crate) struct ScanAdmission {
 
 impl ScanRegistry {
     /// Applies one event.
-    pub(crate) fn apply_admission(&mut self, event: AdmissionEvent, charter: &CharterChain) {
+    pub(crate) fn apply_admission(
+        &mut self,
+        sequence: u64,
+        event: AdmissionEvent,
+        charter: &CharterChain,
+    ) {
         match event {
             AdmissionEvent::Recorded { record, update } => {
                 self.history.records.entry(record).or_insert(update);
@@ -82,7 +87,7 @@ impl ScanRegistry {
                 scan.decide(sites, result, is_current);
                 // An approved scan may have brought consents that other scans need.
                 if was_approved && scan.admission.hold.is_none() {
-                    self.check_held_scans_again();
+                    self.check_held_scans_again(sequence);
                 }
             }
             AdmissionEvent::Approved(scan, approval) => {
@@ -99,12 +104,12 @@ impl ScanRegistry {
                 {
                     scan.admission.approval = Some(approval);
                 }
-                self.check_held_scans_again();
+                self.check_held_scans_again(sequence);
             }
-            AdmissionEvent::Consented => self.check_held_scans_again(),
+            AdmissionEvent::Consented => self.check_held_scans_again(sequence),
             AdmissionEvent::Rebuilt => {
                 self.history.was_rebuilt = true;
-                self.check_held_scans_again();
+                self.check_held_scans_again(sequence);
             }
         }
     }
@@ -121,11 +126,11 @@ impl ScanRegistry {
         scan.admission.approvals.iter().cloned().chain(covering).collect()
     }
 
-    fn check_held_scans_again(&mut self) {
+    fn check_held_scans_again(&mut self, sequence: u64) {
         self.history.revision += 1;
         for scan in self.scans.values_mut() {
             if scan.state() == ScanState::Held && !scan.request.body.dry_run {
-                scan.terminal_status = None;
+                (scan.terminal_status, scan.opened) = (None, sequence);
             }
         }
     }

@@ -27,4 +27,4 @@ pub(crate) use heterogeneity::MAX_HETEROGENEITY_JOBS;
 pub(crate) use plan_turns::PlanTurns;
 pub(crate) use quality::QualityPermits;
 pub(crate) use throughput::{ProgressStats, PublicationTimes};
-pub(crate) use waits::{LiveWaits, SiteWait, WaitCause, duplicate_gateway_notice};
+pub(crate) use waits::{LiveWaits, SiteWait, WaitCause, WaitGrowth, duplicate_gateway_notice};

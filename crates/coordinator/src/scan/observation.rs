@@ -42,6 +42,10 @@ pub(super) struct SiteActivity {
     pub lasting_debt: Option<LastingDebt>,
     /// Whether the site is getting on with a long computation, behind which replies may wait.
     pub is_computing: bool,
+    /// Whether its workers have answered nothing since before the scan had a driver.
+    pub is_silent_from_before: bool,
+    /// Whether the scan has its plan, and so has tasks for the site's workers.
+    pub needs_workers: bool,
 }
 
 /// An answer that a site owes outside this coordinator's jobs.
@@ -100,6 +104,8 @@ impl ScanDriver {
                 disconnections: state.disconnections,
                 debts: Vec::new(),
                 is_computing: state.is_computing,
+                is_silent_from_before: still_silent.contains(site),
+                needs_workers,
                 lasting_debt: match still_silent.contains(site) {
                     true => Some(LastingDebt::Elsewhere),
                     false if is_in_use && state.has_overdue_read => Some(LastingDebt::Read),

@@ -128,6 +128,38 @@ pub(crate) fn duplicate_gateway_notice(site: &SiteName) -> String {
     format!("two gateways are using the key of site {site}; its operator should stop the duplicate")
 }
 
+/// How a scan's longest wait has grown from record to record. The ledger has no clock, so this is what
+/// tells a restarted coordinator how long other scans have been queued behind it.
+#[derive(Clone, Default)]
+pub(crate) struct WaitGrowth {
+    site: Option<SiteName>,
+    /// The sequence number and the time waited of each record.
+    records: Vec<(u64, Duration)>,
+}
+
+impl WaitGrowth {
+    /// Notes the `waits` that the entry at `sequence` records.
+    pub(crate) fn note(&mut self, sequence: u64, waits: &[SiteWait]) {
+        let shared = waits.iter().filter(|wait| !wait.cause.is_decline());
+        let Some(longest) = shared.max_by_key(|wait| wait.waited) else { return };
+        if self.site.replace(longest.site.clone()) != self.site
+            || self.records.last().is_some_and(|&(_, waited)| longest.waited < waited)
+        {
+            self.records.clear();
+        }
+        self.records.pop_if(|(_, waited)| *waited == longest.waited);
+        self.records.push((sequence, longest.waited));
+    }
+
+    /// Returns by how much the wait is known to have grown since the entry at `sequence`.
+    pub(crate) fn since(&self, sequence: u64) -> Duration {
+        match self.records[self.records.partition_point(|&(at, _)| at < sequence)..] {
+            [(_, first), .., (_, last)] => last - first,
+            _ => Duration::ZERO,
+        }
+    }
+}
+
 /// Decides when a scan's waits are written to the ledger.
 ///
 /// A new cause is recorded within a second. The time waited is recorded at doubling intervals, so a

@@ -85,6 +85,7 @@ pub(crate) struct Testbed {
     ledger_copies: BTreeMap<&'static str, Arc<LedgerCopy>>,
     pub peer_memory_bytes: usize,
     pub worker_memory_bytes: usize,
+    pub worker_threads: u32,
     running: BTreeMap<&'static str, [AbortOnDrop<()>; 2]>,
     folder: TempDir,
 }
@@ -156,6 +157,7 @@ impl Testbed {
             ledger_copies: BTreeMap::new(),
             peer_memory_bytes: 1 << 30,
             worker_memory_bytes: usize::MAX,
+            worker_threads: 1,
             running: BTreeMap::new(),
             folder: tempfile::tempdir().unwrap(),
         };
@@ -301,7 +303,7 @@ impl Testbed {
             gateway_key: key,
             store: self.path(site, "store"),
             importer: None,
-            threads: 1,
+            threads: self.worker_threads,
         };
         let worker = worker.run(worker_dialer);
         let gateway = spawn(async { panic!("{}", gateway.await.unwrap_err()) });

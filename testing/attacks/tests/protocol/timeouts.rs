@@ -11,6 +11,7 @@ use cofit_ledger::MemoryLedger;
 use cofit_protocol::analyst::{ScanControl, ScanState};
 use cofit_protocol::site::{FromSite, Reply};
 use cofit_protocol::{Coordinator, OnSiteLoss, ScanId, ScanRequest};
+use cofit_site::worker::messages::TaskOutput;
 use cofit_transport::{AbortOnDrop, spawn};
 use tokio::time::{Instant, sleep};
 
@@ -72,18 +73,28 @@ struct OneSlot {
     testbed: Testbed,
     analyst: Analyst,
     freeze: Digest,
-    _coordinator: AbortOnDrop<()>,
+    ledger: Arc<MemoryLedger>,
+    coordinator: Option<AbortOnDrop<()>>,
 }
 
 impl OneSlot {
     async fn start() -> Self {
-        let mut testbed = Testbed::without_admission();
+        Self::start_in(Testbed::without_admission()).await
+    }
+
+    async fn start_in(mut testbed: Testbed) -> Self {
         testbed.worker_memory_bytes = 1;
         testbed.start_sites();
-        let (_coordinator, mut analyst) =
-            (testbed.honest_coordinator(), testbed.analyst("analyst"));
+        let (ledger, mut analyst) = (Arc::new(MemoryLedger::new()), testbed.analyst("analyst"));
+        let coordinator = Some(testbed.honest_coordinator_on(ledger.clone()));
         let freeze = analyst.freeze(&testbed.list).await.unwrap().digest;
-        Self { testbed, analyst, freeze, _coordinator }
+        Self { testbed, analyst, freeze, ledger, coordinator }
+    }
+
+    async fn restart_coordinator(&mut self) {
+        self.coordinator = None;
+        sleep(Duration::from_secs(1)).await;
+        self.coordinator = Some(self.testbed.honest_coordinator_on(self.ledger.clone()));
     }
 
     async fn submit(&mut self, site_timeout: Duration, on_site_loss: OnSiteLoss) -> ScanId {
@@ -173,5 +184,55 @@ fn a_scan_that_regains_its_slot_has_forgotten_an_outage_that_is_over() {
         let status = consortium.analyst.wait(&scan, |_| {}).await.unwrap();
         assert_eq!(status.state, ScanState::Complete, "{:?}", status.reason);
         assert!(reason.contains("waits for its turn"), "{reason}");
+    });
+}
+
+#[test]
+fn a_restarted_coordinator_remembers_how_long_each_scan_has_been_queued() {
+    run(None, async {
+        let mut consortium = OneSlot::start().await;
+        consortium.testbed.stop("d");
+        consortium.submit(2 * TIMEOUT, OnSiteLoss::Refuse).await;
+        let mut queued = Vec::new();
+        for _ in 0..2 {
+            queued.push((Instant::now(), consortium.submit(TIMEOUT, OnSiteLoss::Refuse).await));
+            sleep(TIMEOUT.mul_f64(0.46)).await;
+            consortium.restart_coordinator().await;
+            sleep(Duration::from_secs(10)).await;
+        }
+        for (submitted, scan) in queued {
+            consortium.wait_for_loss(&scan).await;
+            let waited = submitted.elapsed();
+            assert!((TIMEOUT..TIMEOUT.mul_f64(1.25)).contains(&waited), "{waited:?}");
+        }
+    });
+}
+
+#[test]
+fn a_queued_scan_does_not_give_up_over_hung_work_that_it_does_not_need() {
+    run(None, async {
+        let mut consortium = OneSlot::start_in(Testbed::without_admission_with(4096)).await;
+        // The worker never answers for the first chunk, and has room for other tasks.
+        consortium.testbed.worker_threads = 4;
+        consortium.testbed.worker_memory_bytes = usize::MAX;
+        edit_responses(&mut consortium.testbed, |response| {
+            static HAS_HUNG: AtomicBool = AtomicBool::new(false);
+            let is_fit =
+                response.outputs.iter().flatten().any(|it| matches!(it, TaskOutput::Partials(_)));
+            (!is_fit || HAS_HUNG.swap(true, Relaxed)).then_some(response)
+        });
+        // A distant site makes a plan take as long as a large cohort does.
+        consortium.testbed.network.extra_delay = Duration::from_millis(700);
+        consortium.testbed.restart("a");
+        sleep(Duration::from_secs(60)).await;
+        let hung = consortium.submit(HOUR, OnSiteLoss::Refuse).await;
+        let mut queued = consortium.testbed.request_on_present_files(consortium.freeze, "height");
+        (queued.variants, queued.site_timeout) = ((512..4096).collect(), TIMEOUT);
+        let queued = consortium.analyst.submit(queued).await.unwrap();
+        sleep(TIMEOUT - Duration::from_secs(5)).await;
+        assert_eq!(consortium.analyst.status(&queued).await.unwrap().state, ScanState::Queued);
+        let status = consortium.analyst.wait(&queued, |_| {}).await.unwrap();
+        assert_eq!(status.state, ScanState::Complete, "{:?}", status.reason);
+        assert_eq!(consortium.analyst.status(&hung).await.unwrap().state, ScanState::Running);
     });
 }

@@ -48,6 +48,10 @@ pub(super) struct Account {
     silence: Duration,
     /// The time of the work since the site's last setback, if it has had one.
     since_setback: Option<Duration>,
+    /// How long this driver has waited for the scan's plan.
+    before_plan: Duration,
+    /// How long it has since waited for the site's replies.
+    after_plan: Duration,
     /// The length of the site's present absence.
     away_for: Duration,
     /// What is left of the pause after its last decline.
@@ -123,6 +127,11 @@ impl Account {
         } || now.is_computing;
         self.is_asked = (self.is_asked || !before.debts.is_empty()) && !has_progressed;
         self.is_awaited = (self.owes_lastingly(now) || !before.debts.is_empty()) && !has_paid;
+        if !now.needs_workers {
+            self.before_plan += TICK;
+        } else if !now.debts.is_empty() {
+            self.after_plan += TICK;
+        }
         if has_paid {
             self.silence = Duration::ZERO;
         }
@@ -144,9 +153,19 @@ impl Account {
     }
 
     /// Returns whether the site has owed for longer than `timeout`, and still does.
+    ///
+    /// A silence from the queue may be about work that this scan does not need. So the site must also
+    /// have had time to answer the scan itself.
     pub(super) fn is_overdue(&self, site: &SiteActivity, timeout: Duration) -> bool {
+        let excused = MAX_EXCUSED_SILENCE.min(timeout / 2);
+        let has_had_time = !site.is_silent_from_before
+            || if site.needs_workers {
+                is_unusual(self.after_plan, timeout)
+            } else {
+                self.before_plan > excused
+            };
         self.owed() > timeout
-            && (site.unready.is_some() || self.silence > MAX_EXCUSED_SILENCE.min(timeout / 2))
+            && (site.unready.is_some() || (self.silence > excused && has_had_time))
     }
 
     pub(super) fn note_disconnection(&mut self, timeout: Duration) {

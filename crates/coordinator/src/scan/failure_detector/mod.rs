@@ -50,7 +50,7 @@ struct Loss {
     cause: WaitCause,
     /// How long the site has been continuously ready since it was last away. A site that was lost
     /// while it looked ready has none, since looking ready then proves nothing. One that declined is quick
-    /// to ask again, so its time runs from the scan's first advance without it.
+    /// to ask again, so its time runs from the scan's first advance without it, or at once after a further loss.
     ready_for: Option<Duration>,
 }
 
@@ -141,7 +141,7 @@ impl FailureDetector {
         let Some(site) = self.sites.get_mut(site) else { return Some(MIN_RETRY_PAUSE) };
         let pause = site.account.note_decline(cause.clone(), self.timeout);
         if pause.is_none() {
-            site.lose(Loss { cause, ready_for: None });
+            site.lose(Loss { cause, ready_for: (site.losses > 0).then_some(Duration::ZERO) });
         }
         self.withdraw_questions();
         pause

@@ -396,3 +396,14 @@ fn a_site_that_was_lost_for_declining_is_asked_again_ever_more_rarely() {
         assert!(!fixture.decline_a(), "it got a second timeout");
     }
 }
+
+#[test]
+fn a_site_that_declines_again_is_asked_again_although_the_others_are_stalled() {
+    let mut fixture = Fixture::new(&[]);
+    while fixture.decline_a() {}
+    fixture.advance(1, 0);
+    fixture.wait(5);
+    assert!(!fixture.decline_a());
+    fixture.wait(20);
+    assert!(!fixture.detector.has_losses());
+}

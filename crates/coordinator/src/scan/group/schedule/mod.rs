@@ -23,9 +23,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use cofit_core::VariantIndex;
-use cofit_protocol::Selection;
 use cofit_protocol::room::RowRoom;
 use cofit_protocol::site::IterationBudget;
+use cofit_protocol::{BATCH_VARIANTS, Selection};
 use tokio::time::Instant;
 
 use self::load::{Lane, Load};
@@ -40,6 +40,9 @@ use crate::sites::JobFailure;
 /// fault is then hardly in the variants, and trying each of millions alone would take days. The
 /// value is a choice: it takes about ten seconds to reach.
 const MAX_REFUSALS_IN_A_ROW: u32 = 32;
+/// It goes on even so if no more than this many batches' worth of variants are left, and some of its jobs
+/// have succeeded. Without a success the limit is one batch. Each takes up to two minutes.
+const MAX_BATCHES_TRIED_ALONE: u64 = 16;
 
 /// Identifies a job within its schedule, through all of its attempts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -394,6 +397,16 @@ impl Schedule {
         }
     }
 
+    /// Returns whether a scan has variants left, and so few that each can be tried by itself.
+    fn can_try_the_rest_alone(&mut self, id: MemberId) -> bool {
+        let parts = self.jobs.values().flat_map(|job| &job.work.parts);
+        let in_jobs: u64 = parts.filter(|part| part.0 == id).map(|part| part.1.count()).sum();
+        self.pass_of(id).is_some_and(|pass| {
+            let batches = if pass.has_published(id) { MAX_BATCHES_TRIED_ALONE } else { 1 };
+            (1..=batches * u64::from(BATCH_VARIANTS)).contains(&(in_jobs + pass.most_untaken(id)))
+        })
+    }
+
     /// Replaces a job whose computation keeps failing by its halves, or refuses its only row.
     fn halve_or_refuse(&mut self, serial: JobSerial, failure: JobFailure) {
         let Some(Job { pass, work, .. }) = self.remove_job(serial) else { return };
@@ -408,7 +421,9 @@ impl Schedule {
         let id = work.parts[0].0;
         let in_a_row = self.pass_of(id).map_or(0, |pass| pass.note_refusal(id, failure.clone()));
         match failure {
-            _ if in_a_row < MAX_REFUSALS_IN_A_ROW => self.review(id),
+            _ if in_a_row < MAX_REFUSALS_IN_A_ROW || self.can_try_the_rest_alone(id) => {
+                self.review(id)
+            }
             // The site gets every variant wrong, so the scan waits for its operator.
             JobFailure::Miscomputed(site, reason) => {
                 self.end_scan(id, Ending::Failed(JobFailure::Declined(site, reason)));

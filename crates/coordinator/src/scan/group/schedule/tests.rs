@@ -252,13 +252,26 @@ fn a_scan_for_which_a_gateway_has_little_room_ends_without_holding_up_another() 
     assert!(10 * sites.ended[&B].0 < sites.ended[&A].0);
 }
 
-/// This is an open bug: see `journal/hard-rows.md`.
 #[test]
-#[should_panic(expected = "sound variants were refused")]
 fn a_run_of_faulty_variants_leaves_the_sound_ones_among_them_their_rows() {
     let fit = |(id, variant)| if id == A && variant != 500 { Err(failed_check()) } else { Ok(3) };
-    assert!(
-        Sites::new(1, fit).run().published.contains_key(&(A, 500)),
-        "sound variants were refused"
-    );
+    assert!(Sites::new(1, fit).run().published.contains_key(&(A, 500)));
+}
+
+#[test]
+fn a_faulty_region_costs_a_long_scan_no_other_row() {
+    fn is_faulty((id, variant): Row) -> bool {
+        id == A && (1100..4000).contains(&variant) && variant != 2500
+    }
+    let sites = Sites::new(40, |row| if is_faulty(row) { Err(failed_check()) } else { Ok(3) });
+    assert!(sites.run().unpublished(40).into_iter().all(is_faulty));
+}
+
+/// This is an open bug: see `journal/bugs/run-of-refusals-stops-scan.md`.
+#[test]
+#[should_panic(expected = "sound variants were refused")]
+fn a_sound_variant_among_ten_thousand_faulty_ones_gets_its_row() {
+    let fit = |(id, variant)| if id == A && variant != 5000 { Err(failed_check()) } else { Ok(3) };
+    let sites = Sites::new(20, fit).run();
+    assert!(sites.published.contains_key(&(A, 5000)), "sound variants were refused");
 }

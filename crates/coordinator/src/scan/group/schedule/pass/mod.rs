@@ -81,6 +81,7 @@ struct ScanInPass {
     refusal: Option<JobFailure>,
     /// The number of variants refused since a job last succeeded.
     refusals_in_a_row: u32,
+    has_published: bool,
 }
 
 /// One scan's unfinished work at one stage.
@@ -155,7 +156,14 @@ impl Pass {
     pub(super) fn join(&mut self, id: MemberId, work: ScanWork, now: Instant) {
         self.in_admission.remove(&id);
         let stages = Default::default();
-        let scan = ScanInPass { work, stages, has_slot: true, refusal: None, refusals_in_a_row: 0 };
+        let scan = ScanInPass {
+            work,
+            stages,
+            has_slot: true,
+            refusal: None,
+            refusals_in_a_row: 0,
+            has_published: false,
+        };
         self.scans.insert(id, scan);
         self.last_join = Some(now);
     }
@@ -336,6 +344,19 @@ impl Pass {
         let Some(scan) = self.scans.get_mut(&id) else { return };
         scan.stages[stage.next().index()].waiting.extend(deferred);
         (scan.work.is_on_trial, scan.refusals_in_a_row) = (false, 0);
+        scan.has_published = true;
+    }
+
+    /// Returns whether any job of a scan has succeeded since it joined.
+    pub(super) fn has_published(&self, id: MemberId) -> bool {
+        self.scans.get(&id).is_some_and(|scan| scan.has_published)
+    }
+
+    /// Returns an upper bound on the number of a scan's variants that wait for a job.
+    pub(super) fn most_untaken(&self, id: MemberId) -> u64 {
+        let Some(scan) = self.scans.get(&id) else { return 0 };
+        let deferred: usize = scan.stages.iter().map(|stage| stage.waiting.len()).sum();
+        (scan.work.batches.len() * BATCH_VARIANTS as usize + deferred) as u64
     }
 
     /// Notes that one of a scan's variants is refused, and returns how many have been in a row.
