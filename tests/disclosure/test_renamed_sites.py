@@ -88,6 +88,7 @@ def test_a_site_that_cannot_read_its_withdrawals_waits_until_the_list_is_confirm
         restore = snapshot(cluster, "site04", tmp_path)
         listed.write_text("s4p1\n")
         people = cluster.scan_status(finish(cluster, *HEIGHT))["people"]
+        time.sleep(3)  # The gateway reports its genotypes at its next look at the list.
         restart(cluster, ["site04"], restore)
         replace_key(cluster, "site04")
         freeze(cluster)
