@@ -8,8 +8,6 @@ They also list some that have no page.
 
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [The rules on conditioning ignore earlier lists](conditioning-rules-ignore-earlier-lists.md)
-- [Cox null fits with many site levels exceed a gateway's memory](cox-null-fits-exceed-memory.md)
-- [A Cox variant that reverses a covariate with a huge value can lack its estimate](cox-variant-reverses-extreme.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
 - [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)
 - [A dry run admits a scan that is then refused](dry-run-admits-refused-scan.md)
@@ -20,16 +18,14 @@ They also list some that have no page.
 - [Two scans can still differ in a few people at variants that others lack](few-people-with-calls.md)
 - [Scans with a site that left under 0.1.0 do not export at first](former-sites-scans-need-old-charter.md)
 - [Two holds give advice that does not apply](holds-with-wrong-advice.md)
-- [Two ordinary scans gave one control's genotypes](one-controls-genome.md)
-- [A frozen coordinator blocks the others of an embedded ledger](frozen-coordinator-blocks-others.md)
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
 - [A new copy of the charter without its comments is taken for an old one](new-copy-without-comments-refused.md)
 - [A copied file blocks freezes at a site whose earlier store lacks another](new-date-blocks-freezes.md)
 - [Copies of old keys stay in a folder that the node cannot change](old-key-copies-stay.md)
+- [Two ordinary scans gave one control's genotypes](one-controls-genome.md)
 - [One party's word was taken in three places](one-partys-word.md)
 - [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)
-- [A scan can fail as "cannot be fitted accurately" if a site's only case has a code for missing values](only-case-has-a-code.md)
 - [Two strata could differ by one carrier among cases, or by one site's term of heterogeneity](options-in-overlapping-strata.md)
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
@@ -44,8 +40,6 @@ They also list some that have no page.
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
-- [A variant's carrying sites are not counted for combinations of columns, or for offsets](variant-counts-miss-combinations.md)
-- [A scan in which 0.2.0 published a variant twice does not export](variant-published-twice-earlier.md)
 
 ## Limits
 
@@ -166,8 +160,10 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Covariates that nearly determine a trait left it to one person](covariates-leave-one-person.md)
 - [An extreme covariate failed a Cox scan, or left it without estimates](cox-extreme-values.md)
 - [A sound Cox scan was held for its cumulative hazards](cox-held-for-hazard.md)
+- [Cox null fits with many site levels exceed a gateway's memory](cox-null-fits-exceed-memory.md)
 - [A Cox scan's report calls hazard ratios odds ratios](cox-report-says-odds-ratio.md)
 - [A Cox scan left out a site where all had the event, and failed for a separated event](cox-used-logistic-people.md)
+- [A Cox variant that reverses a covariate with a huge value can lack its estimate](cox-variant-reverses-extreme.md)
 - [A crash in the first `initdb` leaves the replicated ledger without a primary](crash-while-founding-ledger.md)
 - [A credible set hides its gaps, or names two variants](credible-set-misleads.md)
 - [The custodian refused a renamed site](custodian-refuses-renamed-site.md)
@@ -317,6 +313,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A freeze compares no strands if no node names the list](freeze-skips-strands.md)
 - [A freeze with false parts made its scans unreadable](freeze-with-false-parts.md)
 - [A freeze skipped the comparison of strands if no site could read the variant list](freeze-without-list-skips-strands.md)
+- [A frozen coordinator blocks the others of an embedded ledger](frozen-coordinator-blocks-others.md)
 - [A full disk at an upgrade leaves a site declining scans](full-disk-at-upgrade-blocks-site.md)
 - [A site's full disk is named for only a few seconds](full-disk-called-unreachable.md)
 - [A scan was refused for a full disk, but was recorded and ran](full-disk-refuses-recorded-scan.md)
@@ -483,6 +480,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A trait of 1 and 2 runs as a quantity](one-two-trait-as-quantity.md)
 - [One unknown sex costs a site all of its imputed X](one-unknown-sex-costs-imputed-x.md)
 - [One wrong call ended the doubt about a third allele](one-wrong-call-keeps-third-allele.md)
+- [A scan can fail as "cannot be fitted accurately" if a site's only case has a code for missing values](only-case-has-a-code.md)
 - [The only copy of a removed genotype file is still replaced in four ways](only-store-still-replaced.md)
 - [With `--polygenic`, options such as `--info` moved `BETA`](options-moved-polygenic-offsets.md)
 - [A person gets another family's line](other-familys-phenotype.md)
@@ -798,6 +796,8 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [After an upgrade and a rebuild, a repeat gave one person's genotypes](upgrade-moves-one-person.md)
 - [A charter of 0.1.0 with two sites did not load](upgrade-of-two-sites.md)
 - [Consents that 0.2.0 had used stayed valid after the upgrade](used-consent-outlives-upgrade.md)
+- [A variant's carrying sites are not counted for combinations of columns, or for offsets](variant-counts-miss-combinations.md)
+- [A scan in which 0.2.0 published a variant twice does not export](variant-published-twice-earlier.md)
 - [A vast value rounded a covariate's other values, and rows were wrong](vast-value-rounds-the-others.md)
 - [A VCF that is cut between records is imported](vcf-cut-between-records.md)
 - [`verify` accepted a bgzipped file that hid rows from htslib](verify-ignores-bgzf-size.md)
