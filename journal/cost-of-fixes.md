@@ -27,3 +27,14 @@ The same command on the same kind of machine, which was noisier this time:
 | CPU of admissions and null fits, s | 49.3 (49.3–49.5) | 57.5 (54.1–57.9) |
 
 The workers take 20% more, and uploads are 43% larger. The fixes were not timed one by one here, and the week was not run at full size.
+
+## With the rules on batches and on combinations
+
+| median, and range | f9afd1f4 | d3b9bd3d |
+|---|---|---|
+| CPU for each dosage, ns | 5.15 (4.82–5.57) | 6.37 (5.89–6.81) |
+| the workers' part, ns | 3.35 (3.03–3.36) | 4.32 (3.97–4.49) |
+| bytes up for each row and site | 41.8 | 69.2 |
+| CPU of admissions and null fits, s | 51.7 (49.1–51.9) | 65.0 (64.5–65.6) |
+
+The workers take 29% more, and uploads are 66% larger. The command and its limits are those above.

@@ -8,7 +8,7 @@
 
 **Cause.** The hazards were weighed like a trait, and their variance grows with the square of the event rate.
 
-**Fix.** They are not weighed. The martingale residuals still are, and their squares add up to about the events.
+**Fix.** They are weighed by their standard deviation, which grows only with the rate. Not weighing them at all let a Cox scan differ from a logistic one at a single site, which an existing test showed.
 
 **Cost.** None.
 

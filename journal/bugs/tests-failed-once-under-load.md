@@ -17,3 +17,9 @@ passed 20 runs of 20 on 32 cores, half of them at a load of 60 to 170.
 **Test.** None can show the bug, since no trigger is known and the failures have not recurred. The tests that failed are
 `test_results_outlive_every_change_of_members_and_keys`, `test_the_metrics_count_the_work` and
 `test_a_backup_that_lacks_results_is_served_only_once_its_loss_is_accepted`, and they run in every suite.
+
+Three later failures:
+
+- `test_a_store_is_confirmed_once_its_index_can_be_written` hung once. Its log is that of a program without the fix, so an outdated build is the likely cause. Six repeats passed.
+- `a_scan_gets_the_same_rows_while_sites_keep_restarting` failed in every run from 8f3c7f9a to e5f77a16, and passed again unchanged after further changes to the rounds of an admission. The cause was not found.
+- A test of rotations locked a site out 15 ms after all had restarted, and so met [a known issue](restart-needs-every-site.md). `separate_charters` now waits until the sites count.

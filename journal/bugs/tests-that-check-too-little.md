@@ -55,3 +55,10 @@ Later reviews found these weaker than before:
 - `test_a_coordinator_is_replaced_without_a_restart_or_a_new_file` passes if the client never reaches the removed coordinator. No test has a synchronous former primary, or a full disk beside a rival that must refuse.
 - The fault tests' client no longer requires a partial export to be an exact prefix of the ledger.
 - The replication model voids a history by its generation alone.
+- `false_claims.rs` has all sites object to false ends of chromosomes. The test that it replaced showed that one suffices.
+- `test_lost_time.py` accepts any exit status of `scan list` during an outage, and `serves` in `witnesses.rs` no longer shows that a list works.
+- The test of Cox plans' memory has 12,000 people instead of 60,000, since the full size timed out under load.
+- The test of leaving sites waits for the coordinator's switch of keys, and that of unreadable withdrawals waits 3 s. Neither covers the other order.
+- The frozen coordinator's test starts the other coordinator only after the freeze, and has no bound on time.
+- The test of Y with cohorts of one sex no longer has both traits in one history.
+- Three tests of changes that [no signature vouches for](../../docs/limits.md#changes-that-no-signature-vouches-for) check the advice, and no longer expect recovery without it.

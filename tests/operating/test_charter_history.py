@@ -38,6 +38,8 @@ def separate_charters(cluster):
         copy = shutil.copy(cluster.state / "charter.toml", cluster.state / f"{node}-charter.toml")
         amend(cluster.config(node), charter=copy)
     restart(cluster, *nodes)
+    # Until then, a test that locks one site out would meet the known issue of a restart without it.
+    until(lambda: cluster.run("scan", "list", check=False).returncode == 0, "the sites to count")
     return file_of(cluster, COORDINATOR)
 
 

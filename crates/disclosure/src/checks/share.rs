@@ -203,8 +203,10 @@ fn weight(NewColumn { scan, spec, summary }: &NewColumn) -> Option<f64> {
     let spread = &summary.spread;
     match spec.role {
         _ if scan.is_none() => None,
-        // Hazards vary with the square of the event rate. The residuals weigh what the row does.
-        Role::Outcome if spec.name.contains(HAZARD_SUFFIX) => None,
+        // The hazards' variance grows with the square of the event rate, and a site's information only with the rate.
+        Role::Outcome if spec.name.contains(HAZARD_SUFFIX) => {
+            Some(site_weight(spread.people, spread.deviation))
+        }
         Role::Analysed => Some(site_weight(spread.people, 1.0)),
         Role::Outcome => Some(site_weight(spread.people, spread.deviation.powi(2))),
         role => (role.is_local() && spec.registered).then(|| (spread.min < spread.max).into()),

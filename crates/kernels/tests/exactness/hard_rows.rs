@@ -302,6 +302,7 @@ fn one_scan_of_far_levels(seed: u64, scan: usize) -> Cohort {
 #[test]
 fn a_shared_covariate_that_marks_only_weightless_people_is_fitted() {
     assert_kind_is_right(SHARED_MARKS, &[0, 5, 9], 3456);
+    assert_kind_is_right(SHARED_MARKS, &[1], 1152);
 }
 
 /// The promised climb depends only on the columns' span, so two estimates must agree. It may have none
