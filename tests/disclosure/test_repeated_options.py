@@ -50,3 +50,14 @@ def test_a_coding_is_held_on_another_trait_only_if_one_has_all_the_people_of_the
         cluster.approve(held)
         cluster.wait(held)
         cluster.scan(*recessive, "age")
+
+
+def test_two_tests_of_heterogeneity_do_not_differ_by_one_sites_term(tmp_path):
+    """The filter drops three sites, but two of them are too small to add a term."""
+    study = Study(tmp_path, sites=11, people=[1500] * 8 + [60, 19, 19])
+    study.table["kept"] = 1 * ~study.at("ijk")
+    model = ("--pheno", "y", "--site-intercepts", "--heterogeneity")
+    with Cluster(study.write(), tmp_path / "state", {"min_group_size": 6}) as cluster:
+        cluster.scan(*model)
+        status = cluster.outcome(cluster.submit(*model, "--keep-if", "kept=1"))
+        assert status["state"] == "held" and "Leave out --heterogeneity" in status["reason"]

@@ -455,6 +455,27 @@ mod tests {
     }
 
     #[test]
+    fn a_lead_that_stays_associated_given_its_substitute_stops_the_search() {
+        let (sites, label) = Default::default();
+        let sites = crate::SiteSetInfo { sites, people: 99, cases: None, label, rows: 3 };
+        let calls = cofit_core::CallStats { samples: 99, alt_frequency: 0.5, info: None };
+        let search = |lead_chisq| {
+            let mut region = region(&[(200.0, 1.0), (80.0, 1.0), (90.0, 1.0)]);
+            region.substitute(0, 1);
+            let given = scan(&[(lead_chisq, 1.0), (0.0, 99.0), (90.0, 1.0)]).estimates;
+            region.add_scan(vec![1], |_, at| {
+                VariantStatus::Published(
+                    &sites,
+                    Outcome::Fitted(calls, given[at as usize].unwrap()),
+                )
+            });
+            region.signals()
+        };
+        assert_eq!(search(1.0), Err(vec![vec![1, 2]]));
+        assert_eq!(search(40.0), Ok(vec![Signal { lead: 0, credible_set: Vec::new() }]));
+    }
+
+    #[test]
     fn a_refused_step_leaves_its_lead_without_a_set() {
         let mut region = region(&[(90.0, 1.0), (80.0, 1.0)]);
         assert!(region.substitute(0, 1) && !region.substitute(1, 0));
