@@ -12,13 +12,13 @@ They also list some that have no page.
 - [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)
 - [A dry run admits a scan that is then refused](dry-run-admits-refused-scan.md)
 - [An earlier release's ledger with a damaged entry is not served](earlier-ledger-with-damaged-entry.md)
+- [A few people who left before the first event held a Cox scan](early-leaver-held-cox-scan.md)
 - [A sound Cox scan can be held](early-leavers-hold-cox-scan.md)
-- [An emptied audit log passes its check after a restart](emptied-audit-log.md)
 - [Under `standard`, some differences of scans still isolate a few people](few-people-in-other-differences.md)
 - [Two scans can still differ in a few people at variants that others lack](few-people-with-calls.md)
-- [Scans with a site that left under 0.1.0 do not export at first](former-sites-scans-need-old-charter.md)
 - [Two holds give advice that does not apply](holds-with-wrong-advice.md)
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
+- [A list of answers has a sound column with three decimals refused](list-of-answers-doubts-column.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
 - [A new copy of the charter without its comments is taken for an old one](new-copy-without-comments-refused.md)
 - [A copied file blocks freezes at a site whose earlier store lacks another](new-date-blocks-freezes.md)
@@ -29,7 +29,6 @@ They also list some that have no page.
 - [Two strata could differ by one carrier among cases, or by one site's term of heterogeneity](options-in-overlapping-strata.md)
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
-- [Readers cannot follow some changes of the charter](readers-need-new-charter.md)
 - [The first rebuild takes the present files for those of 0.1.0](rebuild-trusts-present-files.md)
 - [A restart ends sign-in links](restart-ends-links.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
@@ -43,16 +42,16 @@ They also list some that have no page.
 
 ## Limits
 
-No code can lift these. [The page of limits](../../docs/limits.md) states them for users.
-
 - [Dishonest or faulty parties are outside the protocol](dishonest-parties.md)
 - [Exact results reveal counts, membership and withdrawals](exact-results-reveal.md)
 - [Some faults leave no trace in a file](faults-without-trace.md)
 - [With three or four sites, one can solve for the others](few-sites-solve.md)
 - [R's brglm2 can end at another maximum than a Firth row](firth-differs-from-long-steps.md)
+- [Scans with a site that left under 0.1.0 do not export at first](former-sites-scans-need-old-charter.md)
 - [The ledger and half of the sites can go back together](half-of-sites-rolled-back.md)
 - [The history of scans can be lost](history-can-be-lost.md)
 - [The panel's model leaks some haplotypes](panel-model-leaks.md)
+- [Readers cannot follow some changes of the charter](readers-need-new-charter.md)
 - [A reduced scan's `COLLINEAR` and `NO_CONVERGENCE` rows are final](reduced-rows-stay-final.md)
 - [A scan without a group shows that group's sum](rerun-shows-group.md)
 - [Some scans cannot finish, and some variants get no estimate](scans-without-estimate.md)
@@ -122,7 +121,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A Cox scan and a few logistic ones showed the case who is alone at risk](case-alone-at-risk.md)
 - [Some sets of people that have changed are not compared with all others](changed-sets-not-all-compared.md)
 - [`ledger check` passed a damaged index of PostgreSQL](check-passes-damaged-index.md)
-- [`ledger check` passes some ledgers that lack their end](check-passes-older-ledger.md)
+- [`ledger check` passed some ledgers that lack their end](check-passes-older-ledger.md)
 - [`ledger check` passes on a rolled-back PostgreSQL whose disk is full](check-passes-on-full-postgres.md)
 - [A clock that went back hid the notes of the charter](clock-hides-charter-note.md)
 - [A code among the true values of a second file fills a missing value](code-among-values-in-second-file.md)
@@ -160,10 +159,10 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Covariates that nearly determine a trait left it to one person](covariates-leave-one-person.md)
 - [An extreme covariate failed a Cox scan, or left it without estimates](cox-extreme-values.md)
 - [A sound Cox scan was held for its cumulative hazards](cox-held-for-hazard.md)
-- [Cox null fits with many site levels exceed a gateway's memory](cox-null-fits-exceed-memory.md)
+- [Cox null fits with many site levels exceeded a gateway's memory](cox-null-fits-exceed-memory.md)
 - [A Cox scan's report calls hazard ratios odds ratios](cox-report-says-odds-ratio.md)
 - [A Cox scan left out a site where all had the event, and failed for a separated event](cox-used-logistic-people.md)
-- [A Cox variant that reverses a covariate with a huge value can lack its estimate](cox-variant-reverses-extreme.md)
+- [A Cox variant that reverses a covariate with a huge value could lack its estimate](cox-variant-reverses-extreme.md)
 - [A crash in the first `initdb` leaves the replicated ledger without a primary](crash-while-founding-ledger.md)
 - [A credible set hides its gaps, or names two variants](credible-set-misleads.md)
 - [The custodian refused a renamed site](custodian-refuses-renamed-site.md)
@@ -185,14 +184,14 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A damaged event hides a finished scan](damaged-event-hides-scan.md)
 - [One flipped bit refused every polygenic scan](damaged-first-choice.md)
 - [A damaged first edition of an amended charter stopped every export](damaged-first-edition-stops-exports.md)
-- [Damage to one row or page of a site's copy can count as a lost disk](damaged-head-counts-as-lost-disk.md)
+- [Damage to one row or page of a site's copy could count as a lost disk](damaged-head-counts-as-lost-disk.md)
 - [A site declines every scan if its only copy of a history record is damaged](damaged-history-record.md)
 - [PostgreSQL left out an event whose kind was damaged](damaged-kind-hides-event.md)
 - [A damaged write-ahead log drops later commits, and a backup passes](damaged-log-drops-commits.md)
 - [Recovering a damaged log drops the note of a rollback](damaged-log-drops-note.md)
 - [A damaged hash in the newest entries stops the whole ledger](damaged-newest-entry-stops-ledger.md)
 - [A damaged page on the primary keeps an emptied member from returning](damaged-page-blocks-copy.md)
-- [A flipped bit in the record of listed people stops every scan](damaged-record-of-listed-people.md)
+- [A flipped bit in the record of listed people stopped every scan](damaged-record-of-listed-people.md)
 - [Some damage to a database's own structures stops more than it has hit](damaged-structures-stop-reads.md)
 - [One bit stopped a PostgreSQL ledger with the encoding SQL_ASCII](damaged-text-stops-postgres.md)
 - [A damaged version kept a database from healing](damaged-version-is-refused.md)
@@ -222,7 +221,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A dry run of several traits admitted what the same command then held](dry-run-of-several-traits.md)
 - [Two lines for one person dropped that person](duplicate-person-with-other-fid.md)
 - [Of two probes that disagree, the first is used](duplicate-probes-first-wins.md)
-- [An earlier accepted loss voids a later history](earlier-acceptance-voids-later-history.md)
+- [An earlier accepted loss voided a later history](earlier-acceptance-voids-later-history.md)
 - [Approvals of the distance check that 0.2.0 recorded outlive their data](earlier-distance-approvals.md)
 - [Scans that an earlier release held are not checked again](earlier-holds-not-checked-again.md)
 - [A logistic scan that 0.2.0 planned went on from an unchecked null fit](earlier-logistic-plan-goes-on.md)
@@ -236,9 +235,9 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A store of 0.2.0 whose files are gone was scanned without a notice](earlier-store-scanned-unnoticed.md)
 - [A site whose first message is a disk error still counts as a keeper](early-disk-error-keeps-copies.md)
 - [A site's endorsement of a move was lost if the site accepted first](early-endorsement-of-move-dropped.md)
-- [A few people who left before the first event held a Cox scan](early-leaver-held-cox-scan.md)
 - [One refusal of a key made a later rotation switch too early](early-refusal-spoils-rotation.md)
 - [An edit of a site's offsets stops a scan that then has to be reduced](edited-offsets-stop-rerun.md)
+- [An emptied audit log passes its check after a restart](emptied-audit-log.md)
 - [A gateway with an emptied `state_dir` trusted a coordinator's retired key](emptied-gateway-trusts-retired-key.md)
 - [An emptied `recode.txt` is obeyed](emptied-recode-file.md)
 - [Emptying `state_dir` expires a held scan](emptied-state-expires-scan.md)
@@ -260,7 +259,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A GWAS-SSF export's name of an MT variant matches nothing](export-name-of-mt-unknown.md)
 - [An export reads the whole ledger](export-reads-whole-ledger.md)
 - [An export with fewer rows replaced the last copy of the others](export-replaces-last-copy.md)
-- [Another scan's export replaces the last copy of rows that no keeper has](export-replaces-rows-that-no-keeper-has.md)
+- [Another scan's export replaced the last copy of rows that no keeper has](export-replaces-rows-that-no-keeper-has.md)
 - [An export through a symbolic link kept the old index and sidecar](export-through-link.md)
 - [The summary corrupted an export to standard output](export-to-standard-output.md)
 - [An extreme covariate value could end a logistic fit too early](extreme-value-hides-maximum.md)
@@ -396,7 +395,6 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [An indel that was said to be left out was filled with zeros](left-out-indel-filled.md)
 - [The variant list dropped a whole file's variants](list-drops-a-file.md)
 - [One site's file of XY renamed all of X](list-names-x-as-xy.md)
-- [A list of answers has a sound column with three decimals refused](list-of-answers-doubts-column.md)
 - [A SNP in both orders became two rows](list-splits-swapped-snp.md)
 - [A SNP that a hand-written list has in both orders gives two rows](list-with-both-orders.md)
 - [A test failed by chance while it listed processes](listing-processes-failed-by-chance.md)
@@ -480,7 +478,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A trait of 1 and 2 runs as a quantity](one-two-trait-as-quantity.md)
 - [One unknown sex costs a site all of its imputed X](one-unknown-sex-costs-imputed-x.md)
 - [One wrong call ended the doubt about a third allele](one-wrong-call-keeps-third-allele.md)
-- [A scan can fail as "cannot be fitted accurately" if a site's only case has a code for missing values](only-case-has-a-code.md)
+- [A scan could fail as "cannot be fitted accurately" if a site's only case has a code for missing values](only-case-has-a-code.md)
 - [The only copy of a removed genotype file is still replaced in four ways](only-store-still-replaced.md)
 - [With `--polygenic`, options such as `--info` moved `BETA`](options-moved-polygenic-offsets.md)
 - [A person gets another family's line](other-familys-phenotype.md)
@@ -564,7 +562,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A site that is removed takes its position with it](removed-site-takes-position.md)
 - [A running gateway kept its name after the charter had changed it](renamed-gateway-keeps-its-name.md)
 - [A rename ended a gateway whose program had been replaced](renamed-gateway-loses-its-program.md)
-- [A renamed local site whose samples have changed forgets its withdrawals](renamed-local-site-with-other-samples.md)
+- [A renamed local site whose samples had changed forgot its withdrawals](renamed-local-site-with-other-samples.md)
 - [A renamed site or coordinator never finished a key rotation](renamed-member-never-rotates.md)
 - [A restored site with a new name analysed somebody who had withdrawn](renamed-site-forgets-withdrawal.md)
 - [Renaming a site made its earlier results unreadable](renamed-site-hides-results.md)
@@ -654,7 +652,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A second coordinator serves nothing on a full embedded ledger](second-coordinator-on-full-disk.md)
 - [`covariates.csv` beside `covariates.tsv` is ignored](second-covariate-file-ignored.md)
 - [A site that declined twice was not asked again while the rerun stood still](second-decline-awaits-an-advance.md)
-- [A newer backup is set aside once old disks have begun a second history](second-history-outranks-backup.md)
+- [A newer backup was set aside once old disks had begun a second history](second-history-outranks-backup.md)
 - [A second probe on the other strand is subtracted as a third allele](second-probe-spoils-snp.md)
 - [A second record in one file does not fill the first one's missing calls](second-record-calls-lost.md)
 - [A region of a panel can be released twice](second-release-of-region.md)
@@ -665,7 +663,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [The check of sex goes by a column's name](sex-check-goes-by-name.md)
 - [The comparison of the sexes declined a sound X, and missed halved males](sexes-compared-wrongly.md)
 - [Halved males passed where the sexes were labelled `Man` and `Kvinna`](sexes-in-another-language.md)
-- [The share check's total can show each site's rounded weight](share-total-shows-weights.md)
+- [The share check's total could show each site's rounded weight](share-total-shows-weights.md)
 - [A code that several covariates share makes them count as collinear](shared-code-drops-covariates.md)
 - [The shared pass shows a site more than the pooled sum](shared-pass-shows-more.md)
 - [A compressed VCF that lacks under a tenth of a chromosome gives no notice](short-gap-unnoticed.md)
@@ -792,11 +790,11 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Panel variants with a shared first base are never imputed](untrimmed-panel-variants-lost.md)
 - [A consortium whose members had changed under 0.1.0 could not scan after the upgrade](upgrade-after-members-changed.md)
 - [The upgrade confirms flipped A/T SNPs, and declines sound stores](upgrade-assumes-forward-strand.md)
-- [A scan that was approved just before an upgrade loses the notice of its approval](upgrade-loses-approval-notice.md)
+- [A scan that was approved just before an upgrade lost the notice of its approval](upgrade-loses-approval-notice.md)
 - [After an upgrade and a rebuild, a repeat gave one person's genotypes](upgrade-moves-one-person.md)
 - [A charter of 0.1.0 with two sites did not load](upgrade-of-two-sites.md)
 - [Consents that 0.2.0 had used stayed valid after the upgrade](used-consent-outlives-upgrade.md)
-- [A variant's carrying sites are not counted for combinations of columns, or for offsets](variant-counts-miss-combinations.md)
+- [A variant's carrying sites were not counted for combinations of columns, or for offsets](variant-counts-miss-combinations.md)
 - [A scan in which 0.2.0 published a variant twice does not export](variant-published-twice-earlier.md)
 - [A vast value rounded a covariate's other values, and rows were wrong](vast-value-rounds-the-others.md)
 - [A VCF that is cut between records is imported](vcf-cut-between-records.md)
