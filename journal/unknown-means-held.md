@@ -46,6 +46,17 @@ Judging all sites on one scale, which came later, changed no count at 30,000 peo
 A week's job now takes 20 or more rounds. At 620,000 people, the largest site took 10 to 18 s for it, against 5 to 12 s before, on one thread of an overloaded machine.
 A study took 27 to 49 s against 14 to 24 s. A test that admits twelve scans with 498 covariates each took 72 s against 17 s.
 
+## People with calls, and rescaled traits
+
+The option `batches` adds Y, and variants that a third of each site lacks. All scans test them.
+
+| people | scans, with `batches` | before | with [controls compared among the people who have calls](bugs/few-people-with-calls.md) |
+|---|---|---|---|
+| 30,000 | a week, 150 in all | 2 | 2 |
+| | a study, 450 in all | 16 | 17 |
+| | the same with `awkward` | 62 | 64 |
+| 200,000 | a week | 0 | 0 |
+
 ## Rules that we did not build
 
 - **Holding logistic scans with site intercepts and no continuous covariate,** because [their total weight shows each site's cases](bugs/total-weight-shows-cases.md). That is the plainest scan that a charter allows, and every such trait would need an approval.

@@ -7,9 +7,15 @@
 **How it showed.** A disease was scanned in everyone, and then a level in its male controls but one. That gave the man's Y at 100 of 100 variants.
 So did a scan without one person and a plate of 96 at each site of 5,000, at the variants that the plates lacked, if 3% of calls were missing by chance.
 
-**Cause.** Cases and controls are compared among everyone only. Two variants have one pattern only if they share half of their missing calls. And if only whole sites lack a variant before Y, the scans need only differ at three that carry it.
+**Cause.** Cases and controls were compared among everyone only. Two variants had one pattern only if they shared half of their missing calls. And if only whole sites lack a variant before Y, the scans need only differ at three that carry it.
 
-**Fix.** None yet. Holding scans for whole sites' gaps was built and undone, since it held 4 and 9 of ten plain scans. Those rows should be withheld instead, for which an admission would have to record variants.
-The other two fixes are untried: comparing controls in each class of variants, and joining patterns whose overlap is far above chance.
+**Fix.** Cases and controls are now compared in each class of variants too, in the same rounds as among everyone. The distance check holds such a scan, and it runs at once without those variants.
 
-**Test.** Both in `tests/known_issues/test_missing_calls.py` are expected to fail.
+Each site also joins variants whose gaps overlap far more than chance explains. That test alone would reduce two batches that share a plate to that plate, so it has a second list, which counts only for the variants that the first does not explain.
+A batch whose people are fewer than the scatter of the overlap by chance still goes unseen.
+
+Holding scans for whole sites' gaps was built and undone, since it held 4 and 9 of ten plain scans.
+
+**Cost.** See [the measurements](../unknown-means-held.md#people-with-calls-and-rescaled-traits). A freeze compares each variant's gaps with up to 64 patterns instead of 32.
+
+**Test.** `tests/known_issues/test_missing_calls.py`, and `controls_are_also_compared_among_the_people_who_have_calls` in `crates/disclosure`.

@@ -1,6 +1,6 @@
 # Two ordinary scans gave one control's genotypes
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the disclosure rules.
 
@@ -11,7 +11,7 @@
 **Fix.** The pair check compares the cases and the controls of every trait of zeros and ones with every set of analysed people, and with those of other traits. They must differ in nobody, or in ten people at three sites.
 The sites derive both from the stored columns, so earlier scans count too. Entering them as sets would have put them through the share check, in which a site with under five cases weighs nothing.
 They are compared in pairs, so [combinations of three](few-people-in-other-differences.md) remain.
-They are also compared only among everyone. An outside test found that a trait of nearly all male controls still gives one man's Y, and likewise for the variants of one batch.
+They are also compared [among the people who have calls](few-people-with-calls.md).
 
 **Cost.** See [the measurements](../unknown-means-held.md#combinations-and-controls).
 

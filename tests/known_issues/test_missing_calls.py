@@ -1,6 +1,7 @@
-"""Differences among the people who have calls that the checks do not see."""
+"""Differences among the people who have calls."""
 
 import numpy as np
+import pandas as pd
 
 from .marker import known_issue, require
 from .study import Study
@@ -11,17 +12,19 @@ def state(cluster, words):
     return cluster.outcome(cluster.submit("--pheno", *words.split()))["state"]
 
 
-@known_issue("a batch is not found if it is smaller than the calls that are missing by chance")
-def test_chance_does_not_hide_a_small_batch(start, tmp_path):
+def require_plate_found(start, tmp_path, size):
     study = Study(tmp_path, people=2000)
-    plate = study.table.index % 2000 < 30
+    plate = study.table.index % 2000 < size
     for place, dosages in enumerate(study.dosages.values()):
         dosages[plate & (place < 15) | (study.random.random(len(plate)) < 0.05)] = np.nan
     study.table.loc[plate | (study.table.index == 100), "y"] = np.nan
     require(state(start(study.write(), STANDARD), "y") == "held", "it lacks one called person")
 
 
-@known_issue("controls are compared among everyone only")
+def test_chance_does_not_hide_a_small_batch(start, tmp_path):
+    require_plate_found(start, tmp_path, 30)
+
+
 def test_a_scan_does_not_differ_from_the_controls_in_one_person_of_a_batch(start, tmp_path):
     study = Study(tmp_path, people=600)
     row = study.table.index
@@ -32,3 +35,19 @@ def test_a_scan_does_not_differ_from_the_controls_in_one_person_of_a_batch(start
     cluster = start(study.write(), STANDARD)
     assert state(cluster, "disease") == "complete"
     require(state(cluster, "y --keep-if disease=0") == "held", "it lacks one called control")
+
+
+@known_issue("no test tells so small an overlap of two variants' gaps from chance")
+def test_chance_does_not_hide_a_batch_of_four_at_each_site(start, tmp_path):
+    require_plate_found(start, tmp_path, 4)
+
+
+@known_issue("three differing sites are enough where whole sites lack a variant")
+def test_two_rows_do_not_differ_in_three_people_where_two_sites_lack_the_variant(start, tmp_path):
+    study = Study(tmp_path)
+    next(iter(study.dosages.values()))[study.at("ab")] = np.nan
+    row = study.table.index
+    study.table.loc[(row < 20) | (row % 300 == 0), "y"] = np.nan
+    cluster = start(study.write(), STANDARD)
+    age, y = (pd.read_csv(cluster.scan("--pheno", it), sep="\t") for it in ("age", "y"))
+    require((age.N_CALLED - y.N_CALLED).min() >= 10, "two rows give three people's allele count")

@@ -2,11 +2,15 @@
 //!
 //! A variant's missing calls are those of such a set, and some by chance. So variants are grouped if they
 //! lack nearly the same people, and a group keeps those whom all its variants lack.
+//!
+//! A set that is smaller than the gaps of chance is *faint*. It shows only in that two variants' gaps overlap
+//! too much. That test would also join distinct batches that share a plate, so it has a list of its own, which
+//! counts only for the variants that have no other pattern.
 
 use cofit_core::VariantIndex;
 use serde::{Deserialize, Serialize};
 
-/// The most patterns that are kept, which bounds the work for each variant.
+/// The most patterns that each list keeps, which bounds the work for each variant.
 const MAX_PATTERNS: usize = 32;
 /// The fewest people of a pattern.
 pub const MIN_PATTERN_PEOPLE: u32 = 2;
@@ -14,6 +18,10 @@ pub const MIN_PATTERN_PEOPLE: u32 = 2;
 const MIN_RECURRING_CALLS: u64 = 10;
 /// The largest share of its other calls that a variant may lack by chance. It is a usual limit for `--geno`.
 const MAX_CHANCE_SHARE: f64 = 0.1;
+/// A faint set gives this many times the overlap of chance. Samples of uneven quality give some excess too.
+const MIN_OVERLAP_RATIO: f64 = 2.5;
+/// Chance must also give such an overlap less often than this, by Chernoff's bound.
+const MAX_OVERLAP_PROBABILITY: f64 = 1e-6;
 
 /// Some people, and variants at which none of them has a call.
 #[derive(Clone, Serialize, Deserialize)]
@@ -40,15 +48,51 @@ impl MissingPattern {
     fn may_shrink_to(&self, shared: u32) -> bool {
         let share = MAX_CHANCE_SHARE / (self.variants.len() as f64).powi(2);
         let by_chance = (share * f64::from(self.called_people)).ceil() as u32;
-        shared >= MIN_PATTERN_PEOPLE
-            && self.missing_people.saturating_sub(shared) <= by_chance.min(shared)
+        shared >= MIN_PATTERN_PEOPLE && self.missing_people.saturating_sub(shared) <= by_chance
     }
 
-    /// Returns how many people both patterns have, if they are one.
-    fn shared_people(&self, other: &Self) -> Option<u32> {
-        let words = self.missing.iter().zip(&other.missing);
-        let shared = words.map(|(a, b)| (a & b).count_ones()).sum();
-        (self.may_shrink_to(shared) && other.may_shrink_to(shared)).then_some(shared)
+    fn shares_half(&self, other: &Self, shared: u32) -> bool {
+        self.missing_people.max(other.missing_people) <= 2 * shared
+    }
+
+    fn overlaps_beyond_chance(&self, other: &Self, shared: u32) -> bool {
+        let [ours, called, theirs, shared] =
+            [self.missing_people, self.called_people, other.missing_people, shared].map(f64::from);
+        let expected = ours * theirs / (ours + called);
+        shared >= MIN_OVERLAP_RATIO * expected
+            && shared - expected - shared * (shared / expected).ln() < MAX_OVERLAP_PROBABILITY.ln()
+    }
+
+    /// Joins the closest of `patterns` with which it `shares_enough` people, or else becomes one of them.
+    fn add_to(self, patterns: &mut Vec<Self>, shares_enough: fn(&Self, &Self, u32) -> bool) {
+        let alike = patterns.iter_mut().filter_map(|known| {
+            let words = known.missing.iter().zip(&self.missing);
+            let shared = words.map(|(a, b)| (a & b).count_ones()).sum();
+            let may_shrink = known.may_shrink_to(shared) && self.may_shrink_to(shared);
+            (may_shrink && shares_enough(known, &self, shared)).then_some((shared, known))
+        });
+        if let Some((shared, known)) = alike.max_by_key(|it| it.0) {
+            known.missing.iter_mut().zip(self.missing).for_each(|(word, other)| *word &= other);
+            known.called_people += known.missing_people.saturating_sub(shared);
+            known.missing_people = shared;
+            known.variants.extend(self.variants);
+            return;
+        }
+        let is_full = patterns.len() >= MAX_PATTERNS;
+        let lightest =
+            patterns.iter_mut().min_by_key(|it| (it.recurring_calls(), it.missing_people));
+        match lightest.filter(|_| is_full) {
+            Some(lightest) => *lightest = self,
+            None => patterns.push(self),
+        }
+    }
+
+    fn recurs(&self) -> bool {
+        self.recurring_calls() >= MIN_RECURRING_CALLS
+    }
+
+    fn has(&self, variant: VariantIndex) -> bool {
+        self.variants.binary_search(&variant).is_ok()
     }
 }
 
@@ -56,6 +100,7 @@ impl MissingPattern {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct MissingCalls {
     patterns: Vec<MissingPattern>,
+    faint: Vec<MissingPattern>,
     /// The variants at which nobody has a call.
     pub(crate) absent: Vec<VariantIndex>,
 }
@@ -73,46 +118,41 @@ impl MissingCalls {
         let missing = Vec::from_iter(dosages.chunks(64).map(word));
         let missing_people = missing.iter().map(|word| word.count_ones()).sum();
         let (called_people, variants) = (dosages.len() as u32 - missing_people, vec![variant]);
-        self.add_pattern(MissingPattern { missing, missing_people, called_people, variants });
+        let new = MissingPattern { missing, missing_people, called_people, variants };
+        // Chance cannot explain half of a wider gap, which would only crowd out the faint patterns.
+        let may_be_faint = new.may_shrink_to(missing_people / 2);
+        let faint = Vec::from_iter(may_be_faint.then(|| new.clone()));
+        self.merge(Self { patterns: vec![new], faint, absent: Vec::new() });
     }
 
     /// Adds what has been found at other variants of the same people.
     pub fn merge(&mut self, other: Self) {
         self.absent.extend(other.absent);
-        other.patterns.into_iter().for_each(|pattern| self.add_pattern(pattern));
-    }
-
-    fn add_pattern(&mut self, new: MissingPattern) {
-        let alike = self.patterns.iter_mut().filter_map(|it| Some((it.shared_people(&new)?, it)));
-        if let Some((shared, known)) = alike.max_by_key(|it| it.0) {
-            known.missing.iter_mut().zip(new.missing).for_each(|(word, other)| *word &= other);
-            known.called_people += known.missing_people.saturating_sub(shared);
-            known.missing_people = shared;
-            known.variants.extend(new.variants);
-            return;
+        for pattern in other.patterns {
+            pattern.add_to(&mut self.patterns, MissingPattern::shares_half);
         }
-        let lightest = (0..self.patterns.len()).min_by_key(|&it| {
-            (self.patterns[it].recurring_calls(), self.patterns[it].missing_people)
-        });
-        match lightest.filter(|_| self.patterns.len() >= MAX_PATTERNS) {
-            Some(lightest) => self.patterns[lightest] = new,
-            None => self.patterns.push(new),
+        for pattern in other.faint {
+            pattern.add_to(&mut self.faint, MissingPattern::overlaps_beyond_chance);
         }
     }
 
-    /// Puts each pattern's variants in order. Call it after the last [`Self::merge`].
+    /// Puts each pattern's variants in order, and each variant in one pattern. Call it after the last [`Self::merge`].
     pub fn sort(&mut self) {
-        self.patterns.iter_mut().for_each(|pattern| pattern.variants.sort_unstable());
+        self.patterns.iter_mut().chain(&mut self.faint).for_each(|it| it.variants.sort_unstable());
+        for faint in &mut self.faint {
+            faint.variants.retain(|&at| !self.patterns.iter().any(|it| it.recurs() && it.has(at)));
+        }
+        self.faint.retain(|it| !it.variants.is_empty());
     }
 
     /// Returns the place among [`Self::patterns`] of the one that has `variant`.
     pub fn pattern_of(&self, variant: VariantIndex) -> Option<usize> {
-        self.patterns().position(|pattern| pattern.variants.binary_search(&variant).is_ok())
+        self.patterns().position(|pattern| pattern.has(variant))
     }
 
     /// Iterates over the patterns that are not due to chance.
     pub fn patterns(&self) -> impl Iterator<Item = &MissingPattern> {
-        self.patterns.iter().filter(|it| it.recurring_calls() >= MIN_RECURRING_CALLS)
+        self.patterns.iter().chain(&self.faint).filter(|it| it.recurs())
     }
 }
 
@@ -137,6 +177,7 @@ mod tests {
             }
             all.merge(part);
         }
+        all.sort();
         let people =
             |it: &MissingPattern| Vec::from_iter((0..PEOPLE).filter(|&p| !it.is_called(p)));
         let mut found = Vec::from_iter(all.patterns().map(|it| (people(it), it.variants.len())));
@@ -148,6 +189,16 @@ mod tests {
     fn batches_of_equal_size_are_told_apart_despite_calls_that_are_missing_by_chance() {
         finds(&[0..2000, 100..300, 2000..4000], 0.02);
         finds(&[], 0.05);
+    }
+
+    #[test]
+    fn plates_that_are_smaller_than_the_gaps_of_chance_are_found() {
+        finds(&[0..48, 100..148, 2000..4000], 0.03);
+    }
+
+    #[test]
+    fn small_batches_that_share_a_plate_are_told_apart() {
+        finds(&[0..300, 200..500], 0.0);
     }
 
     #[test]

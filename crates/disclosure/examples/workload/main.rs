@@ -2,14 +2,15 @@
 //!
 //! ```text
 //! cargo run --release -p cofit-disclosure --example workload -- \
-//!     standard|strict PEOPLE SCANS SEED [awkward] [unapproved] [rebuild] [study]
+//!     standard|strict PEOPLE SCANS SEED [awkward] [unapproved] [rebuild] [study] [batches]
 //! ```
 //!
 //! Fourteen sites submit thirty scans a week, or ninety at once with `study`.
 //! `awkward` adds nearly complete traits and strata by
 //! age. Each week's holds are approved and consented to, unless `unapproved` is given. One approval
 //! may release several scans, so the shares held and approved are both printed. `rebuild` ends
-//! with a withdrawal at the largest site and a rebuild, and repeats the last week. The histories
+//! with a withdrawal at the largest site and a rebuild, and repeats the last week. `batches` adds
+//! chromosome Y, and variants that a third of each site lacks. The histories
 //! go under `$TMPDIR`, and `RAYON_NUM_THREADS` limits the cores.
 
 mod analyst;
@@ -36,7 +37,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let words: Vec<String> = std::env::args().skip(1).collect();
     let [policy, people, scans, seed, options @ ..] = &words[..] else {
         return Err(
-            "usage: workload standard|strict PEOPLE SCANS SEED [awkward] [unapproved] [rebuild] [study]"
+            "usage: workload standard|strict PEOPLE SCANS SEED [awkward] [unapproved] [rebuild] [study] [batches]"
                 .into(),
         );
     };
@@ -46,6 +47,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut network =
         Network::new(policy.parse()?, &SHARES.map(|share| people * share / 1000), seed);
     add_columns(&mut network);
+    for site in network.sites.iter_mut().filter(|_| has_option("batches")) {
+        let sex = site.files.columns["sex"].clone();
+        site.files.drop_calls(0..2, |person| sex[person] == 0.0);
+        site.files.drop_calls(2..4, |person| person < sex.len() / 3);
+    }
     let mut analyst = Analyst::new(seed, has_option("awkward"));
 
     let mut held = BTreeMap::<&str, usize>::new();

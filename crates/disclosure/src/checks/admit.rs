@@ -11,7 +11,7 @@ use super::controls;
 use super::coverage::approved_distances;
 use super::decide::{CheckTotals, JobVerdicts, decide};
 use super::differences::add_voters;
-use super::distance::{Distances, combinations, polygenic};
+use super::distance::{Classes, Distances, combinations, polygenic};
 use super::dry_run::{decide_deferred, is_dry_run_of_study};
 use super::evaluate::Evaluator;
 use super::former_sites;
@@ -112,6 +112,7 @@ pub(super) async fn check_together(
         shares: None,
         combinations: &Default::default(),
         refitted: &BTreeMap::new(),
+        close_among_called: &BTreeSet::new(),
     };
     let distances = match &evaluator.values {
         Some(values) => {
@@ -139,7 +140,9 @@ pub(super) async fn check_together(
         .await
     };
     let weighed = columns_to_weigh(&job, evidence);
-    controls::add_isolating(&job, &pairs, &weighed, &evaluator, &mut unequal, sum).await;
+    let no_classes = Classes::default();
+    let classes = distances.as_ref().map_or(&no_classes, |it| &it.classes);
+    controls::add_isolating(&job, &pairs, &weighed, classes, &evaluator, &mut unequal, sum).await;
     let mut options = repeated_options::isolating(&job, &pairs, &weighed, &evaluator, sum).await;
     options.retain(|pair, _| !unequal.few_sites.contains(pair));
     let isolating = unequal.few_sites.iter().chain(&unequal.few_people).chain(options.keys());
@@ -155,6 +158,7 @@ pub(super) async fn check_together(
         distances: distances.as_ref(),
         outliers: Some(&outliers),
         shares: Some(&shares),
+        close_among_called: &unequal.among_called,
         combinations: &combinations::isolating(&job, &pairs, &columns, &evaluator, sum).await?,
         refitted: &polygenic::refitted(&job, &pairs, &columns, &evaluator, sum).await,
     };

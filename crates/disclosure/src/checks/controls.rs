@@ -2,17 +2,18 @@
 //!
 //! A row gives the allele count of its people and of their cases, and so of their controls. Both are thus
 //! sets of people like those whom a scan analyses. Each must differ from every other such set in nobody, or
-//! in [`MIN_DIFFERING_PEOPLE`] at three sites.
+//! in [`MIN_DIFFERING_PEOPLE`] at three sites. That also applies among the people who have calls at each
+//! [class of variants](Classes).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use cofit_core::SecureSum;
+use cofit_core::{SecureSum, in_lockstep};
 use rayon::prelude::*;
 
 use super::column::Role;
 use super::column_difference::count_people;
 use super::coverage::repeated_entries;
-use super::distance::MIN_DIFFERING_PEOPLE;
+use super::distance::{Classes, MIN_DIFFERING_PEOPLE};
 use super::evaluate::Evaluator;
 use super::history::pack;
 use super::job::{CheckJob, Target};
@@ -25,6 +26,7 @@ pub(crate) async fn add_isolating(
     job: &CheckJob<'_>,
     pairs: &Pairs,
     columns: &[usize],
+    classes: &Classes,
     evaluator: &Evaluator<'_>,
     found: &mut IsolatingVersions,
     sum: &mut impl SecureSum,
@@ -32,24 +34,61 @@ pub(crate) async fn add_isolating(
     let all = columns.iter().flat_map(|&at| job.targets(at).map(move |target| (at, target)));
     let candidates = Vec::from_iter(all.filter(|&pair| is_candidate(job, pairs, pair)));
     let is_repeat = |&column: &usize| repeated_entries(job, pairs, column).next().is_some();
-    let repeats = columns.iter().copied().filter(is_repeat).collect();
+    let repeats = &columns.iter().copied().filter(is_repeat).collect();
 
     let (mut sets, remaining) = (BTreeMap::new(), pack(evaluator.withdrawn().iter().map(|is| !is)));
     for target in candidates.iter().flat_map(|&(column, target)| [Target::Column(column), target]) {
         sets.entry(target).or_insert_with(|| Sets::of(job, target, &remaining, evaluator));
     }
-    let compare = |&(column, target): &Pair| {
-        Some(sets[&Target::Column(column)].as_ref()?.compare(sets[&target].as_ref()?))
-    };
+    let (sets, candidates, remaining) = (&sets, &candidates, &remaining);
+    let scopes = Vec::from_iter([None].into_iter().chain(classes.all.iter().map(Some)));
+    let results = in_lockstep(scopes, sum, |class, mut sum| async move {
+        let has_rows = |column| class.is_none_or(|it| it.has_rows(job, column));
+        let has_rows = Vec::from_iter((0..job.columns.len()).map(has_rows));
+        let applies = |&(column, target): &Pair| {
+            has_rows[column]
+                && !matches!(target, Target::Column(at) if !has_rows[at])
+                && (class.is_none() || classes.new_columns.contains(&column))
+        };
+        let unrelated = class.map(|it| it.unrelated_entries(job)).unwrap_or_default();
+        let people = class.map_or(&remaining[..], |it| &it.called).iter().copied();
+        let among = Vec::from_iter(people.enumerate().filter(|it| it.1 != 0));
+        let compare = |&(column, target): &Pair| match target {
+            Target::Entry(at) if unrelated.contains(&at) => None,
+            _ => Some(
+                sets[&Target::Column(column)].as_ref()?.compare(sets[&target].as_ref()?, &among),
+            ),
+        };
+        let candidates = candidates.iter().copied().filter(applies).collect();
+        isolating(candidates, repeats, compare, &mut sum).await
+    });
+    let mut results = results.await.into_iter();
+    let among_everyone = results.next().expect("the first scope is everyone");
+    found.few_people.extend(among_everyone.few_people);
+    found.few_sites.extend(among_everyone.few_sites);
+    let among_called = results.flat_map(|it| it.few_people.into_iter().chain(it.few_sites));
+    found.among_called = among_called
+        .filter(|pair| !found.few_people.contains(pair) && !found.few_sites.contains(pair))
+        .collect();
+}
+
+/// Returns the `candidates` that fail among the people whom `compare` counts.
+async fn isolating(
+    candidates: Vec<Pair>,
+    repeats: &BTreeSet<usize>,
+    compare: impl Fn(&Pair) -> Option<Difference> + Sync,
+    sum: &mut impl SecureSum,
+) -> IsolatingVersions {
+    let mut found = IsolatingVersions::default();
     let likeness = |pair: &Pair| match compare(pair) {
         Some(Difference { is_evident: true, .. }) => Likeness::Alike,
         _ => Likeness::Unrelated,
     };
     let close =
-        versions::find_by(candidates, &repeats, |all| all.par_iter().map(likeness).collect(), sum)
+        versions::find_by(candidates, repeats, |all| all.par_iter().map(likeness).collect(), sum)
             .await;
     if close.is_empty() {
-        return;
+        return found;
     }
     // A site that has lost a set counts nobody.
     let differences = close.iter().map(|it| compare(&it.pair).unwrap_or_default());
@@ -67,6 +106,7 @@ pub(crate) async fn add_isolating(
             found.few_sites.push(it.pair);
         }
     }
+    found
 }
 
 /// Returns whether a pair has a trait, and another or a set of people.
@@ -112,13 +152,18 @@ impl Sets {
         Some(Self { analysed, parts: [own, controls] })
     }
 
-    fn compare(&self, other: &Self) -> Difference {
-        let differing =
-            |one: &[u8], other: &[u8]| count_people(one.iter().zip(other).map(|(a, b)| a ^ b));
+    /// Compares the people `among` these bytes, each of which is given with its position.
+    fn compare(&self, other: &Self, among: &[(usize, u8)]) -> Difference {
+        let differing = |one: &[u8], other: &[u8]| match one == other {
+            true => 0,
+            false => count_people(among.iter().map(|&(at, bits)| bits & (one[at] ^ other[at]))),
+        };
         let of_analysed = differing(&self.analysed, &other.analysed);
         let of_parts: [usize; 4] =
             std::array::from_fn(|at| differing(&self.parts[at / 2], &other.parts[at % 2]));
-        let is_large = |set: &[u8]| count_people(set.iter().copied()) == MIN_DIFFERING_PEOPLE;
+        let is_large = |set: &[u8]| {
+            count_people(among.iter().map(|&(at, bits)| bits & set[at])) == MIN_DIFFERING_PEOPLE
+        };
         let is_evident =
             (0..4).any(|at| of_parts[at] < of_analysed && is_large(&self.parts[at / 2]));
         Difference { of_analysed, of_parts, is_evident }

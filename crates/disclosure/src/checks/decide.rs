@@ -38,6 +38,8 @@ pub(crate) struct CheckTotals<'a> {
     pub(crate) combinations: &'a Combinations,
     /// The traits whose [polygenic offsets](distance::polygenic) an earlier scan fitted to other genotypes.
     pub(crate) refitted: &'a BTreeMap<usize, Target>,
+    /// The pairs whose [cases or controls](super::controls) are too close among the people who have calls.
+    pub(crate) close_among_called: &'a BTreeSet<(usize, Target)>,
 }
 
 /// The verdicts of a job.
@@ -220,6 +222,10 @@ impl Decider<'_> {
             return Err(NoVoters::Undecided);
         } else if self.is_near_combination(scan, column) {
             return is_approved.then_some(None).ok_or(NoVoters::TooClose(Closeness::Near));
+        } else if self.is_close_among_called(column) {
+            return is_approved
+                .then_some(None)
+                .ok_or(NoVoters::TooClose(Closeness::NearAmongCalled));
         }
         let Some(distances) = self.evidence.distances.filter(|_| applies) else {
             return Ok(Standing::exempt(spec).voters);
@@ -271,6 +277,12 @@ impl Decider<'_> {
             |(c, target)| c == column && self.evidence.pairs.pair(c, target).needs_consent();
         self.evidence.combinations.failed.contains(&column)
             && !self.visible_pairs(scan).any(needs_consent)
+    }
+
+    /// Returns whether a column's cases or controls fail against a column that has not been held.
+    fn is_close_among_called(&self, column: usize) -> bool {
+        let mut pairs = self.evidence.close_among_called.iter();
+        pairs.any(|&(own, target)| own == column && self.standing_of(target).is_some())
     }
 
     /// Returns the votes of a result, or else those of one of its combinations.

@@ -36,6 +36,8 @@ pub(crate) struct IsolatingVersions {
     pub(crate) few_sites: Vec<Pair>,
     /// Those that differ in too few people, for all that the sites can tell.
     pub(crate) few_people: BTreeSet<Pair>,
+    /// Those that fail only among the people who have calls. The distance check holds these, so they need no consent.
+    pub(crate) among_called: BTreeSet<Pair>,
 }
 
 /// What one site finds when it compares two columns.

@@ -4,6 +4,8 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use cofit_core::VariantIndex;
+use cofit_disclosure::MissingCalls;
 use cofit_disclosure::checks::{Column, ColumnSource, Role};
 use serde::{Deserialize, Serialize};
 
@@ -72,9 +74,19 @@ pub(crate) struct Files {
     pub(crate) columns: BTreeMap<String, Vec<f64>>,
     pub(crate) registered: Vec<String>,
     pub(crate) generator: Option<Generator>,
+    pub(crate) missing_calls: Option<MissingCalls>,
 }
 
 impl Files {
+    /// Takes the calls at these `variants` from everybody who `is_in_batch`.
+    pub(crate) fn drop_calls(&mut self, variants: Range<u32>, is_in_batch: impl Fn(usize) -> bool) {
+        let dosage = |person| if is_in_batch(person) { f64::NAN } else { 0.0 };
+        let dosages = Vec::from_iter((0..self.people.len()).map(dosage));
+        let missing = self.missing_calls.get_or_insert_default();
+        variants.for_each(|variant| missing.add_variant(variant, &dosages));
+        missing.sort();
+    }
+
     fn column(&self, name: &str) -> Result<Cow<'_, [f64]>, String> {
         let generated =
             || self.generator.map(|make| make(name, self.index, self.people.len()).into());
@@ -153,6 +165,10 @@ impl ColumnSource for Files {
 
     fn scan(&self, recipe: &[u8], left_out: &[bool]) -> Result<Vec<Column>, String> {
         self.columns_of(&postcard::from_bytes(recipe).unwrap(), left_out)
+    }
+
+    fn missing_calls(&self) -> Option<(&MissingCalls, VariantIndex)> {
+        Some((self.missing_calls.as_ref()?, VariantIndex::MAX))
     }
 
     fn registered(&self, name: &str, _: Role) -> Result<Vec<f64>, String> {

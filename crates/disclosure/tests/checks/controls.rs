@@ -1,11 +1,13 @@
 //! A binary trait's cases and controls are compared like the people whom a scan analyses.
 
+use cofit_core::Digest;
 use cofit_core::Policy::Standard;
+use cofit_disclosure::checks::TestedVariants;
 
 use crate::cohort::Model;
 use crate::combinations::derive;
 use crate::network::Network;
-use crate::six_sites;
+use crate::{six_sites, summary};
 
 /// Adds `level`, which all who have this `status` of `y` have, but for this many at each site.
 fn lacked_by(status: f64, people: [usize; 6]) -> Network {
@@ -49,5 +51,26 @@ fn a_filter_that_drops_many_cases_does_not_drop_one_control_too() {
         let verdicts =
             network.check_all(&[Model::of("y"), Model::of("y").keep("treated", 0.0..1.0)]);
         assert_eq!(verdicts[1].starts_with("pair y"), controls == 1, "{verdicts:?}");
+    }
+}
+
+#[test]
+fn controls_are_also_compared_among_the_people_who_have_calls() {
+    for (lacking, order) in [(1, ["y", "level"]), (1, ["level", "y"]), (0, ["y", "level"])] {
+        let mut network = lacked_by(0.0, [0, 0, lacking, 0, 0, 0]);
+        for site in 0..6 {
+            network.sites[site].files.drop_calls(0..2, |person| person >= 500);
+            network.column(site, "level")[500..].fill(f64::NAN);
+        }
+        let [first, second] = order.map(Model::of);
+        assert_eq!(network.check(&first), "admitted");
+        if lacking > 0 {
+            assert!(network.check(&second).starts_with("distance"));
+            let mut elsewhere = network.submission(&second);
+            elsewhere.variants = TestedVariants::new(Digest::default(), 2..10);
+            assert_eq!(summary(&network.decide(&[elsewhere])[0].verdict), "admitted");
+            assert_eq!(network.approve(&second), "admitted");
+        }
+        assert_eq!(network.check_all(&[second, first]), ["admitted"; 2]);
     }
 }

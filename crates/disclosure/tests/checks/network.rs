@@ -112,6 +112,7 @@ impl Network {
                 columns: BTreeMap::new(),
                 registered: vec!["age".into(), "sex".into()],
                 generator: None,
+                missing_calls: None,
             };
             let history = History::open(&directory, secret, name.clone()).unwrap();
             Site { name, files, directory, secret, history, consents: true }

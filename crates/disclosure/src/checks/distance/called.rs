@@ -3,7 +3,7 @@
 //! Two scans that differ in all women and one man differ on Y in that man alone. The same holds for the
 //! variants that only one batch has. So the sites tell each other which variants have the same
 //! [pattern of missing calls](crate::MissingCalls). Those that agree in that at every site are a *class*,
-//! and the check is repeated for each, under either policy.
+//! and the check is repeated for each, under either policy. So is that of [controls](crate::checks::controls).
 //!
 //! Variants that only whole sites lack form a class only after X, where that is what cohorts of women do.
 //! Elsewhere, one variant of a few small sites would hold most scans.
@@ -11,6 +11,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufReader, Read};
+use std::sync::Arc;
 
 use cofit_core::{SecureSum, VariantIndex, in_lockstep};
 use serde_bytes::ByteBuf;
@@ -19,6 +20,7 @@ use super::people::{self, Comparison};
 use super::{Distance, has_other_people};
 use crate::checks::TestedVariants;
 use crate::checks::column::Role;
+use crate::checks::coverage::repeated_entries;
 use crate::checks::evaluate::Evaluator;
 use crate::checks::history::{HistoryError, Values, pack};
 use crate::checks::job::{CheckJob, Target};
@@ -35,54 +37,111 @@ const ALL_CALLED: u8 = 0;
 const NONE_CALLED: u8 = 1;
 const FIRST_PATTERN: u8 = 2;
 
-/// Each site's code for the variants of a class, and those variants in ascending order.
-type Class = (Vec<u8>, Vec<VariantIndex>);
+/// Variants that the same people lack.
+pub(crate) struct Class {
+    /// The variants, in ascending order.
+    members: Vec<VariantIndex>,
+    /// One bit for each of this site's people, which is set if they have calls.
+    pub(crate) called: Arc<[u8]>,
+}
 
-/// Returns a result for each class of those `sets` of the job that have not passed at their variants before.
-/// It takes one round if no site has a pattern or lacks a variant.
-pub(super) async fn sum(
-    job: &CheckJob<'_>,
-    pairs: &Pairs,
-    sets: &[usize],
-    evaluator: &Evaluator<'_>,
-    values: &Values<'_>,
-    sum: &mut impl SecureSum,
-) -> Result<Vec<(usize, Distance)>, HistoryError> {
-    let Some((missing, after_x)) = evaluator.missing_calls() else { return Ok(Vec::new()) };
-    let variants = |column| job.scan_of(column).map(|scan| &scan.submission.variants);
-    let mut new = Vec::from_iter(sets.iter().filter_map(|&it| Some((it, variants(it)?))));
-    let passed = new.iter().map(|&(column, own)| has_passed(job, pairs, column, own));
-    let flags = [missing.patterns().next().is_some() || !missing.absent.is_empty()]
-        .into_iter()
-        .chain(passed);
-    let mut totals = count_sites(flags.collect(), sum).await.into_iter();
-    let has_patterns = totals.next() > Some(0);
-    new.retain(|_| has_patterns && totals.next() == Some(0));
-    let Some(&(_, list)) = new.first() else { return Ok(Vec::new()) };
+impl Class {
+    /// Returns whether a column of the job is scanned at any of the variants.
+    pub(crate) fn has_rows(&self, job: &CheckJob, column: usize) -> bool {
+        variants_of(job, column).is_none_or(|own| own.has_any(&self.members))
+    }
 
-    let classes =
-        find_classes(missing, after_x, &Vec::from_iter(new.iter().map(|it| it.1)), sum).await?;
-    let (entries, new) = (&job.view.entries, &new);
-    let results = in_lockstep(classes, sum, |(codes, members), mut sum| async move {
-        let has_rows = |own: &TestedVariants| own.has_any(&members);
-        let columns = sets.iter().copied().filter(|&it| variants(it).is_none_or(has_rows));
-        let columns = Vec::from_iter(columns);
-        let tested = Vec::from_iter(new.iter().map(|it| it.0).filter(|it| columns.contains(it)));
-        let had_none = |&at: &usize| entries[at].extent.is_some_and(|it| it.lacks(&members, list));
-        let code = codes[sum.site_index()];
-        let place = code.checked_sub(FIRST_PATTERN);
-        let pattern = place.and_then(|place| missing.patterns().nth(place.into()));
-        let is_called = |person| pattern.map_or(code == ALL_CALLED, |it| it.is_called(person));
-        let comparison = Comparison {
-            among: Some(pack((0..values.people).map(is_called)).into()),
-            unrelated: (0..entries.len()).filter(had_none).collect(),
-            ..Comparison::new(&columns, &tested)
+    /// Returns the entries that this site knows to have been scanned at none of them.
+    pub(crate) fn unrelated_entries(&self, job: &CheckJob) -> BTreeSet<usize> {
+        let (entries, list) = (&job.view.entries, &job.scans[0].submission.variants);
+        let had_none =
+            |&at: &usize| entries[at].extent.is_some_and(|it| it.lacks(&self.members, list));
+        (0..entries.len()).filter(had_none).collect()
+    }
+}
+
+/// The classes of a job's variants.
+#[derive(Default)]
+pub(crate) struct Classes {
+    pub(crate) all: Vec<Class>,
+    /// The sets of people and the binary traits that have not passed at their variants before.
+    pub(crate) new_columns: Vec<usize>,
+}
+
+impl Classes {
+    /// Finds those that these `columns` need. It takes one round if no site has a pattern or lacks a variant.
+    pub(crate) async fn find(
+        job: &CheckJob<'_>,
+        pairs: &Pairs,
+        columns: &[usize],
+        evaluator: &Evaluator<'_>,
+        sum: &mut impl SecureSum,
+    ) -> Result<Self, HistoryError> {
+        let Some((missing, after_x)) = evaluator.missing_calls() else {
+            return Ok(Self::default());
         };
-        let results = people::sum(job, pairs, comparison, evaluator, values, &mut sum).await?;
-        Ok(tested.into_iter().zip(results))
-    });
-    let results: Result<Vec<_>, HistoryError> = results.await.into_iter().collect();
-    Ok(results?.into_iter().flatten().collect())
+        let mut new = Vec::from_iter(columns.iter().filter_map(|&at| {
+            let (column, own) = (&job.columns[at], variants_of(job, at)?);
+            let is_exempt = match column.spec.role {
+                Role::Analysed => has_passed(job, pairs, at, own),
+                Role::Outcome => {
+                    column.summary.spread.has_three_values
+                        || repeated_entries(job, pairs, at).next().is_some()
+                }
+                _ => return None,
+            };
+            Some((at, own, is_exempt))
+        }));
+        let has_gaps = missing.patterns().next().is_some() || !missing.absent.is_empty();
+        let flags = [has_gaps].into_iter().chain(new.iter().map(|it| it.2));
+        let mut totals = count_sites(flags.collect(), sum).await.into_iter();
+        let has_gaps = totals.next() > Some(0);
+        new.retain(|_| has_gaps && totals.next() == Some(0));
+        if new.is_empty() {
+            return Ok(Self::default());
+        }
+        let scans = Vec::from_iter(new.iter().map(|it| it.1));
+        let found = find_classes(missing, after_x, &scans, sum).await?;
+        let all = found.into_iter().map(|(codes, members)| {
+            let code = codes[sum.site_index()];
+            let place = code.checked_sub(FIRST_PATTERN);
+            let pattern = place.and_then(|place| missing.patterns().nth(place.into()));
+            let is_called = |person| pattern.map_or(code == ALL_CALLED, |it| it.is_called(person));
+            Class { members, called: pack((0..evaluator.withdrawn().len()).map(is_called)).into() }
+        });
+        Ok(Self { all: all.collect(), new_columns: new.iter().map(|it| it.0).collect() })
+    }
+
+    /// Returns a result for each class of those `sets` of the job that are new.
+    pub(super) async fn compare_sets(
+        &self,
+        job: &CheckJob<'_>,
+        pairs: &Pairs,
+        sets: &[usize],
+        evaluator: &Evaluator<'_>,
+        values: &Values<'_>,
+        sum: &mut impl SecureSum,
+    ) -> Result<Vec<(usize, Distance)>, HistoryError> {
+        let results = in_lockstep(Vec::from_iter(&self.all), sum, |class, mut sum| async move {
+            let columns =
+                Vec::from_iter(sets.iter().copied().filter(|&it| class.has_rows(job, it)));
+            let tested =
+                Vec::from_iter(self.new_columns.iter().copied().filter(|it| columns.contains(it)));
+            let comparison = Comparison {
+                among: Some(class.called.clone()),
+                unrelated: class.unrelated_entries(job),
+                ..Comparison::new(&columns, &tested)
+            };
+            let results = people::sum(job, pairs, comparison, evaluator, values, &mut sum).await?;
+            Ok(tested.into_iter().zip(results))
+        });
+        let results: Result<Vec<_>, HistoryError> = results.await.into_iter().collect();
+        Ok(results?.into_iter().flatten().collect())
+    }
+}
+
+fn variants_of<'a>(job: &'a CheckJob, column: usize) -> Option<&'a TestedVariants> {
+    job.scan_of(column).map(|scan| &scan.submission.variants)
 }
 
 /// Returns whether this site knows that a column's people have passed the check at all these `variants`.
@@ -102,13 +161,14 @@ fn has_passed(job: &CheckJob, pairs: &Pairs, column: usize, variants: &TestedVar
     })
 }
 
-/// Returns the classes to test, among the variants of these `scans` that some people lack.
+/// Returns the classes to test, among the variants of these `scans` that some people lack. Each is
+/// given as the sites' codes and its variants.
 async fn find_classes(
     missing: &MissingCalls,
     after_x: VariantIndex,
     scans: &[&TestedVariants],
     sum: &mut impl SecureSum,
-) -> Result<Vec<Class>, HistoryError> {
+) -> Result<Vec<(Vec<u8>, Vec<VariantIndex>)>, HistoryError> {
     let is_tested = TestedVariants::flags_of_union(scans);
     let mut mine = vec![ALL_CALLED; is_tested.len()];
     let lists = [&missing.absent].into_iter().chain(missing.patterns().map(|it| &it.variants));

@@ -26,6 +26,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cofit_core::{SecureSum, SiteSet};
 
 use self::ballot::{Combination, Voter};
+pub(crate) use self::called::Classes;
 use self::people::Comparison;
 pub(crate) use self::span::{KeptFactors, Scope, update_span};
 use super::column::Role;
@@ -115,6 +116,7 @@ pub(crate) struct Distances {
     results: Vec<Distance>,
     /// The index of each column's result. Equal columns of one job share the result of the first.
     indices: BTreeMap<usize, usize>,
+    pub(crate) classes: Classes,
     /// The results among the people who have calls, each with its column.
     pub(crate) among_called: Vec<(usize, Distance)>,
     /// The results of the repeats that have [further variants](widened), and those of new or changed sets against
@@ -145,13 +147,14 @@ impl Distances {
         values: &Values<'_>,
         sum: &mut impl SecureSum,
     ) -> Result<Self, HistoryError> {
+        let classes = Classes::find(job, pairs, columns, evaluator, sum).await?;
         let everyone = (0..job.columns.len()).filter(|&column| job.columns[column].scan.is_none());
         let applies = |&c: &usize| evaluator.scope().has(job.columns[c].spec.role);
         let columns: Vec<usize> = everyone.chain(columns.iter().copied().filter(applies)).collect();
         let (tested, indices) = choose_tested(job, pairs, &columns);
         let is_set = |&column: &usize| job.columns[column].spec.role == Role::Analysed;
         let sets = Vec::from_iter(columns.iter().copied().filter(is_set));
-        let among_called = called::sum(job, pairs, &sets, evaluator, values, sum).await?;
+        let among_called = classes.compare_sets(job, pairs, &sets, evaluator, values, sum).await?;
         let mut further = widened::sum(job, pairs, &sets, evaluator, values, sum).await?;
         if pairs.changes.has_edited_sets {
             let new = Vec::from_iter(sets.iter().copied().filter(|at| indices.contains_key(at)));
@@ -163,7 +166,7 @@ impl Distances {
         if !job.is_strict() {
             let results =
                 people::sum(job, pairs, Comparison::new(&sets, &tested), evaluator, values, sum);
-            return Ok(Self { results: results.await?, indices, among_called, further });
+            return Ok(Self { results: results.await?, indices, classes, among_called, further });
         }
         let mut results = Self::vote(job, pairs, &columns, &tested, evaluator, values, sum).await?;
         let is_changed = |&column: &usize| {
@@ -181,7 +184,7 @@ impl Distances {
                 results[indices[&column]] = counted;
             }
         }
-        Ok(Self { results, indices, among_called, further })
+        Ok(Self { results, indices, classes, among_called, further })
     }
 
     /// Has the sites vote on the `tested` ones of these `columns`, in at most four rounds.
