@@ -23,7 +23,6 @@ They also list some that have no page.
 - [A new copy of the charter without its comments is taken for an old one](new-copy-without-comments-refused.md)
 - [A copied file blocks freezes at a site whose earlier store lacks another](new-date-blocks-freezes.md)
 - [Copies of old keys stay in a folder that the node cannot change](old-key-copies-stay.md)
-- [Two ordinary scans gave one control's genotypes](one-controls-genome.md)
 - [One party's word was taken in three places](one-partys-word.md)
 - [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)
 - [Two strata could differ by one carrier among cases, or by one site's term of heterogeneity](options-in-overlapping-strata.md)
@@ -468,6 +467,7 @@ They also list some that have no page.
 - [An old lease token passes after a restore](old-lease-token-after-restore.md)
 - [An old `.sample` gives a new BGEN's people the traits of others](old-sample-file-renames-people.md)
 - [A site forgets a lost position when it is given an older one](older-lost-position-overwrites.md)
+- [Two ordinary scans gave one control's genotypes](one-controls-genome.md)
 - [One call that differs between two batches costs a site the variant](one-discordant-call-costs-variant.md)
 - [A/T and C/G SNPs that are flipped in one of a site's files are used](one-file-on-other-strand.md)
 - [One halved male costs an imputing site all of X](one-male-costs-array-x.md)
