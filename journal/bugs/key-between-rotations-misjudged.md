@@ -1,6 +1,6 @@
 # After a lost or revoked key, a second rotation can misjudge the key in between
 
-**Status.** Open.
+**Status.** Open for the sound key. The mistaken one is fixed, in a running coordinator's file.
 
 **Found by.** Going through the variations of [two](revocation-revives-mistaken-key.md) [fixes](key-in-use-taken-for-abandoned.md).
 
@@ -10,8 +10,13 @@ or if the key before was revoked during that rotation. That ends when a connecte
 
 **Cause.** The editions of a correction and of a second rotation are the same. Only the earlier key's signature tells them apart, and a lost or revoked key gives none that counts.
 
-**Fix.** None yet. The edition would have to say that it is a correction.
+**Fix.** `charter rotate` revokes the key that it replaces, if that has endorsed nothing and its predecessor is revoked. It does so only in a file that a running coordinator follows,
+since only that has every endorsement. In any other copy a sound key looks the same, and revoking it would cut its site off and void the freeze. Judging the editions alone lost for the same reason.
 
-**Cost.** None so far, since nothing has changed.
+For the sound key, only the next key's holder could vouch. `key rotate` could have it sign its predecessor, but that needs a new kind of signature, which the node would have to find
+before the new key is installed and carry through every exchange. That was not tried.
 
-**Test.** `test_a_correction_ends_the_mistaken_replacement_of_a_revoked_key`, which is expected to fail.
+**Cost.** A key that first connects within 0.2 s of its next rotation, or only to a coordinator that is cut off from this one, is revoked too. The command says so.
+
+**Test.** `test_a_correction_ends_the_mistaken_replacement_of_a_revoked_key` and `test_a_revoked_keys_replacement_that_is_in_use_outlasts_the_next_rotation` in `tests/operating/test_second_rotations.py`.
+`test_a_lost_keys_replacement_connects_although_its_endorsement_was_missed` is expected to fail.

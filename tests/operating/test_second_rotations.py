@@ -1,10 +1,11 @@
-"""In a node's second rotation, members that have missed its endorsements accept its key in use."""
+"""In a node's second rotation, members accept its key in use, and no mistaken one."""
 
 import shutil
 from pathlib import Path
 
 from e2e.cluster import until
-from known_issues.support import HEIGHT, finish
+from e2e.settings import amend
+from known_issues.support import HEIGHT, finish, new_key, public_key
 
 from .support import restart
 from .test_charter import charter, is_accepted, new_analyst, rotate
@@ -13,7 +14,9 @@ from .test_charter_history import (
     accept,
     connects,
     consortium,
+    copy_of_gateway,
     install_key,
+    key_of,
     next_key,
     replace,
     separate_charters,
@@ -66,3 +69,31 @@ def test_an_analyst_without_endorsements_accepts_the_coordinators_key_in_use(tmp
         ben = new_analyst(cluster, "ben", master)
         replace(hub, master)
         until(lambda: is_accepted(ben), "the new analyst to be served", timeout=60)
+
+
+def test_a_correction_ends_the_mistaken_replacement_of_a_revoked_key(tmp_path):
+    with consortium(tmp_path) as cluster:
+        hub, holder = separate_charters(cluster), copy_of_gateway(cluster, "site03")
+        charter("rotate", hub, f"--site=site03,{new_key(tmp_path / 'mistaken.key')}")
+        amend(holder, key=tmp_path / "mistaken.key", charter=shutil.copy(hub, tmp_path))
+        charter("revoke", hub, public_key(cluster.config("site03-gateway")))
+        charter("rotate", hub, f"--site=site03,{new_key(tmp_path / 'right.key')}")
+        assert is_accepted(new_analyst(cluster, "ben", hub))
+        assert not connects(holder, "coordinator")
+
+
+def test_a_revoked_keys_replacement_that_is_in_use_outlasts_the_next_rotation(tmp_path):
+    with consortium(tmp_path) as cluster:
+        hub, gateway = separate_charters(cluster), cluster.config("site03-gateway")
+        master = shutil.copy(hub, tmp_path / "master.toml")
+        charter("rotate", master, f"--site=site03,{(sound := new_key(tmp_path / 'sound.key'))}")
+        charter("revoke", master, public_key(gateway))
+        send_out(cluster, master, hub)
+        (tmp_path / "sound.key").replace(key_of(cluster, "site03"))
+        restart(cluster, "site03-gateway")
+        latest, signed = Path(f"{hub}.latest"), f'key = "{sound}"\nsignature'
+        until(lambda: latest.exists() and signed in latest.read_text(), "the endorsement")
+        later = next_key(cluster, "site03")
+        made = [charter("rotate", file, f"--site=site03,{later}") for file in (hub, master)]
+        assert made[0]["fingerprint"] == made[1]["fingerprint"] and not made[0]["needs_freeze"]
+        assert connects(gateway, "coordinator")

@@ -1,4 +1,4 @@
-//! Lets `cofit doctor` learn which addresses and settings the nodes on this machine use.
+//! Lets commands learn which addresses, settings and charters the nodes on this machine use.
 //!
 //! A node binds abstract Unix sockets, whose names say that. The kernel answers for them, so they
 //! need no disk, are seen while the node is busy or paused, and vanish with its process. Like ports,
@@ -38,6 +38,16 @@ pub(crate) fn announce_address(key: &Path, address: &str) {
 /// Returns whether a running node with this key file has announced `address`.
 pub(crate) fn listens(key: &Path, address: &str) -> bool {
     is_held(&("address", canonical(key), address))
+}
+
+/// Shows, for as long as this process runs, that it keeps every endorsement beside this charter file.
+pub(crate) fn announce_endorsements(charter: &Path) {
+    hold(&("endorsements", canonical(charter)));
+}
+
+/// Returns whether a running coordinator keeps every endorsement beside this charter file.
+pub(crate) fn keeps_endorsements(charter: &Path) -> bool {
+    is_held(&("endorsements", canonical(charter)))
 }
 
 /// Returns the settings that a node reads only when it starts. Anybody on the machine can list the

@@ -76,6 +76,9 @@ impl NodeFiles {
             files.charter.update(|own| own.with_endorsements_of(&kept));
         }
         let folder = durable::folder_of(&files.charter_path).to_owned();
+        if rustix::fs::access(&folder, rustix::fs::Access::WRITE_OK).is_ok() {
+            crate::presence::announce_endorsements(&files.charter_path);
+        }
         Ok(files.resuming_rotation(&folder))
     }
 

@@ -42,15 +42,32 @@ impl CharterChain {
             return Vec::new();
         }
         let earlier = || {
-            let editions = &self.editions()[..=at];
-            let last = editions.iter().rposition(|it| it.charter.holder_of(&key).is_none())?;
-            let (before, after) = (&editions[last].charter, &editions.get(last + 1)?.charter);
-            let (replaced, its_former) = before
-                .node_keys()
-                .find(|(old, _)| before.holder_of(old) == after.holder_of(&key))?;
+            let (last, replaced, its_former) = self.replaced_by(at, key)?;
             Some([vec![replaced], self.back_to_retiring(last, replaced, its_former)].concat())
         };
         earlier().filter(|keys| keys.iter().all(|it| former_keys.contains(it))).unwrap_or_default()
+    }
+
+    /// Returns the key that `key` replaced in an edition up to index `at`. It comes between the index
+    /// of its last edition and its own former keys.
+    fn replaced_by(&self, at: usize, key: PublicKey) -> Option<(usize, PublicKey, &[PublicKey])> {
+        let editions = &self.editions()[..=at];
+        let last = editions.iter().rposition(|it| it.charter.holder_of(&key).is_none())?;
+        let (before, after) = (&editions[last].charter, &editions.get(last + 1)?.charter);
+        let (replaced, its_former) =
+            before.node_keys().find(|(old, _)| before.holder_of(old) == after.holder_of(&key))?;
+        Some((last, replaced, its_former))
+    }
+
+    /// Returns whether `key` is a node's current key that has endorsed nothing, and whose predecessor
+    /// has been revoked. A rotation would make it the retiring key, although it may be a mistaken one.
+    pub fn is_unused_replacement(&self, key: PublicKey) -> bool {
+        let at = self.editions().len() - 1;
+        let stands_alone =
+            |(own, former)| own == key && self.back_to_retiring(at, key, former).is_empty();
+        !self.is_endorsed_by(1, &key)
+            && self.replaced_by(at, key).is_some()
+            && self.node_keys().any(stands_alone)
     }
 
     /// Returns the key that `key` has named as its successor, unless `key` itself went on to endorse

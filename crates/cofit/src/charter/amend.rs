@@ -355,7 +355,12 @@ pub(super) fn holders(charter: &mut Charter) -> impl Iterator<Item = KeyHolder<'
 }
 
 /// Gives members new keys, and keeps each replaced key as a former key.
-pub(crate) fn rotate(args: &RotateArgs, charter: &mut Charter) -> Result<()> {
+///
+/// A revoked key's replacement that was never used is revoked too, since it would otherwise be the
+/// retiring key. Only a running coordinator's file has all the endorsements, and so can tell.
+pub(crate) fn rotate(args: &RotateArgs, old: &CharterChain, charter: &mut Charter) -> Result<()> {
+    let names = [args.target.file.clone(), cofit_core::durable::follow_links(&args.target.file)?];
+    let has_all_endorsements = names.iter().any(|name| crate::presence::keeps_endorsements(name));
     let roles =
         [("site", &args.site), ("analyst", &args.analyst), ("coordinator", &args.coordinator)];
     for (role, options) in roles {
@@ -363,7 +368,17 @@ pub(crate) fn rotate(args: &RotateArgs, charter: &mut Charter) -> Result<()> {
             let [name, key] = fields(option, "NAME,KEY")?;
             let holder = holders(charter).find(|held| (held.role, held.name) == (role, name));
             let holder = holder.with_context(|| format!("the charter has no {role} {name}"))?;
-            holder.former_keys.push(std::mem::replace(holder.key, public_key(key)?));
+            let replaced = std::mem::replace(holder.key, public_key(key)?);
+            if has_all_endorsements
+                && replaced != *holder.key
+                && old.is_unused_replacement(replaced)
+            {
+                eprintln!(
+                    "{role} {name} has never used {replaced}, so this edition revokes that key"
+                );
+            } else {
+                holder.former_keys.push(replaced);
+            }
         }
     }
     Ok(())

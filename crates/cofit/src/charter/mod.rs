@@ -153,7 +153,9 @@ pub(crate) fn run(command: CharterCommand, output: &Printer) -> Result<()> {
         }
         CharterCommand::Add(args) => args.target.amend(&[], output, |c| amend::add(&args, c)),
         CharterCommand::Remove(args) => args.target.amend(&[], output, |c| amend::remove(&args, c)),
-        CharterCommand::Rotate(args) => args.target.amend(&[], output, |c| amend::rotate(&args, c)),
+        CharterCommand::Rotate(args) => {
+            args.target.amend_knowing_history(&[], output, |old, c| amend::rotate(&args, old, c))
+        }
         CharterCommand::Revoke(args) => args.target.amend(&[], output, |c| amend::revoke(&args, c)),
         CharterCommand::Amend(args) => {
             args.target.amend_knowing_history(&[], output, |old, c| amend::replace(&args, old, c))
