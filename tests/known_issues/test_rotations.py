@@ -1,30 +1,41 @@
-"""A corrected rotation leaves only the right key."""
+"""A node's key in use works until its successor does, and its old keys are then erased."""
 
-import shutil
-
-from e2e.cluster import cofit
-from e2e.settings import amend
-from operating.test_charter import charter, is_accepted, new_analyst
+from e2e.cluster import until
+from operating.test_charter import charter
 from operating.test_charter_history import (
-    connects,
+    COORDINATOR,
+    accept,
     consortium,
-    copy_of_gateway,
     key_of,
+    next_key,
     separate_charters,
 )
+from operating.test_old_key_copies import copy_after_a_switch
 
 from .marker import known_issue, require
-from .support import new_key
+from .support import kill, new_key, soon
 
 
-@known_issue("no edition says that it is a correction")
-def test_a_correction_ends_the_mistaken_replacement_of_a_revoked_key(tmp_path):
+@known_issue("a lost key names no successor, and the next key names no predecessor")
+def test_a_lost_keys_replacement_connects_although_its_endorsement_was_missed(tmp_path):
     with consortium(tmp_path) as cluster:
-        hub, holder = separate_charters(cluster), copy_of_gateway(cluster, "site03")
-        charter("rotate", hub, f"--site=site03,{new_key(tmp_path / 'mistaken.key')}")
-        amend(holder, key=tmp_path / "mistaken.key", charter=shutil.copy(hub, tmp_path))
-        charter("revoke", hub, cofit("key", "show", key_of(cluster, "site03")).stdout.strip())
-        charter("rotate", hub, f"--site=site03,{new_key(tmp_path / 'right.key')}")
-        assert is_accepted(new_analyst(cluster, "ben", hub))
-        is_refused = not connects(holder, "coordinator")
-    require(is_refused, "the mistaken key connects")
+        hub, gateway = separate_charters(cluster), "site03-gateway"
+        kill(cluster, COORDINATOR, gateway)
+        charter("rotate", hub, f"--site=site03,{new_key(tmp_path / 'sound.key')}")
+        (tmp_path / "sound.key").replace(key_of(cluster, "site03"))
+        for site in ("site01", "site02", "site03"):
+            accept(cluster, site, hub)
+        cluster.start(gateway)
+        charter("rotate", hub, f"--site=site03,{next_key(cluster, 'site03')}")
+        accept(cluster, "site03", hub)
+        earlier = len(cluster.log(COORDINATOR))
+        has_link = lambda site: f"connected site={site}" in cluster.log(COORDINATOR)[earlier:]
+        cluster.start(COORDINATOR)
+        until(lambda: has_link("site01"), "another site's link")
+        is_linked = soon(lambda: has_link("site03"))
+    require(is_linked, "the key in use is refused")
+
+
+@known_issue("`key rotate` leaves the copy where the node may be unable to write")
+def test_no_old_key_stays_where_a_node_can_write_nothing(tmp_path):
+    require(not copy_after_a_switch(tmp_path, mode=0o400), "the old key's copy stays")

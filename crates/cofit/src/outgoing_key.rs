@@ -16,6 +16,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use cofit_core::pinned_path::{MissingFolders, PinnedPath};
 use cofit_core::{Digest, durable};
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::CharterChain;
@@ -106,6 +107,7 @@ impl OutgoingKey {
         let delete = |path: &PathBuf| {
             std::fs::remove_file(path)
                 .and_then(|()| std::fs::File::open(durable::folder_of(path))?.sync_all())
+                .or_else(|error| empty(path).map_err(|_| error))
                 .with_context(|| format!("cannot delete the old key's copy, {}", path.display()))
         };
         let others = self.copies.iter().filter(|&path| Some(path) != self.written.as_ref());
@@ -143,6 +145,15 @@ impl OutgoingKey {
             }
         })
     }
+}
+
+/// Empties a copy, which its owner can do even in a folder that it may not change.
+fn empty(path: &Path) -> io::Result<()> {
+    if std::fs::metadata(path)?.len() == 0 {
+        return Ok(());
+    }
+    let file = PinnedPath::new(path, MissingFolders::Refuse)?.open_for_writing()?;
+    file.set_len(0).and_then(|()| file.sync_all())
 }
 
 /// Several coordinators may share a folder, so the name has the start of the new key.
