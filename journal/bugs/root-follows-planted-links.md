@@ -1,6 +1,6 @@
 # Root follows some links that another user has planted
 
-**Status.** Open.
+**Status.** Open for a link that is planted while cofit runs.
 
 **Found by.** An outside test of the operator's tools, and reading the code for its fix.
 
@@ -14,9 +14,13 @@ imputed file or a model.
 folders behind links. Records, charters and stores are then written through the last folder's descriptor, which a later swap cannot move.
 Exports, keys, models, imputed files and the folders of ledgers, studies and synthetic data get the same check, also for devices, but are then opened by their paths. The `.partial` files are made afresh.
 
-`local`, a running node's other files and the files beside a ledger's database have no check yet. SQLite opens its files by path, in a helper process.
+A node and SQLite open many files by their paths, so their folders are checked as a whole. The ledger's commands check every link in a folder that they write. A node, `local up` and `local start` do too,
+and also refuse a folder that is another user's or holds one, since that user could plant a link at any later time.
 
-**Cost.** Root makes a few more system calls for each folder of a path that it writes. It must name the target of a link that it does not follow, as when the link's owner
+What remains is a link that is planted after the check: by the owner of a folder that a command writes, or of one above a node's. Two rules would close it for nodes, and lost.
+Refusing every folder below another user's would stop root in a container whose working directory is mounted from the host. Becoming that user would shut the node out of the key and the state that root has made there.
+
+**Cost.** Root can no longer run a node on another user's state. Root makes a few more system calls for each folder of a path that it writes. It must name the target of a link that it does not follow, as when the link's owner
 may write there only through a further group or an access control list.
 
-**Test.** `tests/operating/test_planted_links.py`. `test_a_gateway_that_runs_as_root_follows_no_planted_link` in `tests/known_issues` is expected to fail.
+**Test.** `tests/operating/test_planted_links.py`. `test_root_follows_no_link_that_replaces_a_running_gateways_folder` in `tests/known_issues` is expected to fail.

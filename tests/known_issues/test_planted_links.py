@@ -1,19 +1,26 @@
 """A node that runs as root writes nothing where another user's link leads it."""
 
+from e2e.cluster import until
 from e2e.settings import amend
 from operating.support import restart
+from operating.test_file_access import give_away
 from operating.test_planted_links import plant
 
 from .marker import known_issue, require
-from .support import soon
+from .support import HEIGHT, soon
 
 
-@known_issue("a node opens most of its files by their paths")
-def test_a_gateway_that_runs_as_root_follows_no_planted_link(start, tmp_path):
-    cluster, elsewhere = start(workers=1), tmp_path / "elsewhere"
+@known_issue("a node checks its folders when it starts, and then opens most files by their paths")
+def test_root_follows_no_link_that_replaces_a_running_gateways_folder(start, tmp_path):
+    cluster, elsewhere, state = start(workers=1), tmp_path / "elsewhere", tmp_path / "home/state"
     elsewhere.mkdir(0o700)
-    plant(tmp_path / "home/audit", elsewhere)
-    amend(cluster.config("site01-gateway"), state_dir=tmp_path / "home")
+    state.parent.mkdir()
+    give_away(state.parent)
+    amend(cluster.config("site01-gateway"), state_dir=state)
     restart(cluster, "site01-gateway")
+    until((state / "audit").exists, "the audit log")
+    state.rename(state.with_name("aside"))
+    plant(state, elsewhere)
+    cluster.submit(*HEIGHT)
     is_misled = soon(lambda: any(elsewhere.iterdir()), seconds=120)
     require(not is_misled, "root has written in a folder that the link chose")

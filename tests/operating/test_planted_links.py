@@ -98,3 +98,29 @@ def test_root_makes_no_folder_through_a_planted_link(cluster, tmp_path, elsewher
     ]:
         assert "another user's link" in cofit(*words, "--out", folder / "new", check=False).stderr
     assert not any(elsewhere.iterdir())
+
+
+def test_a_gateway_that_runs_as_root_follows_no_planted_link(config, tmp_path, elsewhere):
+    plant(link := tmp_path / "state/audit", elsewhere)
+    assert "another user's link" in cofit("gateway", "--config", config, check=False).stderr
+    assert not any(elsewhere.iterdir())
+    # That user could plant the link while the gateway runs.
+    link.unlink()
+    assert "belongs to user 1234" in cofit("gateway", "--config", config, check=False).stderr
+
+
+def test_root_starts_no_cluster_in_another_users_folder(cluster, tmp_path, elsewhere):
+    plant(tmp_path / "trial/run", elsewhere)
+    data, state = cluster.state.with_name("data"), ("--state", tmp_path / "trial")
+    done = cofit("local", "up", data, *state, check=False)
+    cofit("local", "down", *state, check=False)
+    assert "another user's link" in done.stderr and not any(elsewhere.iterdir())
+
+
+def test_a_backup_by_root_follows_no_link_inside_its_folder(cluster, tmp_path, elsewhere):
+    words = ("ledger", "backup", tmp_path / "backup", "--ledger", cluster.state / "ledger")
+    plant(link := tmp_path / "backup/ledger.sqlite-wal", elsewhere / "file")
+    assert "another user's link" in cofit(*words, check=False).stderr
+    assert not any(elsewhere.iterdir())
+    link.unlink()
+    cofit(*words)

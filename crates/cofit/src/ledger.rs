@@ -5,7 +5,6 @@ use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use cofit_core::LedgerPosition;
-use cofit_core::durable::follow_links;
 use cofit_ledger::maintenance::{self, CheckReport, LedgerCopy};
 use cofit_protocol::{LedgerGeneration, LossAcceptance};
 use serde_json::json;
@@ -119,7 +118,7 @@ impl LedgerCommand {
             }
             Self::Check(_) | Self::AcceptLoss { .. } => &[],
         };
-        folders.iter().try_for_each(|folder| follow_links(&folder.join("ledger.sqlite")).map(drop))
+        folders.iter().try_for_each(|folder| cofit_core::own_folders::check_links(folder))
     }
 }
 

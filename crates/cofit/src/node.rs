@@ -71,6 +71,12 @@ impl NodeArgs {
     fn threads(&self, setting: Option<NonZeroUsize>, default: usize) -> usize {
         self.threads.or(setting).map_or(default, usize::from)
     }
+
+    /// Fails if root runs this node, and another user controls any of the places where it writes.
+    fn require_own(&self, places: impl IntoIterator<Item = PathBuf>) -> std::io::Result<()> {
+        let mut places = places.into_iter().chain(self.pid_file.clone());
+        places.try_for_each(|place| cofit_core::own_folders::require(&place))
+    }
 }
 
 /// Has this process take its memory in small pages. A worker's kernels gain from the allocator's huge ones,
@@ -93,6 +99,7 @@ pub(crate) fn runtime(threads: usize) -> Result<Runtime> {
 pub(crate) fn coordinator(args: &NodeArgs) -> Result<()> {
     use_small_pages();
     let config = Loaded::<CoordinatorConfig>::read(&args.config)?;
+    args.require_own([config.ledger_url().into(), crate::web::files(&config).index])?;
     let CoordinatorConfig { key, listen: address, metrics, .. } = &config.settings;
     announce(args, &config, key, [Some(address), metrics.as_ref()]);
     let files = NodeFiles::of_coordinator(&config)?;
@@ -138,6 +145,8 @@ pub(crate) fn coordinator(args: &NodeArgs) -> Result<()> {
 pub(crate) fn gateway(args: &NodeArgs) -> Result<()> {
     use_small_pages();
     let mut config = Loaded::<GatewayConfig>::read(&args.config)?;
+    let GatewayConfig { state_dir, history_dir, .. } = &config.settings;
+    args.require_own([state_dir, history_dir].map(|folder| config.path(folder)))?;
     let GatewayConfig { key, listen: address, metrics, imputation, .. } = &config.settings;
     let for_imputing = imputation.as_ref().map(|imputation| &imputation.address);
     announce(args, &config, key, [Some(address), metrics.as_ref(), for_imputing]);
@@ -241,6 +250,8 @@ async fn start_imputing(
 /// Runs one of a site's workers until the process is killed, or has been idle for as long as it may.
 pub(crate) fn worker(WorkerArgs { node: args, exit_when_idle }: &WorkerArgs) -> Result<()> {
     let mut config = Loaded::<WorkerConfig>::read(&args.config)?;
+    // A store is written through pinned paths, and a scratch file gets a new name.
+    args.require_own([])?;
     announce(args, &config, &config.settings.key, [config.settings.metrics.as_ref()]);
     config.settings.threads = args.threads.or(config.settings.threads);
     let settings = &config.settings;
@@ -300,6 +311,7 @@ pub(crate) fn worker(WorkerArgs { node: args, exit_when_idle }: &WorkerArgs) -> 
 pub(crate) fn custodian(args: &NodeArgs) -> Result<()> {
     let config = Loaded::<CustodianConfig>::read(&args.config)?;
     let settings = &config.settings;
+    args.require_own([&settings.state_dir, &settings.release_log].map(|it| config.path(it)))?;
     announce(args, &config, &settings.key, [Some(&settings.listen)]);
     let files = NodeFiles::read(&config, &settings.charter, &settings.key)?;
     let path = config.path(&settings.charter);

@@ -40,6 +40,7 @@ mod log_entry;
 mod model_options;
 mod name_list;
 pub mod optional_field;
+pub mod own_folders;
 pub mod people;
 pub mod pinned_path;
 mod row;

@@ -27,7 +27,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Subcommand;
 use cofit_client::Analyst;
-use cofit_core::Policy;
+use cofit_core::{Policy, own_folders};
 use cofit_genotypes::VariantList;
 use cofit_protocol::analyst::Overview;
 use serde::{Deserialize, Serialize};
@@ -162,6 +162,7 @@ pub(crate) async fn run(command: LocalCommand, output: &Printer) -> Result<()> {
         }
         LocalCommand::Status(StateArg { state }) => LocalCluster::open(&state)?.show(output),
         LocalCommand::Start { state, node } => {
+            own_folders::require(&state.state)?;
             let cluster = LocalCluster::open(&state.state)?;
             let found = cluster.node_list.nodes.iter().find(|candidate| candidate.name == node);
             let found = found
@@ -185,6 +186,7 @@ pub(crate) async fn run(command: LocalCommand, output: &Printer) -> Result<()> {
 /// it cannot get that far, its nodes are stopped again.
 pub(crate) async fn up(args: &UpArgs) -> Result<LocalCluster> {
     let directory = std::path::absolute(&args.state.state)?;
+    own_folders::require(&directory)?;
     let data =
         args.data.canonicalize().with_context(|| format!("cannot read {}", args.data.display()))?;
     LocalCluster::recover_node_list(&directory, &data)?;
