@@ -1,6 +1,6 @@
 # A new copy of the charter without its comments is taken for an old one
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the check for old copies, in one run.
 
@@ -8,8 +8,9 @@
 
 **Cause.** An edit overwrites the copy's newest edition, so only a comment says from which edition the copy was made.
 
-**Fix.** None yet, and none was tried.
+**Fix.** The check now compares what the editions say on each subject, such as one rule or one key's holder. A copy without the comment counts as old only where it says what an earlier edition said.
+One that goes back to exactly that is still refused, since an old copy can have the same text. The message now says that the comment is missing.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** An old copy without comments, in which the same rule was given a third value, sets that value.
 
-**Test.** None yet.
+**Test.** `test_a_new_copy_without_comments_may_change_what_the_last_amendment_did`.

@@ -19,6 +19,6 @@ So does a copy that adds a removed analyst again with a new key, which `cofit ch
 **A second fix.** An old copy that was amended until it had as many editions could still undo a rule or a new member. Its contents cannot be told
 from those of a new copy in which somebody went back by hand. So a file now gives, in a comment, the fingerprint with which it was written.
 A copy with another one may undo no change. An outside test got past that by removing the comment, and by renaming a site throughout. So the comment must now equal the
-original's, and each clause's changes are counted. If 0.3.0 last wrote both files, only the checks above apply.
+original's, and each clause's changes are counted. Files of 0.3.0 needed [a third fix](earlier-releases-copy-undoes-rule.md).
 
 **Test.** `tests/operating/test_old_copies.py`.

@@ -113,3 +113,39 @@ def test_an_edit_throughout_an_old_copy_does_not_hide_its_age(file, new_key, pat
     charter("add", old, "--analyst", f"cy,{new_key('cy')}")
     old.write_text(re.sub(pattern, replacement, old.read_text()))
     assert "would undo (rule min_carriers" in refusal(file, old)
+
+
+def remove_comments(*files):
+    for file in files:
+        file.write_text(re.sub("(?m)^#.*", "", file.read_text()))
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        ["min_carriers = 20", "min_carriers = 30", "min_carriers = 40"],
+        [':7400"', ':7401"', ':7402"'],
+        ['"trial"', '"study"', '"project"'],
+        ['"north"', '"east"', '"centre"'],
+    ],
+)
+def test_a_new_copy_without_comments_may_change_what_the_last_amendment_did(file, values):
+    charter("amend", file, "--from", edited_copy(file, *values[:2]))
+    remove_comments(copy := edited_copy(file, *values[1:]))
+    charter("amend", file, "--from", copy)
+    assert values[2] in file.read_text()
+
+
+def test_an_old_copy_undoes_no_rule_if_an_earlier_release_wrote_both_files(file, new_key):
+    old = shutil.copy(file, file.with_name("old.toml"))
+    charter("amend", file, "--from", edited_copy(file))
+    charter("add", old, "--analyst", f"cy,{new_key('cy')}")
+    remove_comments(file, old)
+    assert "would undo (rule min_carriers" in refusal(file, old)
+
+
+@pytest.mark.parametrize("name", ["north", "ben"])
+def test_a_member_of_an_earlier_releases_file_may_be_renamed_throughout(file, new_key, name):
+    charter("rotate", file, "--site", f"north,{new_key('next')}")
+    remove_comments(file)
+    charter("amend", file, "--from", edited_copy(file, f'"{name}"', '"other"'))

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
+use cofit_core::SiteSet;
 use cofit_masking::PublicKey;
-use cofit_protocol::{Charter, CharterChain};
+use cofit_protocol::{Charter, CharterChain, Member};
 
-use super::review::clauses;
+use super::amend::KeyHolder;
 
 const REMEDY: &str = "make the edit in a new copy of the charter, or, if you mean to go back, add \
     --allow-old-copy";
@@ -79,31 +80,89 @@ pub(super) fn refuse(
         );
     }
     // A new copy that was edited only by hand has the original's comment, and may go back on purpose.
-    let [text, original] = [file, original].map(std::fs::read_to_string);
-    let written_as = CharterChain::fingerprint_when_written;
-    if written_as(&text?) != written_as(&original?)
-        && let Some(clause) = undone_clause(copy, charter)
+    let texts = [std::fs::read_to_string(file)?, std::fs::read_to_string(original)?];
+    let [comment, original] = texts.each_ref().map(|it| CharterChain::fingerprint_when_written(it));
+    if (comment.is_none() || comment != original)
+        && let Some(subject) = undone_subject(copy, charter, comment.is_some())
     {
-        bail!("{path} was made before a change that it would undo ({clause}); {REMEDY}");
+        let age = match comment {
+            Some(_) => "was made",
+            None => "has no comment that gives its edition, and may have been made",
+        };
+        bail!("{path} {age} before a change that it would undo ({subject}); {REMEDY}");
     }
     Ok(())
 }
 
-/// Returns a clause in which the two differ because `copy` lacks an amendment of `charter`.
+/// Returns a subject on which the two differ because `copy` lacks an amendment of `charter`.
 ///
 /// That is one that `charter` has changed since their last shared edition. They share none if a name was
 /// replaced throughout the copy, so it is also one that `charter` has changed more often than `copy`.
-fn undone_clause(copy: &CharterChain, charter: &CharterChain) -> Option<String> {
+///
+/// A copy without the comment may be a new one, whose edit has overwritten the last amendment. It counts
+/// as old only where it says what an earlier edition said.
+fn undone_subject(
+    copy: &CharterChain,
+    charter: &CharterChain,
+    has_comment: bool,
+) -> Option<String> {
+    let sites = charter.site_set().intersection(&copy.site_set()).cloned().collect();
     let history = |chain: &CharterChain| {
-        Vec::from_iter(chain.editions().iter().map(|it| clauses(&it.charter)))
+        Vec::from_iter(chain.editions().iter().map(|it| by_subject(&it.charter, &sites)))
     };
     let (ours, theirs) = (history(charter), history(copy));
-    let (shared, present) = (&ours[charter.common_editions(copy).saturating_sub(1)], ours.last()?);
-    let is_undone = |&clause: &&String| {
-        let changes = |history: &[BTreeSet<String>]| {
-            history.windows(2).filter(|it| it[0].contains(clause) != it[1].contains(clause)).count()
+    let shared = &ours[charter.common_editions(copy).saturating_sub(1)];
+    let (present, edited) = (ours.last()?, theirs.last()?);
+    let is_undone = |&subject: &&String| {
+        let changes = |history: &[BTreeMap<String, String>]| {
+            history.windows(2).filter(|it| it[0].get(subject) != it[1].get(subject)).count()
         };
-        shared.contains(clause) != present.contains(clause) || changes(&ours) > changes(&theirs)
+        edited.get(subject) != present.get(subject)
+            && (shared.get(subject) != present.get(subject) || changes(&ours) > changes(&theirs))
+            && (has_comment || ours.iter().any(|it| it.get(subject) == edited.get(subject)))
     };
-    present.symmetric_difference(theirs.last()?).find(is_undone).cloned()
+    present.keys().chain(edited.keys()).find(is_undone).cloned()
+}
+
+/// Returns what `charter` says on each subject that can be amended by itself. Members go by their keys,
+/// and the groups hold only `sites`, so that a new name removes no subject.
+fn by_subject(charter: &Charter, sites: &SiteSet) -> BTreeMap<String, String> {
+    let Charter {
+        name,
+        groups,
+        registered,
+        rules,
+        analysts,
+        coordinators,
+        custodian,
+        approvers: _,
+        sites: _,
+    } = charter;
+    let groups = groups.iter().map(|group| Vec::from_iter(group.intersection(sites)));
+    let groups = BTreeSet::from_iter(groups.filter(|group| !group.is_empty()));
+    let mut said = BTreeMap::from([
+        ("the consortium's name".into(), name.clone()),
+        ("the privacy groups".into(), format!("{groups:?}")),
+    ]);
+    said.extend(registered.iter().map(|it| (format!("registered covariate {it}"), String::new())));
+    let rules = toml::Table::try_from(rules).expect("rules are plain data");
+    said.extend(rules.iter().map(|(rule, value)| (format!("rule {rule}"), value.to_string())));
+    let fields = custodian.iter().flat_map(toml::Table::try_from).flatten();
+    said.extend(
+        fields.map(|(field, value)| (format!("the custodian's {field}"), value.to_string())),
+    );
+    said.extend(
+        coordinators.iter().map(|it| (format!("the address of {}", it.key), it.address.clone())),
+    );
+    let is_approver = |it: &Member| charter.is_approver(&it.name).to_string();
+    said.extend(
+        analysts.iter().map(|it| (format!("whether {} may approve", it.key), is_approver(it))),
+    );
+    for KeyHolder { role, name, key, former_keys } in super::amend::holders(&mut charter.clone()) {
+        let uses = former_keys.iter().map(|key| (key, "former")).chain([(&*key, "current")]);
+        said.extend(
+            uses.map(|(key, used)| (format!("{role} key {key}"), format!("{name}, {used}"))),
+        );
+    }
+    said
 }

@@ -208,7 +208,7 @@ pub(crate) fn accept(args: &AcceptArgs, output: &Printer) -> Result<()> {
 
 /// Describes a charter with one fact on each line, for [`changes`] to compare. The charter is
 /// destructured in full, so that a new field cannot be left out by accident.
-pub(super) fn clauses(charter: &Charter) -> BTreeSet<String> {
+fn clauses(charter: &Charter) -> BTreeSet<String> {
     let mut charter = charter.clone();
     let Charter {
         name,
