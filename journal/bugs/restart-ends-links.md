@@ -1,6 +1,6 @@
 # A restart ends sign-in links
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the web page.
 
@@ -8,6 +8,9 @@
 
 **Cause.** A link works once, so the coordinator must remember it, and does so only in memory.
 
-**Fix.** None yet. Files in the index folder would do, but signing in would then fail on a full disk, when the page is needed most.
+**Fix.** Each unopened link is a file in the index folder, which signing in deletes. Its name is the token's hash, and its text is authenticated like a session, so access to the folder gives no link.
+If the disk cannot take the file, the link is kept in memory as before, so signing in works on a full disk.
 
-**Test.** `test_a_sign_in_link_outlasts_a_restart` is expected to fail.
+**Cost.** One small file for each unopened link. A link ends if the coordinator switches keys, as sessions do.
+
+**Test.** `tests/e2e/test_sign_in.py`, and `a_link_works_once_and_briefly_after_a_restart_and_also_without_a_disk` in `crates/web`.

@@ -18,9 +18,11 @@ use cofit_transport::Live;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::saved_links::SavedLinks;
+
 const TOKEN_LIFETIME: Duration = Duration::from_secs(10 * 60);
 const SESSION_LIFETIME: Duration = Duration::from_secs(12 * 60 * 60);
-/// Beyond this many unused one-time tokens, the oldest is dropped.
+/// Beyond this many unused one-time tokens in memory, the oldest is dropped. As many may be saved.
 const MAX_UNUSED_TOKENS: usize = 1024;
 
 /// What a one-time token may be used for.
@@ -36,7 +38,9 @@ pub(crate) enum TokenPurpose {
 pub(crate) struct AccessControl {
     charter: Live<CharterChain>,
     identity: Live<Identity>,
+    /// The one-time tokens that are not among the `saved` ones.
     tokens: Mutex<VecDeque<OneTimeToken>>,
+    saved: SavedLinks,
 }
 
 struct OneTimeToken {
@@ -48,11 +52,35 @@ struct OneTimeToken {
 }
 
 impl AccessControl {
-    pub(crate) fn new(charter: Live<CharterChain>, identity: Live<Identity>) -> Self {
-        Self { charter, identity, tokens: Mutex::default() }
+    pub(crate) fn new(
+        charter: Live<CharterChain>,
+        identity: Live<Identity>,
+        saved: SavedLinks,
+    ) -> Self {
+        Self { charter, identity, tokens: Mutex::default(), saved }
     }
 
-    /// Issues a one-time token for an analyst.
+    /// Issues the token of a sign-in link. If the disk cannot take it, it lasts only until a restart.
+    pub(crate) fn issue_link(&self, analyst: PublicKey, now: SystemTime) -> String {
+        let text = hex::encode(fresh_nonce());
+        let record = self.signed_claim(&link_scope(&text), analyst, now + TOKEN_LIFETIME);
+        match self.saved.sweep(TOKEN_LIFETIME) < MAX_UNUSED_TOKENS
+            && self.saved.save(&text, &record)
+        {
+            true => text,
+            false => self.issue_token(analyst, TokenPurpose::SignIn),
+        }
+    }
+
+    /// Consumes the token of a sign-in link, and returns its analyst if it is valid. This blocks.
+    pub(crate) fn redeem_link(&self, text: &str, now: SystemTime) -> Option<PublicKey> {
+        self.redeem(text, TokenPurpose::SignIn).or_else(|| {
+            let analyst = self.claimed_analyst(&link_scope(text), &self.saved.read(text)?, now)?;
+            self.saved.use_up(text).then_some(analyst)
+        })
+    }
+
+    /// Issues a one-time token for an analyst, which is kept in memory.
     pub(crate) fn issue_token(&self, analyst: PublicKey, purpose: TokenPurpose) -> String {
         let (text, mut tokens) = (hex::encode(fresh_nonce()), self.tokens.lock());
         if tokens.len() == MAX_UNUSED_TOKENS {
@@ -76,15 +104,24 @@ impl AccessControl {
     /// Issues a session token. It carries a message authentication code and is not stored, so it
     /// survives a restart.
     pub(crate) fn issue_session(&self, analyst: PublicKey, now: SystemTime) -> String {
-        let claim = format!("{analyst} {}", unix_seconds(now + SESSION_LIFETIME));
-        format!("{claim} {}", self.mac(&claim))
+        self.signed_claim("", analyst, now + SESSION_LIFETIME)
     }
 
     /// Returns a session token's analyst, if the token is valid and the analyst's key is still in
     /// the charter.
     pub(crate) fn session_analyst(&self, session: &str, now: SystemTime) -> Option<PublicKey> {
-        let (claim, mac) = session.rsplit_once(' ')?;
-        if blake3::Hash::from_hex(mac).ok()? != self.mac(claim) {
+        self.claimed_analyst("", session, now)
+    }
+
+    /// Returns a text that names `analyst` until `expiry`, and that is valid only with the same `scope`.
+    fn signed_claim(&self, scope: &str, analyst: PublicKey, expiry: SystemTime) -> String {
+        let claim = format!("{analyst} {}", unix_seconds(expiry));
+        format!("{claim} {}", self.mac(&format!("{scope}{claim}")))
+    }
+
+    fn claimed_analyst(&self, scope: &str, text: &str, now: SystemTime) -> Option<PublicKey> {
+        let (claim, mac) = text.rsplit_once(' ')?;
+        if blake3::Hash::from_hex(mac).ok()? != self.mac(&format!("{scope}{claim}")) {
             return None;
         }
         let (analyst, expiry) = claim.split_once(' ')?;
@@ -100,6 +137,10 @@ impl AccessControl {
         let mac_key = Digest::of("cofit web sealing key", &signature).0;
         blake3::keyed_hash(&mac_key, claim.as_bytes())
     }
+}
+
+fn link_scope(token: &str) -> String {
+    format!("link {token} ")
 }
 
 fn unix_seconds(time: SystemTime) -> u64 {
@@ -131,6 +172,7 @@ mod tests {
         AccessControl::new(
             CharterChain::from(charter).into(),
             Identity::from_seed([coordinator; 32]).into(),
+            SavedLinks("/dev/null/no-folder".into()),
         )
     }
 
@@ -144,6 +186,26 @@ mod tests {
         assert_eq!(access.redeem(&download, TokenPurpose::SignIn), None);
         tokio::time::advance(TOKEN_LIFETIME).await;
         assert_eq!(access.redeem(&late, TokenPurpose::SignIn), None);
+    }
+
+    #[test]
+    fn a_link_works_once_and_briefly_after_a_restart_and_also_without_a_disk() {
+        let (folder, now) = (tempfile::tempdir().unwrap(), SystemTime::now());
+        let without_disk = || access(0, vec![Member::new("ann", key(1))]);
+        let start = || AccessControl { saved: SavedLinks(folder.path().into()), ..without_disk() };
+        let [used, late] = [(); 2].map(|()| start().issue_link(key(1), now));
+        assert_eq!([(); 2].map(|()| start().redeem_link(&used, now)), [Some(key(1)), None]);
+        assert_eq!(start().redeem_link(&late, now + TOKEN_LIFETIME), None);
+
+        // Whoever can read or write the folder gains nothing.
+        let record = start().saved.read(&late).unwrap();
+        assert!(start().saved.save("chosen", &record));
+        assert_eq!(start().redeem_link("chosen", now), None);
+        assert_eq!(start().session_analyst(&record, now), None);
+
+        let access = without_disk();
+        let link = access.issue_link(key(1), now);
+        assert_eq!([(); 2].map(|()| access.redeem_link(&link, now)), [Some(key(1)), None]);
     }
 
     #[test]
@@ -165,8 +227,8 @@ mod tests {
     #[test]
     fn a_coordinators_old_key_cannot_issue_sessions_after_a_rotation() {
         let (old, now) = (access(0, vec![Member::new("ann", key(1))]), SystemTime::now());
-        let new =
-            AccessControl::new(old.charter.clone(), Identity::from_seed([0; 32]).rotated().into());
+        let new = access(0, vec![Member::new("ann", key(1))]);
+        new.identity.set(Identity::from_seed([0; 32]).rotated());
         assert_eq!(new.session_analyst(&old.issue_session(key(1), now), now), None);
         assert_eq!(new.session_analyst(&new.issue_session(key(1), now), now), Some(key(1)));
     }

@@ -72,7 +72,9 @@ impl FromRequestParts<Arc<AppState>> for ScanView {
 }
 
 async fn sign_in(State(state): State<Arc<AppState>>, headers: HeaderMap) -> ApiResult<String> {
-    let analyst = state.access.redeem(bearer(&headers), TokenPurpose::SignIn);
+    let (shared, token) = (state.clone(), bearer(&headers).to_owned());
+    let analyst =
+        state.compute(move || shared.access.redeem_link(&token, SystemTime::now())).await?;
     let analyst = analyst.ok_or_else(HttpError::unauthorised)?;
     tracing::info!(%analyst, "signed in to the web page");
     if let Err(error) = std::fs::create_dir_all(&state.cache.indexes.path) {

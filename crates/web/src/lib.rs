@@ -38,6 +38,7 @@ mod listener;
 mod local_client;
 mod plot_index;
 mod replica;
+mod saved_links;
 mod scan_cache;
 mod scan_index;
 mod scan_view;
@@ -46,6 +47,7 @@ mod signals;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use cofit_coordinator::Coordinator;
 use cofit_masking::{Identity, PublicKey};
@@ -54,12 +56,13 @@ use cofit_protocol::analyst::ScanStatus;
 use cofit_transport::Live;
 use tokio::sync::Semaphore;
 
-use access::{AccessControl, TokenPurpose};
+use access::AccessControl;
 use error::HttpError;
 use genes::GeneFile;
 use index_folder::IndexFolder;
 pub use listener::{Certificate, SettingsError, WebListener};
 use local_client::LocalClient;
+use saved_links::SavedLinks;
 use scan_cache::ScanCache;
 use scan_index::{IndexKey, ScanIndex};
 
@@ -71,7 +74,7 @@ const MAX_CONCURRENT_QUERIES: usize = 4;
 
 /// The files that the page uses beside the ledger.
 pub struct WebFiles {
-    /// The folder for the scans' indexes, which can all be made again.
+    /// The folder for the scans' indexes and the unopened sign-in links, which can all be made again.
     pub index: PathBuf,
     /// A GTF file of genes.
     pub genes: Option<PathBuf>,
@@ -145,7 +148,7 @@ pub async fn serve(
     rayon::ThreadPoolBuilder::new().num_threads(threads).build_global().ok();
 
     let state = Arc::new(AppState {
-        access: AccessControl::new(charter, identity),
+        access: AccessControl::new(charter, identity, SavedLinks(files.index.join("links"))),
         cache: Arc::new(ScanCache::new(IndexFolder::new(files.index))),
         genes: GeneFile::read(files.genes),
         queries: Arc::new(Semaphore::new(MAX_CONCURRENT_QUERIES)),
@@ -157,7 +160,7 @@ pub async fn serve(
     let (shared, url) = (state.clone(), listener.url.clone());
     state.coordinator.set_web_login(Box::new(move |analyst| {
         // The token is in the URL's fragment, which browsers do not send to servers or proxies.
-        format!("{url}/#ticket={}", shared.access.issue_token(*analyst, TokenPurpose::SignIn))
+        format!("{url}/#ticket={}", shared.access.issue_link(*analyst, SystemTime::now()))
     }));
     let routes = assets::with_page(api::routes()).with_state(state.clone());
     let upkeep = (indexer::keep_indexing(&state), state.cache.keep_unloading());
