@@ -41,7 +41,7 @@ pub use exchange::{CharterExchange, KeyStanding};
 pub use frame::Frame;
 pub use handshake::{HandshakeError, handshake, request_health};
 pub use heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT};
-pub use link::{Link, MemoryBudget, MemoryPool, Receiver, Reservation, Sender};
+pub use link::{Link, MemoryBudget, MemoryPool, Receiver, Reservation, Sender, SharedCharge};
 pub use live::Live;
 pub use net::{Dial, HandshakeObserver, Listener, TlsDialer, UnexpectedKey, listen};
 pub use proxy::{ProxyError, ProxyRules};

@@ -149,6 +149,8 @@ struct GatewayState {
     history: HistoryLock,
     input_files: InputFiles,
     saved_rounds: Arc<RoundStore>,
+    /// The memory that all coordinators make it hold together.
+    coordinators_memory: Arc<cofit_transport::MemoryPool>,
     quality: QualityState,
     null_fits: null_fits::NullFits,
     site_pcs: site_pcs::SitePcCache,
@@ -232,6 +234,7 @@ impl Gateway {
             site_pcs: site_pcs::SitePcCache::new(&self.state_dir),
             computing: Default::default(),
             reads: Default::default(),
+            coordinators_memory: Arc::default(),
             quality: QualityState::default(),
             recent_records: Default::default(),
             model_build_lock: Mutex::default(),

@@ -55,7 +55,7 @@ pub(super) async fn serve(
     mut link: Link,
     was_over_budget: &mut bool,
 ) -> Result<Infallible, BoxError> {
-    link.set_budget(&MemoryBudget::new(site.settings.peer_memory_bytes));
+    link.set_budget(&memory_budget(site));
     handshake(&mut link, Some(site.charter().root())).await?;
     tracing::info!(coordinator = %coordinator.name, "connected");
     link_gauge(&coordinator.name).set(1);
@@ -93,6 +93,17 @@ pub(super) async fn serve(
         let message = link.receiver.recv().await;
         *was_over_budget = matches!(message, Err(LinkError::OverBudget { .. }));
         session.handle(message?, link.receiver.keep_last());
+    }
+}
+
+/// Returns the budget of a new link. All coordinators together get about twice the limit of one, so
+/// only three or more need the pool.
+fn memory_budget(site: &GatewayState) -> MemoryBudget {
+    let (limit_bytes, count) = (site.settings.peer_memory_bytes, site.charter().coordinators.len());
+    site.coordinators_memory.set_peers(count);
+    match count {
+        ..=2 => MemoryBudget::new(limit_bytes),
+        _ => MemoryBudget::within(limit_bytes, &site.coordinators_memory),
     }
 }
 

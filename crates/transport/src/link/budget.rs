@@ -57,7 +57,7 @@ impl Drop for PoolCharge {
 
 /// Makes memory that several links hold, such as a total that all sites are sent, count only once in a pool.
 #[derive(Default)]
-pub(crate) struct SharedCharge(Mutex<Weak<PoolCharge>>);
+pub struct SharedCharge(Mutex<Weak<PoolCharge>>);
 
 impl SharedCharge {
     fn join(&self, pool: &Arc<MemoryPool>, bytes: usize) -> Arc<PoolCharge> {

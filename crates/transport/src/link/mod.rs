@@ -17,8 +17,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 pub(crate) use self::driver::BUFFER_BYTES;
 use crate::frame::{self, Frame, PREFIX_BYTES};
 use crate::{HEARTBEAT_INTERVAL, LinkError};
-pub(crate) use budget::SharedCharge;
-pub use budget::{MemoryBudget, MemoryPool, Reservation};
+pub use budget::{MemoryBudget, MemoryPool, Reservation, SharedCharge};
 use queues::LinkQueues;
 
 /// A decoded message may take this much more memory than its link's frame limit.
@@ -82,6 +81,11 @@ impl Sender {
     /// Counts memory that the node keeps for this peer. The link ends if that exceeds its budget.
     pub fn reserve(&self, bytes: usize) -> Reservation {
         self.queues.reserve(bytes)
+    }
+
+    /// Like [`Sender::reserve`], for memory that other links may count too, with the same `charge`.
+    pub fn reserve_shared(&self, bytes: usize, charge: &SharedCharge) -> Reservation {
+        self.queues.reserve_shared(bytes, charge)
     }
 
     /// Ends the link. Messages that were already queued get a short time to be sent.

@@ -8,7 +8,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use tokio::sync::Notify;
 
-use super::budget::{LinkUsage, Reservation};
+use super::budget::{LinkUsage, Reservation, SharedCharge};
 use crate::{Frame, LinkError};
 
 /// The link ends if more than this is waiting to be written.
@@ -86,6 +86,10 @@ impl LinkQueues {
         self.enforce(self.usage.reserve(bytes, None))
     }
 
+    pub(super) fn reserve_shared(&self, bytes: usize, charge: &SharedCharge) -> Reservation {
+        self.enforce(self.usage.reserve(bytes, Some(charge)))
+    }
+
     fn enforce(&self, (reservation, exceeded): (Reservation, Option<usize>)) -> Reservation {
         if let Some(limit) = exceeded {
             self.state().outgoing.clear();
@@ -96,7 +100,7 @@ impl LinkQueues {
 
     pub(super) fn push_outgoing(&self, frame: Frame) {
         let memory_bytes = frame.size_bytes() + FRAME_OVERHEAD_BYTES;
-        let reservation = self.enforce(self.usage.reserve(memory_bytes, Some(frame.charge())));
+        let reservation = self.reserve_shared(memory_bytes, frame.charge());
         let mut state = self.state();
         if state.ended.is_some() {
             return;

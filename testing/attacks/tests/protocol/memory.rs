@@ -268,20 +268,32 @@ impl Dial for StallingCoordinators {
     }
 }
 
-/// This is an open bug: see `journal/bugs/memory-beyond-one-peer.md`.
-#[test]
-#[should_panic(expected = "the coordinators together took")]
-fn several_coordinators_together_stay_near_a_gateways_limit() {
+/// Returns a gateway's peak of memory when the first coordinator and these `others` all stall.
+fn peak_of_stalling_coordinators(others: &[&'static str]) -> usize {
     let mut testbed = Testbed::without_admission();
     testbed.peer_memory_bytes = BUDGET_BYTES;
     let listed = |name| Coordinator::new(name, name, identity(name).public());
-    testbed.amend(|charter| charter.coordinators.extend(["c2", "c3", "c4", "c5"].map(listed)));
+    testbed.amend(|charter| charter.coordinators.extend(others.iter().copied().map(listed)));
     let attack = async {
         let [_, worker] = testbed.dialers("a");
         testbed.write_phenotypes("a", |text| text);
         testbed.start_with("a", [Arc::new(StallingCoordinators(vec![0; MIB].into())), worker]);
         sleep(Duration::from_secs(2)).await;
     };
-    let peak = allocation_counter::measure(|| crate::run(None, attack)).bytes_max as usize;
+    allocation_counter::measure(|| crate::run(None, attack)).bytes_max as usize
+}
+
+#[test]
+fn several_coordinators_together_stay_near_a_gateways_limit() {
+    let peak = peak_of_stalling_coordinators(&["c2", "c3", "c4", "c5"]);
     assert!(peak < 3 * BUDGET_BYTES, "the coordinators together took {} MiB", peak / MIB);
+}
+
+/// This is an open bug: see `journal/bugs/memory-beyond-one-peer.md`.
+#[test]
+#[should_panic(expected = "two coordinators took")]
+fn two_coordinators_together_leave_a_gateway_some_memory() {
+    // The default limit is half of the memory.
+    let (peak, memory) = (peak_of_stalling_coordinators(&["c2"]), 2 * BUDGET_BYTES);
+    assert!(peak < memory / 8 * 7, "two coordinators took {} MiB", peak / MIB);
 }

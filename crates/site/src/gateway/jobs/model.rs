@@ -26,7 +26,7 @@ pub(super) async fn build(
     let manifest = frozen_genotypes(site, &plan.scan.freeze).await?;
     super::notices::check_import_is_confirmed(&plan.scan, &manifest)?;
     let reserve = |model: Arc<SharedModel>| {
-        let reservation = plan.scan.link.reserve(model.size_bytes());
+        let reservation = plan.scan.link.reserve_shared(model.size_bytes(), &model.charge);
         (model, Arc::new(reservation))
     };
     if let Some(model) = site.pool.find_model((plan.digest, choice)) {

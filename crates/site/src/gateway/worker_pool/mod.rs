@@ -111,6 +111,8 @@ pub(super) struct SharedModel {
     parts: Vec<Arc<SharedPart>>,
     /// The message that names the variants which its scan fits with it.
     expected: Frame,
+    /// Makes it count once, however many coordinators run its scan's jobs.
+    pub charge: cofit_transport::SharedCharge,
 }
 
 impl SharedModel {
@@ -258,7 +260,8 @@ impl WorkerPool {
         model.drop_design_values();
         metrics::counter!("cofit_models_built_total").increment(1);
         let expected = Frame::of(&ToWorker::Expect(id, variants));
-        let model = Arc::new(SharedModel { model, manifest, key, id, parts, expected });
+        let charge = Default::default();
+        let model = Arc::new(SharedModel { model, manifest, key, id, parts, expected, charge });
         self.models().insert(&model);
         model
     }

@@ -141,6 +141,7 @@ async fn register_models(pool: &WorkerPool) -> Vec<Arc<SharedModel>> {
         let digest = Digest::of("scan", &scan);
         let part = Arc::new(SharedPart::new(digest, ModelPart::Covariate(Vec::new())));
         let model = Arc::new(SharedModel {
+            charge: Default::default(),
             model: SiteModel::new(&null, &columns),
             manifest: manifest.clone(),
             key: (digest, ModelChoice { segment: None, has_own_planes: false }),
