@@ -246,3 +246,25 @@ def test_leaving_sites_that_lack_the_coordinators_new_key_are_named(tmp_path, st
         for site in LEAVING:
             accept(cluster, site, hub)
         cluster.run("freeze", "--variants", cluster.state / "variants.tsv")
+
+
+def test_sites_that_have_accepted_their_removal_follow_the_coordinators_new_key(tmp_path):
+    with consortium(tmp_path, sites=7) as cluster:
+        hub = separate_charters(cluster)
+        finish(cluster, *HEIGHT)
+        kill(cluster, COORDINATOR)
+        lost = settings_of(hub)["coordinators"][0]["key"]
+        removal = charter("remove", hub, "--site", ",".join(LEAVING))["fingerprint"]
+        for site in LEAVING:
+            accept(cluster, site, hub)
+        charter("rotate", hub, f"--coordinator={COORDINATOR},{new_key(tmp_path / 'new.key')}")
+        charter("revoke", hub, lost)
+        (tmp_path / "new.key").replace(settings_of(cluster.config(COORDINATOR))["key"])
+        replace(cluster.state / "charter.toml", hub)
+        for site in SITES:
+            accept(cluster, site, hub)
+        start_nodes(cluster, COORDINATOR)
+        freeze = ("freeze", "--variants", cluster.state / "variants.tsv")
+        until(lambda: cluster.run(*freeze, check=False).returncode == 0, "a freeze", timeout=120)
+        finish(cluster, "--pheno", "disease")
+        assert charter("check", file_of(cluster, "site04-gateway"))["fingerprint"] == removal

@@ -22,11 +22,16 @@ impl Coordinator {
             lock(&self.unknown_keys).extend(site.map(|site| (site, key)));
         }
         let charter = self.charter();
+        let own_key = self.identity.get().public();
+        let lists_own_key = |edition| charter.up_to(edition).has_listed(&own_key);
         match charter.former_site(&key) {
             _ if !charter.has_listed(&key) => KeyStanding::Unknown,
             _ if !self.admits(&key) => KeyStanding::Retired,
-            Some((_, removal)) => KeyStanding::Admitted(charter.up_to(removal).to_toml()),
-            None => KeyStanding::Admitted(charter.to_toml()),
+            Some((_, removal)) if lists_own_key(removal) => {
+                KeyStanding::Admitted(charter.up_to(removal).to_toml())
+            }
+            // A leaving site can check a later key only by the endorsements of the sites that stay.
+            _ => KeyStanding::Admitted(charter.to_toml()),
         }
     }
 

@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::io;
 use std::sync::{Arc, OnceLock};
 
-use cofit_masking::Identity;
+use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::site::Reply;
 use cofit_protocol::{CharterChain, Coordinator};
 use cofit_transport::{Dial, Live, UnexpectedKey, spawn};
@@ -71,6 +71,25 @@ impl Membership {
         {
             self.proposed.set(shown);
         }
+    }
+
+    /// Returns the editions whose coordinators are trusted by a site that has `accepted` these.
+    ///
+    /// A site that has accepted its own removal runs no jobs, and only hands over its copy of the ledger.
+    /// So it follows the later editions as a reader does, once half of the remaining sites have endorsed them.
+    pub(super) fn for_coordinators(&self, accepted: Arc<CharterChain>) -> Arc<CharterChain> {
+        match accepted.former_site(&self.identity.get().public()) {
+            Some(_) => accepted.following_sites(&self.proposed.get()).into(),
+            None => accepted,
+        }
+    }
+
+    /// Returns the keys that may answer at the address of `coordinator`.
+    fn coordinator_keys(&self, coordinator: &Coordinator) -> Vec<PublicKey> {
+        let trusted = self.for_coordinators(self.charter.get());
+        let successor = trusted.coordinators.iter().find(|it| it.address == coordinator.address);
+        let is_replaced = !trusted.coordinators.contains(coordinator);
+        trusted.coordinator_keys(successor.filter(|_| is_replaced).unwrap_or(coordinator))
     }
 
     /// Returns whether a coordinator has shown an amendment that this site has not accepted.
@@ -148,7 +167,7 @@ async fn keep_connected(exchanger: Exchanger, coordinator: Coordinator) {
     let mut was_over_budget = false;
     let mut mending = None;
     loop {
-        let keys = site.settings.membership.charter.get().coordinator_keys(&coordinator);
+        let keys = site.settings.membership.coordinator_keys(&coordinator);
         let Err(error) = match dialer.dial_any(&coordinator.address, &keys).await {
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                 let found = UnexpectedKey::found_in(&error);

@@ -289,6 +289,11 @@ impl GatewayState {
         &self.credentials.newest().charter
     }
 
+    /// Returns the charter by which the coordinators' signatures on the ledger are checked.
+    fn ledger_charter(&self) -> Arc<CharterChain> {
+        self.settings.membership.for_coordinators(self.credentials.newest().charter.clone())
+    }
+
     fn identity(&self) -> &Identity {
         &self.credentials.newest().identity
     }

@@ -44,7 +44,7 @@ impl LostPosition {
     }
 
     fn save_newest(&self, site: &GatewayState, offered: Option<Position>) -> io::Result<()> {
-        let (_only_writer, charter) = (self.file_lock.lock(), site.charter());
+        let (_only_writer, charter) = (self.file_lock.lock(), &site.ledger_charter());
         let path = site.settings.history_dir.join(FOLDER).join("lost-position");
         let saved = match std::fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),

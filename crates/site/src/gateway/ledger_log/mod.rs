@@ -138,7 +138,8 @@ fn answer(
     revision: u64,
     message: ToFollower,
 ) -> Result<(Option<FromFollower>, Option<Leadership>), LogError> {
-    let (log, store, charter) = (&site.ledger_log, &site.settings.ledger_copy.log, site.charter());
+    let (log, store, charter) =
+        (&site.ledger_log, &site.settings.ledger_copy.log, &site.ledger_charter());
     let request = match message {
         ToFollower::Request { request, piece, proofs } => (*request, piece, proofs),
         ToFollower::Fetch { id, after, upto } => {
