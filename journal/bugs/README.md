@@ -20,7 +20,6 @@ They also list some that have no page.
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
 - [A list of answers has a sound column with three decimals refused](list-of-answers-doubts-column.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
-- [A new copy of the charter without its comments is taken for an old one](new-copy-without-comments-refused.md)
 - [A copied file blocks freezes at a site whose earlier store lacks another](new-date-blocks-freezes.md)
 - [Copies of old keys stay in a folder that the node cannot change](old-key-copies-stay.md)
 - [One party's word was taken in three places](one-partys-word.md)
@@ -28,8 +27,8 @@ They also list some that have no page.
 - [Two strata could differ by one carrier among cases, or by one site's term of heterogeneity](options-in-overlapping-strata.md)
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
+- [A reader stays on a branch of the charter that the sites have left](reader-stays-on-abandoned-branch.md)
 - [The first rebuild takes the present files for those of 0.1.0](rebuild-trusts-present-files.md)
-- [A restart ends sign-in links](restart-ends-links.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
 - [A run of refused variants stops a scan](run-of-refusals-stops-scan.md)
@@ -229,6 +228,7 @@ They also list some that have no page.
 - [An unfinished scan of the build 46b0dc8 goes on without the rule for offsets](earlier-plan-lacks-offset-rule.md)
 - [A reduced scan of an earlier build blames a site that edited nothing](earlier-reduced-scan-blames-site.md)
 - [A reduced scan on the wrong people completed after an upgrade](earlier-reduced-scan-completes.md)
+- [An old copy of the charter undid a rule if 0.3.0 had written both files](earlier-releases-copy-undoes-rule.md)
 - [The request key of an earlier release's scan accepts options that select more on a new freeze](earlier-request-key-accepts-wider-options.md)
 - [An earlier store's X is published although its males are known to be halved](earlier-store-keeps-halved-males.md)
 - [A store of 0.2.0 whose files are gone was scanned without a notice](earlier-store-scanned-unnoticed.md)
@@ -442,6 +442,7 @@ They also list some that have no page.
 - [A trait that a covariate nearly decides could stop its scan](near-separation-blames-site.md)
 - [A site that its own covariates nearly separate lost estimates, and could get wrong ones](nearly-separated-site-stalls.md)
 - [`-0.0` is another label than `0`](negative-zero-label.md)
+- [A new copy of the charter without its comments is taken for an old one](new-copy-without-comments-refused.md)
 - [A coordinator's new key can lock out the sites that are leaving](new-key-locks-out-leaving-sites.md)
 - [Three sites with new keys and new names let a one-person difference through](new-keys-and-names-hide-withdrawal.md)
 - [After a new model, a freeze pins the old genotypes](new-model-needs-restart.md)
@@ -594,6 +595,7 @@ They also list some that have no page.
 - [One scan held rows of two versions of a site's data](rerun-reads-edited-data.md)
 - [A restart after a second unfinished rotation stopped scans](restart-after-second-rotation.md)
 - [A gateway that restarted during its key's rotation stopped scans](restart-during-rotation.md)
+- [A restart ends sign-in links](restart-ends-links.md)
 - [A restarted coordinator forgot how long its scans had been queued](restart-forgets-queue-time.md)
 - [A coordinator cannot restart if root has filled the ledger's disk](restart-on-disk-filled-by-root.md)
 - [A coordinator that restarts on a full disk serves nothing](restart-on-full-disk.md)
