@@ -13,6 +13,6 @@ Asking before every answer was rejected, since nobody could then see why a scan 
 
 A submission prints no id until it is published, so `scan list` still shows the known scans while the sites are away, but fails. A name is looked up among those scans first. The web page's own list shows them beside the sites' health.
 
-**Cost.** Those requests take a round trip to the sites, add a line to each audit log, and fail while most sites are away. The old machine can still show a finished scan as waiting for its sites, and does not hear of later revocations.
+**Cost.** Those requests take a round trip to the sites, add a line to each audit log, and fail while most sites are away. The old machine could still [show a finished scan as waiting](replaced-coordinator-shows-old-state.md), and [missed later revocations](replaced-coordinator-serves-revoked-analyst.md).
 
 **Test.** `tests/faults/test_replaced_coordinator.py`.

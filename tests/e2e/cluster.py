@@ -200,7 +200,10 @@ class Cluster:
         return json.loads(self.run("scan", "submit", *arguments, "--json").stdout)["id"]
 
     def scan_status(self, scan_id):
-        return json.loads(self.run("scan", "status", scan_id, "--json").stdout)
+        done = self.run("scan", "status", scan_id, "--json", check=False)
+        status = json.loads(done.stdout or "{}")
+        assert status.get("unconfirmed") == (done.returncode != 0), done.stderr
+        return status
 
     def wait(self, scan_id, check=True):
         return self.run("scan", "wait", scan_id, check=check)

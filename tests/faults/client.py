@@ -76,7 +76,7 @@ class Client:
 
     def status(self, scan, timeout_s=None):
         call = self.run("scan", "status", scan, timeout_s=timeout_s)
-        return call.answer if call.ok else None
+        return call.answer if call.shows_status else None
 
     def wait(self, scan, timeout_s=None):
         return self.run("scan", "wait", scan, timeout_s=timeout_s).ok

@@ -78,7 +78,7 @@ class History:
             for call in scan.calls:
                 if call.verb == "results" and call.ok:
                     scan.exports.append((call, exports[call.export]))
-                elif call.verb in ("status", "wait") and call.ok:
+                elif call.verb in ("status", "wait") and call.shows_status:
                     scan.statuses.append((call, call.answer))
 
     def summary(self):

@@ -35,6 +35,11 @@ class Call:
         return self.words[1] if self.words[0] == "scan" else self.words[0]
 
     @property
+    def shows_status(self):
+        """Whether a status command has printed one, as it also does without the sites."""
+        return self.ok or bool((self.answer or {}).get("unconfirmed"))
+
+    @property
     def ok(self):
         return self.exit == 0
 

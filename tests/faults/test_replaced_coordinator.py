@@ -1,18 +1,21 @@
 """A coordinator that has been replaced does not deny what its successor has published."""
 
+import json
 import re
+import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
-from e2e.cluster import COFIT, synth
+from e2e.cluster import COFIT, cofit, synth, until
 from e2e.settings import amend
+from operating.test_charter import is_accepted, new_analyst
 
 from .rig import Rig
 from .test_rollbacks import DISEASE, HEIGHT, HUB
 
 
-def replace_the_coordinator(rig, undo):
+def replace_the_coordinator(rig, undo, **changes):
     """Returns the callers who reach the new machine, of whom the analyst is `None`."""
     cluster, network = rig.cluster, rig.network
     moved, serve = {*rig.sites, None}, network._serve
@@ -25,7 +28,7 @@ def replace_the_coordinator(rig, undo):
     settings = cluster.config(HUB).read_text().replace("127.0.0.2", "127.0.0.3")
     config = cluster.config("replacement")
     config.write_text(re.sub(r"(?m)^(web|metrics).*\n", "", settings))
-    amend(config, ledger=str(cluster.state / "new-ledger"))
+    amend(config, ledger=str(cluster.state / "new-ledger"), **changes)
     undo.callback(subprocess.Popen([COFIT, "coordinator", "--config", config]).kill)
     for site in rig.sites:
         network.reset(site)
@@ -53,3 +56,65 @@ def test_a_replaced_sole_coordinator_does_not_deny_a_published_scan(tmp_path):
         assert cluster.results("earlier").read_bytes() == rows
         (bare := tmp_path / "bare.tsv").write_bytes(rows)
         cluster.run("verify", bare)
+
+
+def test_a_replaced_sole_coordinator_does_not_show_a_finished_scan_as_waiting(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=1500, variants=100)
+    with Rig(data, tmp_path / "rig", old_disks=False) as rig, ExitStack() as undo:
+        cluster = rig.cluster
+        cluster.kill("site01-worker-1")
+        scan = cluster.submit("--pheno", "height", "--name", "height")
+        assert not cluster.scan_status(scan)["unconfirmed"]
+        moved = replace_the_coordinator(rig, undo)
+        cluster.start("site01-worker-1")
+        cluster.wait(scan)
+        moved.remove(None)
+        for position in cluster.state.glob("*.position"):
+            position.unlink()
+        answer = cluster.run("scan", "status", scan, check=False)
+        assert answer.returncode and "may be out of date" in answer.stderr, answer.stdout
+        answer = cluster.run("scan", "status", "height", "--json", check=False)
+        status = json.loads(answer.stdout)
+        assert answer.returncode and status["unconfirmed"] and "site01" in status["reason"]
+        assert "a newer scan may have the same name" in answer.stderr
+        export = cluster.run("scan", "results", scan, "--out", tmp_path / "rows.tsv")
+        assert "may be out of date" in export.stderr
+        cluster.run("verify", tmp_path / "rows.tsv")
+        words = [COFIT, "scan", "wait", scan, "--profile", cluster.profile]
+        waiting = undo.enter_context(subprocess.Popen(words, stderr=subprocess.PIPE, text=True))
+        undo.callback(waiting.kill)
+        assert any("may be out of date" in line for line in waiting.stderr)
+
+
+def revoked_at_the_replacement(rig, undo, is_reachable=True):
+    """Returns a function that says whether the old machine refuses the revoked analyst an export."""
+    cluster, network = rig.cluster, rig.network
+    ben = new_analyst(cluster, "ben", cluster.state / "charter.toml")
+    until(lambda: is_accepted(ben), "ben to be accepted")
+    cluster.wait(scan := cluster.submit(*HEIGHT))
+    callers, old = network._gateways, cluster.node(name=HUB)["pid"]
+    network._gateways = lambda: callers() | {HUB: old}
+    charter = shutil.copy(cluster.state / "charter.toml", cluster.state / "new-charter.toml")
+    moved = replace_the_coordinator(rig, undo, charter=str(charter))
+    moved.update([HUB] if is_reachable else [])
+    cluster.wait(scan)
+    cofit(
+        "charter", "revoke", charter, cofit("key", "show", cluster.state / "ben.key").stdout.strip()
+    )
+    until(lambda: not is_accepted(ben), "the revocation")
+    moved.remove(None)
+
+    def is_refused():
+        for position in cluster.state.glob("*.position"):
+            position.unlink()
+        words = "scan", "results", scan, "--out", rig.folder / "ben.tsv", "--profile", ben
+        return cofit(*words, check=False).returncode != 0
+
+    return is_refused
+
+
+def test_a_replaced_coordinator_hears_of_a_revocation_from_its_replacement(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=1500, variants=100)
+    with Rig(data, tmp_path / "rig", old_disks=False) as rig, ExitStack() as undo:
+        until(revoked_at_the_replacement(rig, undo), "the old machine to refuse ben")
+        assert "complete" in rig.cluster.run("scan", "list", check=False).stdout

@@ -36,7 +36,7 @@ def cluster(data, tmp_path):
 def reason(cluster, scan):
     """Why the scan waits or has ended. It is empty while no coordinator answers."""
     done = cluster.run("scan", "status", scan, "--json", check=False)
-    return "" if done.returncode else json.loads(done.stdout)["reason"] or ""
+    return json.loads(done.stdout).get("reason") or ""
 
 
 def restart_with_clock(cluster, name, offset):

@@ -82,6 +82,8 @@ fn is_small(request: &Request) -> bool {
         | Request::ScanControl(_)
         | Request::WithKey(_)
         | Request::Study(_)
+        | Request::Progress(_)
+        | Request::StudyProgress(_)
         | Request::UsedKeys(_)
         | Request::Freezes
         | Request::Position
@@ -162,8 +164,10 @@ impl Analyst {
     /// Once all have been slow, the request may just be a long one, such as a list of very many
     /// scans. The client then waits for the coordinator's own time limit.
     fn may_fail_over(&self, request: &Request) -> bool {
-        let is_never_long =
-            matches!(request, Request::Overview | Request::Status(_) | Request::Remembered(_));
+        let is_never_long = matches!(
+            request,
+            Request::Overview | Request::Status(_) | Request::Progress(_) | Request::Remembered(_)
+        );
         self.charter.coordinators.len() > 1
             && (is_never_long || (is_small(request) && self.is_first_round()))
     }

@@ -340,7 +340,8 @@ impl Analyst {
         self.ask_for_done(Request::AcceptLoss(Signed::new(decision, &self.identity))).await
     }
 
-    /// Returns a scan's state and progress.
+    /// Returns a scan's state and progress, which are [unconfirmed](ScanStatus::unconfirmed) while
+    /// most sites are away.
     ///
     /// # Errors
     ///
@@ -404,7 +405,7 @@ impl Analyst {
         loop {
             // Polling adds about a hundredth to the wait.
             let pause = (began.elapsed() / 100).clamp(MIN_POLL_PAUSE, MAX_POLL_PAUSE);
-            let status = self.status(id).await;
+            let status = self.progress(id).await;
             on_status(status.as_ref());
             match status {
                 Ok(status) if status.state.has_ended() => return Ok(status),
@@ -412,6 +413,10 @@ impl Analyst {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    async fn progress(&mut self, id: &ScanId) -> Result<ScanStatus, Error> {
+        Ok(*ask!(self, Request::Progress(id.clone()), Status))
     }
 
     fn sign<T: Signable>(&self, request: T) -> Signed<T> {

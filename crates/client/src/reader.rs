@@ -296,6 +296,7 @@ impl ScanReader {
     /// Moves to a later snapshot of the same scan. If [`Self::lacks_plans`] is then true, call
     /// [`Self::read_plans`] before reading batches.
     pub fn advance(&mut self, snapshot: Snapshot, results: &mut Results) {
+        results.notices.retain(|notice| Some(notice) != self.status().why_unconfirmed());
         self.snapshot = snapshot;
         let state = self.status().state;
         let field = results.provenance.fields.iter_mut().find(|(name, _)| name == "state");

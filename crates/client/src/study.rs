@@ -15,6 +15,15 @@ impl Analyst {
         Ok(ask!(self, Request::Study(name.into()), List))
     }
 
+    /// Does what [`Self::scans_of_study`] does, for a caller that polls.
+    ///
+    /// # Errors
+    ///
+    /// Fails if no coordinator answers.
+    pub async fn progress_of_study(&mut self, name: &str) -> Result<Vec<ScanStatus>, Error> {
+        Ok(ask!(self, Request::StudyProgress(name.into()), List))
+    }
+
     /// Returns the [scans of a study](Self::scans_of_study) that has them all.
     ///
     /// # Errors

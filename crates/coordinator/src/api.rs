@@ -59,9 +59,7 @@ pub(crate) async fn answer(
     }
     let answer = async {
         handler.check_ledger_status()?;
-        if coordinator.needs_confirmation(&request) {
-            coordinator.wait_until_current().await?;
-        }
+        let obstacle = coordinator.confirm_read(&request).await?;
         coordinator.view.catch_up().await.map_err(request_error)?;
         // What has just been read may revoke the key.
         coordinator.charter().analyst_with_key(handler.key).ok_or_else(|| rejected(UNKNOWN_KEY))?;
@@ -71,7 +69,7 @@ pub(crate) async fn answer(
             Err(RequestError::Rejected(reason)) if is_checked_against_scans => {
                 Err(coordinator.confirm_rejection(reason).await)
             }
-            response => response,
+            response => response.map(|reply| with_obstacle(reply, obstacle)),
         }
     };
     let answer = answer.await;
@@ -85,6 +83,19 @@ pub(crate) async fn answer(
         (Err(_), answer @ Err(RequestError::Unavailable(_))) if has_effect => answer,
         (status, answer) => status.and(answer),
     }
+}
+
+/// Marks every status in `reply` as unconfirmed, if there is an `obstacle`.
+fn with_obstacle(mut reply: Reply, obstacle: Option<String>) -> Reply {
+    match (&mut reply, &obstacle) {
+        (Reply::Status(status), Some(obstacle)) => status.mark_unconfirmed(obstacle),
+        (Reply::Snapshot(snapshot), Some(obstacle)) => snapshot.status.mark_unconfirmed(obstacle),
+        (Reply::List(statuses), Some(obstacle)) => {
+            statuses.iter_mut().for_each(|status| status.mark_unconfirmed(obstacle));
+        }
+        _ => {}
+    }
+    reply
 }
 
 /// Serves requests on behalf of one authenticated analyst.
@@ -172,7 +183,7 @@ impl RequestHandler<'_> {
                 self.coordinator.approve(self.scan(&id)?, approval).await?
             }
             Request::Rebuild(request) => self.coordinator.rebuild(request).await?,
-            Request::Status(id) => {
+            Request::Status(id) | Request::Progress(id) => {
                 let recorded = self.scan(&id)?;
                 let (scan, upto) = self.published_part(&recorded);
                 Reply::Status(Box::new(self.status(scan, upto).await.map_err(request_error)?))
@@ -180,7 +191,7 @@ impl RequestHandler<'_> {
             Request::List | Request::KnownScans => {
                 Reply::List(self.list().await.map_err(request_error)?)
             }
-            Request::Study(name) => {
+            Request::Study(name) | Request::StudyProgress(name) => {
                 let scans = view.registry.borrow().study(&name);
                 if let Some(last) = scans.iter().map(|scan| scan.submitted).max() {
                     self.coordinator.confirm_entry(last).await?;
@@ -267,6 +278,8 @@ impl RequestHandler<'_> {
             | Request::Position
             | Request::LacksRows
             | Request::Study(_)
+            | Request::Progress(_)
+            | Request::StudyProgress(_)
             | Request::Rows { .. }
             | Request::BatchesOfRows(_)
             | Request::Variants(..) => Ok(()),
@@ -497,6 +510,7 @@ impl RequestHandler<'_> {
             study: request.study(),
             freeze: request.freeze,
             state,
+            unconfirmed: false,
             reason,
             variants,
             people: cohort.as_ref().map(|cohort| cohort.people),

@@ -98,7 +98,10 @@ impl Coordinator {
                 .view
                 .write_error()
                 .or_else(|| self.advice_on_leaving_sites(&self.replication.summary().lagging))
-                .or_else(|| Some(format!("it {}", self.replication.cut_off()?))),
+                .or_else(|| {
+                    let obstacle = self.replication.cut_off().filter(|_| self.has_rivals())?;
+                    Some(format!("it {obstacle}"))
+                }),
             LedgerStatus::Unverified => Some(format!("it {}", self.replication.obstacle())),
             LedgerStatus::Invalid(reason) => Some(reason.clone()),
         }

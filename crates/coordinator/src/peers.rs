@@ -3,6 +3,8 @@
 //! The ledger carries an edition only to a coordinator that reads it, and only while the sites confirm
 //! it and its disk has room. A revocation must not wait for any of that. Trusting another coordinator
 //! adds no risk, since it could write the same edition to the ledger.
+//!
+//! A coordinator that has lost its sites also dials its own address, where its replacement may answer.
 
 use std::convert::Infallible;
 use std::error::Error;
@@ -26,12 +28,11 @@ impl Coordinator {
     pub async fn follow_peers(self: Arc<Self>, dialer: Arc<dyn Dial>) {
         loop {
             let listed = self.charter().coordinators.clone();
-            let peers = listed.iter().filter(|peer| peer.name != self.name);
-            let following = join_all(peers.map(|peer| self.follow_peer(peer, &*dialer)));
+            let following = join_all(listed.iter().map(|peer| self.follow_peer(peer, &*dialer)));
             tokio::select! {
                 biased;
                 () = self.charter.wait_for(|charter| charter.coordinators != listed) => {}
-                _ = following, if listed.len() > 1 => {}
+                _ = following, if !listed.is_empty() => {}
             }
         }
     }
@@ -39,6 +40,9 @@ impl Coordinator {
     async fn follow_peer(&self, peer: &Peer, dialer: &dyn Dial) {
         let mut last_error = String::new();
         loop {
+            while peer.name == self.name && self.replication.cut_off().is_none() {
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
             let Err(error) = self.listen_to(peer, dialer).await;
             if std::mem::replace(&mut last_error, error.to_string()) != last_error {
                 tracing::info!(
@@ -59,13 +63,14 @@ impl Coordinator {
         let mut link = dialer.dial_any(&peer.address, &charter.coordinator_keys(peer)).await?;
         link.set_budget(&MemoryBudget::within(self.peer_memory_bytes(), &self.peers_memory));
         handshake(&mut link, Some(charter.root())).await?;
-        let relay = self.relays.connect(&peer.name, link.sender);
+        let is_rival = peer.name != self.name;
+        let relay = is_rival.then(|| self.relays.connect(&peer.name, link.sender.clone()));
         let mut poll = tokio::time::interval(POLL_INTERVAL);
         loop {
             let message = tokio::select! {
                 biased;
                 _ = poll.tick() => {
-                    relay.end_unused_contexts();
+                    relay.iter().for_each(|relay| relay.end_unused_contexts());
                     continue;
                 }
                 message = link.receiver.recv() => message?,
@@ -73,14 +78,21 @@ impl Coordinator {
             if !matches!(self.charter().user_of(&link.peer), Some(("coordinator", _))) {
                 return Err("its key is no longer in use".into());
             }
-            match message {
-                FromRelay::Charter(shown) => {
+            match (message, &relay) {
+                (FromRelay::Charter(shown), _) => {
                     self.charter.update(|own| with_editions_of(own, &shown))
                 }
-                FromRelay::ReadySites(sites) => relay.set_ready_sites(sites),
-                FromRelay::Finished(id, rows) => relay.finish(id, rows),
+                (FromRelay::ReadySites(sites), Some(relay)) => relay.set_ready_sites(sites),
+                (FromRelay::Finished(id, rows), Some(relay)) => relay.finish(id, rows),
+                (_, None) => {}
             }
         }
+    }
+
+    /// Returns whether a revocation at any other coordinator would reach this one at once.
+    pub(crate) fn hears_every_rival(&self) -> bool {
+        let (charter, heard) = (self.charter(), self.relays.connected());
+        charter.coordinators.iter().all(|it| it.name == self.name || heard.contains(&it.name))
     }
 }
 

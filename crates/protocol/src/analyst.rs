@@ -94,6 +94,11 @@ pub enum Request {
     /// Asks for the status of the scans that this coordinator has. Unlike [`Request::List`], it gets an
     /// answer from a charter's only coordinator while the sites cannot confirm that those are all.
     KnownScans,
+    /// Polls a scan. Unlike [`Request::Status`], it has a charter's only coordinator ask no site about
+    /// a scan that is under way, so that following one does not fill the audit logs.
+    Progress(ScanId),
+    /// Polls a study in the same way.
+    StudyProgress(String),
 }
 
 /// A change to a scan that was already submitted.
@@ -119,9 +124,9 @@ pub enum Reply {
     Submitted(Vec<ScanId>),
     /// The result of [`Request::Overview`].
     Overview(Overview),
-    /// The result of [`Request::Status`].
+    /// The result of [`Request::Status`] or [`Request::Progress`].
     Status(Box<ScanStatus>),
-    /// The result of [`Request::List`], [`Request::KnownScans`] or [`Request::Study`].
+    /// The result of a request for the status of all scans, or of a study's.
     List(Vec<ScanStatus>),
     /// The result of [`Request::Snapshot`].
     Snapshot(Box<Snapshot>),
@@ -208,6 +213,8 @@ impl Request {
             | Self::Position
             | Self::LacksRows
             | Self::Study(_)
+            | Self::Progress(_)
+            | Self::StudyProgress(_)
             | Self::Rows { .. }
             | Self::BatchesOfRows(_)
             | Self::Variants(..) => false,
@@ -310,6 +317,8 @@ pub struct ScanStatus {
     pub id: ScanId,
     /// The stage that the scan has reached.
     pub state: ScanState,
+    /// Whether the sites could not confirm that this status is the newest. A notice says why.
+    pub unconfirmed: bool,
     /// An explanation of the state, such as why the scan was refused or failed.
     pub reason: Option<String>,
     /// The number of people in the fit, once the sites have admitted the scan.
@@ -364,6 +373,21 @@ pub struct ScanStatus {
 }
 
 impl ScanStatus {
+    /// Records that the coordinator's `obstacle` prevents a confirmation. A complete scan needs none.
+    pub fn mark_unconfirmed(&mut self, obstacle: &str) {
+        if self.state != ScanState::Complete {
+            self.unconfirmed = true;
+            self.notices.push(format!(
+                "the scan's state may be out of date, since the coordinator {obstacle}"
+            ));
+        }
+    }
+
+    /// Returns the notice that [`Self::mark_unconfirmed`] has added, if any.
+    pub fn why_unconfirmed(&self) -> Option<&String> {
+        self.notices.last().filter(|_| self.unconfirmed)
+    }
+
     /// Says why the scan must not be exported, if it has no rows and is not about to get any. An empty
     /// file or report could be taken for a scan that found nothing.
     pub fn why_not_exportable(&self) -> Option<String> {

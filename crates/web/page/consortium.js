@@ -1,7 +1,7 @@
 // Shows the queue of scans and the table of sites.
 
 import { briefModel } from "./links.js";
-import { badge, bytes, count, duration, element, fill, table } from "./text.js";
+import { badge, bytes, count, duration, element, fill, stateBadge, table } from "./text.js";
 
 /** The number of recent refreshes over which rates and shares are computed. */
 const MAX_SAMPLES = 10;
@@ -34,7 +34,7 @@ function entry(scan, isChosen) {
   return element(
     "a",
     { href: `#scan=${scan.id}`, className: isChosen ? "current" : "" },
-    element("div", { className: "row" }, element("b", {}, scan.name ?? scan.phenotype), badge(scan.state)),
+    element("div", { className: "row" }, element("b", {}, scan.name ?? scan.phenotype), stateBadge(scan)),
     !scan.name && element("div", {}, element("small", {}, briefModel(scan))),
     element("small", {}, facts.filter(Boolean).join(" · ")),
     scan.state === "running" && element("progress", { max: scan.variants, value: scan.published }),

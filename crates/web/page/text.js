@@ -33,6 +33,7 @@ export function table(columns, items, rowProperties = () => ({})) {
 }
 
 export const badge = (text, kind = text) => element("span", { className: `badge ${kind}` }, text);
+export const stateBadge = ({ state, unconfirmed }) => badge(unconfirmed ? `${state}, unconfirmed` : state, state);
 export const count = (number) => Math.round(number).toLocaleString("en");
 export const real = (number) => number?.toPrecision(3).replace("-", "−") ?? "NA";
 

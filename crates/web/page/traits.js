@@ -2,14 +2,14 @@
 
 import * as api from "./api.js";
 import { acrossLink, briefModel, geneLinks, scanLink, variantName } from "./links.js";
-import { badge, byId, count, element, fill, pValue, table } from "./text.js";
+import { byId, count, element, fill, pValue, stateBadge, table } from "./text.js";
 
 /** Each column is a heading, a cell, a class and the value by which it sorts. */
 const COLUMNS = [
   ["Scan", (scan) => scanLink(scan), "", (scan) => scan.name ?? scan.phenotype],
   ["Model", briefModel, "wide", (scan) => scan.model],
   ["Study", (scan) => scan.study?.name, "", (scan) => scan.study?.name],
-  ["State", (scan) => badge(scan.state), "", (scan) => scan.state],
+  ["State", (scan) => stateBadge(scan), "", (scan) => scan.state],
   ...[
     ["People", (scan) => scan.people],
     ["Cases", (scan) => scan.cases],

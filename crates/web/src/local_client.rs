@@ -66,7 +66,7 @@ impl LocalClient {
     }
 
     pub(crate) async fn status(&mut self, id: &ScanId) -> Result<ScanStatus, Error> {
-        let request = Request::Status(id.clone());
+        let request = Request::Progress(id.clone());
         let Reply::Status(status) = self.ask(request).await? else { unreachable!() };
         Ok(*status)
     }

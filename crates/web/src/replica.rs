@@ -224,7 +224,9 @@ impl ReplicaUpdater {
     /// a snapshot costs a ledger write.
     async fn check_for_updates(&mut self, id: &ScanId) -> Result<(), Error> {
         let (now, before) = (self.client.status(id).await?, self.reader.status());
-        if (now.state, now.published) == (before.state, before.published) {
+        if (now.state, now.published, now.unconfirmed)
+            == (before.state, before.published, before.unconfirmed)
+        {
             return Ok(());
         }
         let snapshot = snapshot(&mut self.client, id).await?;

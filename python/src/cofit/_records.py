@@ -21,7 +21,10 @@ class Trait:
 
 @dataclass(frozen=True)
 class ScanStatus:
-    """A scan's state and progress. `variants`, `published` and `refused` count variants."""
+    """A scan's state and progress. `variants`, `published` and `refused` count variants.
+
+    It is `unconfirmed` if it may be out of date, as while most sites are away.
+    """
 
     id: str
     name: str | None
@@ -38,6 +41,7 @@ class ScanStatus:
     waiting_for: str | None
     seconds_left: int | None
     notices: list[str]
+    unconfirmed: bool
 
 
 Record = TypeVar("Record", Trait, ScanStatus)

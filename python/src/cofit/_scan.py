@@ -47,7 +47,8 @@ class Scan:
 
     def status(self) -> ScanStatus:
         """Returns the scan's state and progress."""
-        return parse(ScanStatus, self._program.run("scan", "status", self.id))
+        reply = self._program.run("scan", "status", self.id, despite_failure="unconfirmed")
+        return parse(ScanStatus, reply)
 
     def wait(self, *, progress: bool = True) -> ScanStatus:
         """Waits until the scan is complete, also while coordinators restart.
@@ -83,7 +84,9 @@ class Scan:
 
     def _poll(self, bar: tqdm[NoReturn]) -> None:
         try:
-            reply = self._program.run("scan", "status", self.id, timeout=PROGRESS_TIMEOUT_S)
+            reply = self._program.run(
+                "scan", "status", self.id, timeout=PROGRESS_TIMEOUT_S, despite_failure="unconfirmed"
+            )
         except (CofitError, subprocess.TimeoutExpired):
             bar.set_postfix_str("no answer from the coordinator; still trying")
         else:
@@ -150,4 +153,4 @@ def _show(status: ScanStatus, bar: tqdm[NoReturn]) -> None:
     bar.total = status.variants
     bar.update(status.published - bar.n)
     site = f", waiting for {status.waiting_for}" if status.waiting_for else ""
-    bar.set_postfix_str(status.state + site)
+    bar.set_postfix_str(status.state + (" (unconfirmed)" if status.unconfirmed else "") + site)

@@ -40,11 +40,15 @@ class Study:
 
     def status(self) -> dict[str, ScanStatus]:
         """Returns each scan's status by its name, in the order of the study's rows."""
-        return by_name(self._program.run("study", "status", "--", self.name)["scans"])
+        return self._status()
 
     def _unread_status(self) -> dict[str, ScanStatus]:
         """Returns what `status` does, without counting as an approver's reading of the holds."""
-        return by_name(self._program.run("study", "status", "--unread", "--", self.name)["scans"])
+        return self._status("--unread")
+
+    def _status(self, *options: str) -> dict[str, ScanStatus]:
+        words = "study", "status", *options, "--", self.name
+        return by_name(self._program.run(*words, despite_failure="unconfirmed")["scans"])
 
     def scans(self) -> dict[str, Scan]:
         """Returns each scan by its name."""

@@ -14,13 +14,14 @@ mod unconfirmed;
 
 use anyhow::{Result, bail};
 use clap::Subcommand;
-use cofit_client::Analyst;
+use cofit_client::{Analyst, Error};
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanControl, ScanState, ScanStatus};
 
 pub(crate) use follow::follow;
 pub(crate) use list_file::ListFile;
 pub(crate) use model::expand_ranges;
+pub(crate) use status::require_confirmed;
 pub(crate) use submit::requests_on_earlier;
 pub use submit::{SubmitArgs, requests};
 
@@ -87,7 +88,8 @@ pub(crate) async fn run(
     output: &Printer,
 ) -> Result<()> {
     let analyst = &mut profile.analyst()?;
-    let is_reading = matches!(command, ScanCommand::Status(_) | ScanCommand::Resume(_));
+    let is_status = matches!(command, ScanCommand::Status(_));
+    let is_reading = is_status || matches!(command, ScanCommand::Resume(_));
     let (scan, control) = match command {
         ScanCommand::Submit(args) => return submit::run(analyst, &args, output).await,
         ScanCommand::Wait { scans } => return wait(analyst, &scans, output).await,
@@ -117,7 +119,8 @@ pub(crate) async fn run(
     if matches!(control, Some(ScanControl::Cancel)) && status.state != ScanState::Cancelled {
         eprintln!("notice: the scan had ended already");
     }
-    output.print(&status::describe(&status), &status)
+    output.print(&status::describe(&status), &status)?;
+    if is_status { require_confirmed(&status) } else { Ok(()) }
 }
 
 /// Approves a held scan, and says what that risks.
@@ -165,10 +168,10 @@ pub(crate) async fn full_id(analyst: &mut Analyst, start: &str) -> Result<ScanId
     let is_meant = |scan: &ScanStatus| {
         scan.id.has_prefix(start) || (scan.name.as_deref() == Some(start) && scan.variants > 0)
     };
-    let mut scans = analyst.known_scans().await?;
-    if !scans.iter().any(is_meant) {
-        scans = analyst.list().await?;
-    }
+    let mut scans = match list_at_once(analyst).await {
+        Err(Error::Unavailable(_)) => list_despite_outage(analyst, is_meant).await?,
+        scans => scans?,
+    };
     scans.retain(is_meant);
     match &scans[..] {
         [scan] => Ok(scan.id.clone()),
@@ -184,10 +187,36 @@ pub(crate) async fn full_id(analyst: &mut Analyst, start: &str) -> Result<ScanId
     }
 }
 
+/// Asks each coordinator once for the confirmed list of scans.
+async fn list_at_once(analyst: &mut Analyst) -> Result<Vec<ScanStatus>, Error> {
+    let retry_timeout = std::mem::take(&mut analyst.retry_timeout);
+    let scans = analyst.list().await;
+    analyst.retry_timeout = retry_timeout;
+    scans
+}
+
+/// Waits for a coordinator. It waits for the sites too, unless a known scan `is_meant`.
+async fn list_despite_outage(
+    analyst: &mut Analyst,
+    is_meant: impl Fn(&ScanStatus) -> bool,
+) -> Result<Vec<ScanStatus>, Error> {
+    let known = analyst.known_scans().await?;
+    if !known.iter().any(is_meant) {
+        return analyst.list().await;
+    }
+    match list_at_once(analyst).await {
+        Err(Error::Unavailable(why)) => {
+            eprintln!("notice: a newer scan may have the same name or prefix, since {why}");
+            Ok(known)
+        }
+        scans => scans,
+    }
+}
+
 /// Lists every scan. If the sites cannot confirm the list, it shows the known ones and fails.
 async fn list(analyst: &mut Analyst, output: &Printer) -> Result<()> {
     match analyst.list().await {
-        Err(error @ cofit_client::Error::Unavailable(_)) => {
+        Err(error @ Error::Unavailable(_)) => {
             analyst.retry_timeout = std::time::Duration::ZERO;
             let Ok(known) = analyst.known_scans().await else { return Err(error.into()) };
             status::list(&known, output)?;

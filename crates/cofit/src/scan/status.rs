@@ -93,6 +93,11 @@ pub(crate) fn list(scans: &[ScanStatus], output: &Printer) -> Result<()> {
     output.print(&table(rows), &json!({ "scans": scans }))
 }
 
+/// Fails if the sites could not confirm a status, so that no script takes it for the newest.
+pub(crate) fn require_confirmed(status: &ScanStatus) -> Result<()> {
+    status.why_unconfirmed().map_or(Ok(()), |why| bail!("{why}"))
+}
+
 /// Prints how the scans ended, and fails unless all are complete.
 pub(crate) fn print_outcomes(scans: &[ScanStatus], output: &Printer) -> Result<()> {
     let line =

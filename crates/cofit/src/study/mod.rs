@@ -76,12 +76,17 @@ pub(crate) async fn run(
     match command {
         StudyCommand::Submit(args) => submit::run(analyst, *args, output).await,
         StudyCommand::Status { study: StudyName { name }, unread } => {
-            let scans = submitted(analyst, &name).await?;
+            let scans = submitted(&name, analyst.scans_of_study(&name).await?)?;
             if !unread {
                 note_shown(analyst, &name, &scans);
             }
-            show(&name, &scans)?;
-            Ok(require_whole_study(&name, &scans)?)
+            let mut object = json!({ "scans": scans });
+            if scans.iter().any(|scan| scan.unconfirmed) {
+                object["unconfirmed"] = true.into();
+            }
+            output.print(&status::describe(&name, &scans), &object)?;
+            require_whole_study(&name, &scans)?;
+            scans.iter().try_for_each(crate::scan::require_confirmed)
         }
         StudyCommand::Wait(StudyName { name }) => {
             let scans = status::follow(analyst, &name, |scan| scan.state.has_ended()).await?;
@@ -101,11 +106,7 @@ pub(crate) async fn run(
 }
 
 /// Returns the scans of a study that has any, although its submission may have been interrupted.
-async fn submitted(
-    analyst: &mut Analyst,
-    study: &str,
-) -> Result<Vec<ScanStatus>, cofit_client::Error> {
-    let scans = analyst.scans_of_study(study).await?;
+fn submitted(study: &str, scans: Vec<ScanStatus>) -> Result<Vec<ScanStatus>, cofit_client::Error> {
     if scans.is_empty() {
         require_whole_study(study, &scans)?;
     }
@@ -125,7 +126,7 @@ async fn export_all(
     format: &FormatArgs,
     output: &Printer,
 ) -> Result<()> {
-    let scans = submitted(analyst, study).await?;
+    let scans = submitted(study, analyst.scans_of_study(study).await?)?;
     let extension = match format.format {
         None | Some(ExportFormat::Tsv) => "tsv",
         Some(ExportFormat::Ssf) => "tsv.gz",

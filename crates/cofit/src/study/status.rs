@@ -86,7 +86,7 @@ pub(super) async fn follow(
     analyst.retry_timeout = MAX_UNREPORTED_OUTAGE;
     loop {
         let asked = tokio::time::Instant::now();
-        match super::submitted(analyst, study).await {
+        match analyst.progress_of_study(study).await.and_then(|it| super::submitted(study, it)) {
             Err(error @ Error::Unavailable(_)) => print_once(format!("still trying: {error}")),
             Err(error) => return Err(error.into()),
             Ok(scans) if scans.iter().all(&is_done) => {
@@ -96,6 +96,8 @@ pub(super) async fn follow(
             Ok(scans) => {
                 let open = scans.iter().filter(|scan| !scan.state.has_ended());
                 open.filter_map(reason).for_each(&mut print_once);
+                let doubts = scans.iter().filter_map(ScanStatus::why_unconfirmed);
+                doubts.cloned().for_each(&mut print_once);
                 bar.set_length(scans.iter().map(|scan| scan.variants).sum());
                 bar.set_position(scans.iter().map(|scan| scan.published).sum());
                 bar.set_message(tally(&scans));

@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use super::{Replication, Replicator, WAITING};
-use crate::ledger_view::LedgerStatus;
+use crate::ledger_view::{LedgerStatus, RegisteredScan};
 use crate::{Coordinator, lock};
 
 /// How long a request waits for the sites. A client tries another coordinator a second later.
@@ -35,12 +35,48 @@ pub(super) struct PendingRead {
 }
 
 impl Coordinator {
+    /// Asks the sites if the answer to `request` can be out of date. It fails if that answer needs their
+    /// confirmation and lacks it. Otherwise it returns any obstacle, which the answer must then show.
+    pub(crate) async fn confirm_read(
+        &self,
+        request: &Request,
+    ) -> Result<Option<String>, RequestError> {
+        if self.needs_confirmation(request) {
+            return self.wait_until_current().await.map(|()| None);
+        }
+        let is_status =
+            matches!(request, Request::Status(_) | Request::Snapshot(_) | Request::Study(_));
+        Ok(match self.replication.cut_off() {
+            None if is_status && !self.is_about_complete_scans(request) => {
+                self.replication.read_round().await.err()
+            }
+            obstacle => obstacle,
+        })
+    }
+
+    /// Returns whether `request` asks for statuses that can no longer change.
+    fn is_about_complete_scans(&self, request: &Request) -> bool {
+        let registry = &self.view.published().registry;
+        let is_complete = |scan: &RegisteredScan| scan.state() == ScanState::Complete;
+        match request {
+            Request::Status(id) | Request::Progress(id) | Request::Snapshot(id) => {
+                registry.scans.get(id).is_some_and(is_complete)
+            }
+            Request::Study(name) | Request::StudyProgress(name) => {
+                let scans = registry.study(name);
+                is_whole_study(&scans) && scans.iter().all(is_complete)
+            }
+            _ => false,
+        }
+    }
+
     /// Returns whether the answer to `request` must wait for [`Self::wait_until_current`].
     ///
     /// A charter's only coordinator waits only before it says that something does not exist, that a list
     /// is whole, or that a scan has stopped short. So while most sites are away, it still gives a
-    /// complete scan's rows, and says what an unfinished one is waiting for.
-    pub(crate) fn needs_confirmation(&self, request: &Request) -> bool {
+    /// complete scan's rows, and says what an unfinished one is waiting for. One of several then gives
+    /// only complete scans, and only while it would hear of a revocation from each of the others.
+    fn needs_confirmation(&self, request: &Request) -> bool {
         let is_absent_or_stopped = |id: &ScanId| {
             let registry = self.view.registry.borrow();
             registry.scans.get(id).is_none_or(|recorded| {
@@ -52,18 +88,20 @@ impl Coordinator {
         match request {
             // These name what they want by its digest or position, so no later entry changes the answer.
             Request::Batches { .. } | Request::Document(_) | Request::Variants(..) => false,
-            _ if self.has_rivals() => true,
+            _ if self.has_rivals() => {
+                let is_for_export = matches!(request, Request::KnownScans | Request::Position)
+                    || self.is_about_complete_scans(request);
+                !(is_for_export && self.replication.cut_off().is_some() && self.hears_every_rival())
+            }
             Request::List => true,
-            Request::Study(name) => {
+            Request::Study(name) | Request::StudyProgress(name) => {
                 let scans = self.view.registry.borrow().study(name);
-                let place = scans.first().and_then(|scan| scan.request.body.study());
-                place.is_none_or(|place| place.rows as usize != scans.len())
-                    || scans
-                        .iter()
-                        .any(|scan| scan.request.body.dry_run || is_absent_or_stopped(&scan.id))
+                !is_whole_study(&scans) || scans.iter().any(|scan| is_absent_or_stopped(&scan.id))
             }
             Request::Overview => self.view.published().registry.freeze.is_none(),
-            Request::Status(id) | Request::ControlNumber(id) => is_absent_or_stopped(id),
+            Request::Status(id) | Request::Progress(id) | Request::ControlNumber(id) => {
+                is_absent_or_stopped(id)
+            }
             // An approval needs both, and is confirmed only once it is published.
             Request::Snapshot(id) | Request::Approve(id, _) => {
                 is_absent_or_stopped(id)
@@ -77,20 +115,29 @@ impl Coordinator {
     /// Waits until the view has published all that any coordinator had before this call. If the ledger
     /// has lost a position, it only makes sure that nobody has published since.
     pub(crate) async fn wait_until_current(&self) -> Result<(), RequestError> {
-        let (reader, outcome) = oneshot::channel();
-        let replication = &self.replication;
-        lock(&replication.readers).retain(|earlier| !earlier.is_closed());
-        lock(&replication.readers).push(reader);
-        replication.wake.notify_one();
-        let outcome = timeout(MAX_READ_WAIT, outcome).await.ok().and_then(Result::ok);
-        let outcome = outcome.unwrap_or_else(|| {
-            Err(replication.cut_off().unwrap_or_else(|| replication.obstacle()))
-        });
+        let outcome = self.replication.read_round().await;
         outcome.map_err(|obstacle| RequestError::Unavailable(format!("the coordinator {obstacle}")))
     }
 }
 
+/// Returns whether no later submission can add to a study's `scans`, or replace them.
+fn is_whole_study(scans: &[RegisteredScan]) -> bool {
+    let place = scans.first().and_then(|scan| scan.request.body.study());
+    place.is_some_and(|place| place.rows as usize == scans.len())
+        && scans.iter().all(|scan| !scan.request.body.dry_run)
+}
+
 impl Replication {
+    /// Waits for a new round of the sites, or returns the obstacle.
+    async fn read_round(&self) -> Result<(), String> {
+        let (reader, outcome) = oneshot::channel();
+        lock(&self.readers).retain(|earlier| !earlier.is_closed());
+        lock(&self.readers).push(reader);
+        self.wake.notify_one();
+        let outcome = timeout(MAX_READ_WAIT, outcome).await.ok().and_then(Result::ok);
+        outcome.unwrap_or_else(|| Err(self.cut_off().unwrap_or_else(|| self.obstacle())))
+    }
+
     /// Says why no answer has been possible for a while, in words that follow "the coordinator".
     pub(crate) fn cut_off(&self) -> Option<String> {
         let (_, sites) = self.summary().cut_off.filter(|(at, _)| at.elapsed() > MAX_READ_WAIT)?;
@@ -105,7 +152,7 @@ impl Replicator<'_> {
     pub(super) fn note_if_cut_off(&self) {
         let (leader, alive) = (&self.leader, self.links.alive());
         let is_steady = |site: &_| alive.contains(site).then(|| leader.is_steady(site));
-        let is_cut_off = self.has_rivals() && !leader.may_read_with(is_steady);
+        let is_cut_off = !leader.may_read_with(is_steady);
         let cut_off = &mut lock(&self.coordinator.replication.summary).cut_off;
         let since = cut_off.as_ref().map_or_else(Instant::now, |&(at, _)| at);
         *cut_off = is_cut_off.then(|| {
