@@ -91,7 +91,7 @@ def revoked_at_the_replacement(rig, undo, is_reachable=True):
     cluster, network = rig.cluster, rig.network
     ben = new_analyst(cluster, "ben", cluster.state / "charter.toml")
     until(lambda: is_accepted(ben), "ben to be accepted")
-    cluster.wait(scan := cluster.submit(*HEIGHT))
+    cluster.wait(scan := cluster.submit(*HEIGHT, "--name", "earlier"))
     callers, old = network._gateways, cluster.node(name=HUB)["pid"]
     network._gateways = lambda: callers() | {HUB: old}
     charter = shutil.copy(cluster.state / "charter.toml", cluster.state / "new-charter.toml")
@@ -117,4 +117,4 @@ def test_a_replaced_coordinator_hears_of_a_revocation_from_its_replacement(tmp_p
     data = synth(tmp_path / "data", sites=3, people=1500, variants=100)
     with Rig(data, tmp_path / "rig", old_disks=False) as rig, ExitStack() as undo:
         until(revoked_at_the_replacement(rig, undo), "the old machine to refuse ben")
-        assert "complete" in rig.cluster.run("scan", "list", check=False).stdout
+        rig.cluster.results("earlier")
