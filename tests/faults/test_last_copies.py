@@ -137,3 +137,17 @@ def test_commands_that_ask_no_ledger_replace_no_results(cluster, tmp_path):
     ]:
         assert "it exists and is not" in cofit(*words, "--out", out, check=False).stderr, words
     assert before == {path: path.read_bytes() for path in tmp_path.iterdir()}
+
+
+def test_a_look_up_names_a_scan_whose_rows_are_lost_and_gives_the_others(tmp_path):
+    (names := tmp_path / "names.txt").write_text("syn1\n")
+    with consortium(tmp_path, 3) as cluster:
+        cluster.wait(lost := cluster.submit("--pheno", "height"))
+        cluster.run("lookup", names, "--out", earlier := tmp_path / "earlier.tsv")
+        lose_all_rows(cluster)
+        cluster.wait(sound := cluster.submit("--pheno", "height", "--covar", "age"))
+        for table in tmp_path / "new.tsv", earlier:
+            done = cluster.run("lookup", names, "--out", table, check=False)
+            assert done.returncode and lost in done.stderr
+            lines = [line for line in table.read_text().splitlines() if "syn1" in line]
+            assert [line.split()[0] for line in lines] == [lost if table == earlier else sound]

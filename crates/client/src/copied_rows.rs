@@ -19,7 +19,8 @@ use crate::{CoordinatorApi, Error, ask, untrusted};
 ///
 /// # Errors
 ///
-/// Returns [`Error::Rejected`] for more than [`MAX_LOOKUP_ROWS`] variants.
+/// Returns [`Error::Rejected`] for more than [`MAX_LOOKUP_ROWS`] variants, and [`Error::LostRows`] if
+/// the ledger has lost any of the rows.
 pub async fn copied_rows(
     source: &mut impl CoordinatorApi,
     scans: &[ScanId],
@@ -112,7 +113,9 @@ async fn fetch(
         }
         all.extend(found);
     }
-    Ok(all)
+    let lost = scans.iter().zip(&all).filter(|(_, rows)| rows.is_none());
+    let lost = Vec::from_iter(lost.map(|(id, _)| id.clone()));
+    Option::from_iter(all).ok_or(Error::LostRows(lost))
 }
 
 fn to_results(

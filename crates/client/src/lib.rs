@@ -137,6 +137,13 @@ pub enum Error {
          its hash; ask its operator to run `cofit ledger check`"
     )]
     MissingRows,
+    /// Neither the coordinator nor any site has some published rows of these scans.
+    #[error(
+        "neither the coordinator nor any site has some rows of scan {}; ask its operator to run \
+         `cofit ledger check`",
+        Vec::from_iter(.0.iter().map(ScanId::to_string)).join(", ")
+    )]
+    LostRows(Vec<ScanId>),
     /// The sites have not accepted this analyst's key, so others could not verify what it signs.
     #[error(
         "half of the sites have yet to accept the edition of the charter that lists your key, so \

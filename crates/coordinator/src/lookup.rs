@@ -37,21 +37,23 @@ impl Coordinator {
         Ok(Reply::Rows(found.try_collect().await?))
     }
 
+    /// Returns `None` if nobody has one of the rows.
     async fn rows(
         &self,
         scan: &RegisteredScan,
         variants: &[VariantIndex],
         upto: u64,
-    ) -> Result<Vec<CopiedRows>, LedgerError> {
+    ) -> Result<Option<Vec<CopiedRows>>, LedgerError> {
         let mut found = Vec::new();
         if !variants.iter().any(|&variant| scan.request.body.variants.contains(variant)) {
-            return Ok(found);
+            return Ok(Some(found));
         }
         let damaged = || damaged(&scan.id);
         let (mut after, mut given) = (0, BTreeSet::new());
         loop {
             let page = self.batches_with(&scan.id, variants, after, upto).await?;
-            let Some(&(last, _)) = page.last() else { return Ok(found) };
+            let Some(page) = page else { return Ok(None) };
+            let Some(&(last, _)) = page.last() else { return Ok(Some(found)) };
             after = last;
             let wanted = variants.to_vec();
             let read = move |(_, body): (u64, Vec<u8>)| {
@@ -72,7 +74,7 @@ impl Coordinator {
                 found.push(CopiedRows { cohort, rows, extra_cells });
             }
             if found.iter().map(|batch| batch.rows.len()).sum::<usize>() >= variants.len() {
-                return Ok(found);
+                return Ok(Some(found));
             }
         }
     }
@@ -86,7 +88,7 @@ impl Coordinator {
         let batch_of = |(scan, variant): (ScanId, _)| async move {
             let page =
                 self.batches_with(&scan, &[variant], 0, upto).await.map_err(request_error)?;
-            let (sequence, body) = page.into_iter().next().ok_or_else(|| {
+            let (sequence, body) = page.into_iter().flatten().next().ok_or_else(|| {
                 RequestError::Unavailable(format!("it lacks a row of scan {scan}"))
             })?;
             Ok::<_, RequestError>((sequence, body.into()))
@@ -95,14 +97,14 @@ impl Coordinator {
         Ok(Reply::Batches(found.try_collect().await?))
     }
 
-    /// Returns the next page of a scan's batches that have any of `variants`.
+    /// Returns the next page of a scan's batches that have any of `variants`, unless one is lost.
     async fn batches_with(
         &self,
         scan: &ScanId,
         variants: &[VariantIndex],
         after: u64,
         upto: u64,
-    ) -> Result<Vec<(u64, Vec<u8>)>, LedgerError> {
+    ) -> Result<Option<Vec<(u64, Vec<u8>)>>, LedgerError> {
         let filter = RecordFilter::BatchesWith(scan.0.clone(), variants.to_vec());
         let page = self.view.ledger.records(filter, after, upto, MAX_PAGE_BYTES).await;
         let page = page.map_err(|error| self.view.invalidate_if_corrupt(error))?;
@@ -110,10 +112,7 @@ impl Coordinator {
         let bodies = self.bodies_of(&scan.0, page).await?;
         // A batch that nobody has is left out, and must not pass for one without the rows.
         let is_prefix = bodies.iter().zip(&sequences).all(|(body, sequence)| body.0 == *sequence);
-        match is_prefix && bodies.is_empty() == sequences.is_empty() {
-            true => Ok(bodies),
-            false => Err(damaged(scan)),
-        }
+        Ok((is_prefix && bodies.is_empty() == sequences.is_empty()).then_some(bodies))
     }
 }
 

@@ -153,8 +153,9 @@ pub enum Reply {
     Freezes(Vec<Digest>),
     /// The result of [`Request::Position`].
     Position(Box<crate::DatedPosition>),
-    /// The result of [`Request::Rows`], for each scan in turn.
-    Rows(Vec<Vec<crate::lookup::CopiedRows>>),
+    /// The result of [`Request::Rows`], for each scan in turn. It is `None` for one that has lost some
+    /// of the wanted rows, from the database and from every site.
+    Rows(Vec<Option<Vec<crate::lookup::CopiedRows>>>),
     /// The result of [`Request::UsedKeys`].
     UsedKeys(Vec<String>),
     /// The result of [`Request::LacksRows`].

@@ -6,11 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
-use cofit_client::{FoundVariants, checked_rows};
+use anyhow::{Context, Result, bail, ensure};
+use cofit_client::{Error, FoundVariants, checked_rows};
 use cofit_core::{Coding, names_by_line};
 use cofit_protocol::analyst::{ScanState, ScanStatus};
-use cofit_report::{Results, TableRow, VariantStatus, write_table};
+use cofit_report::{Results, TableRow, VariantStatus, has_contents, write_table};
 use serde_json::json;
 
 use self::names::{Named, in_each_freeze};
@@ -68,8 +68,8 @@ pub(crate) async fn run(
         freezes.insert(analyst.current_freeze().await?.digest);
     }
     let (mut named, unmatched) = in_each_freeze(analyst, freezes, text).await?;
-    let (mut found, mut verified) = (BTreeMap::new(), 0);
-    for (freeze, ids) in by_freeze {
+    let (mut found, mut verified, mut lost) = (BTreeMap::new(), 0, Vec::new());
+    for (freeze, mut ids) in by_freeze {
         let Named { variants: FoundVariants { list, indices }, absent } =
             named.remove(&freeze).expect("it was asked for");
         if let Some(example) = absent.first() {
@@ -82,11 +82,28 @@ pub(crate) async fn run(
             );
         }
         ensure!(indices.len() <= MAX_VARIANTS, too_many);
-        if !indices.is_empty() {
-            let (results, checked) = checked_rows(analyst, &ids, Arc::new(list), &indices).await?;
-            found.extend(ids.into_iter().zip(results));
-            verified += checked as u64;
+        let list = Arc::new(list);
+        while !indices.is_empty() && !ids.is_empty() {
+            match checked_rows(analyst, &ids, list.clone(), &indices).await {
+                Err(Error::LostRows(damaged)) => {
+                    lost.extend(ids.extract_if(.., |id| damaged.contains(id)));
+                }
+                answer => {
+                    let (results, checked) = answer?;
+                    found.extend(ids.drain(..).zip(results));
+                    verified += checked as u64;
+                }
+            }
         }
+    }
+    let loss = (!lost.is_empty()).then_some(Error::LostRows(lost));
+    if let Some(loss) = &loss {
+        let out = args.out.display();
+        ensure!(
+            !has_contents(&args.out),
+            "{out} was left as it is, since it may be the last copy of some rows: {loss}"
+        );
+        ensure!(!found.is_empty(), "{loss}");
     }
     if let Some(example) = unmatched.first() {
         let notice =
@@ -140,5 +157,8 @@ pub(crate) async fn run(
         &format!("{rows} rows of {scans} scans in {}", args.out.display()),
         &json!({ "out": args.out.to_string_lossy(), "rows": rows, "scans": scans,
             "verified": verified, "unmatched": unmatched }),
-    )
+    )?;
+    loss.map_or(Ok(()), |loss| {
+        bail!("{} has only the other scans' rows, since {loss}", args.out.display())
+    })
 }
