@@ -8,6 +8,6 @@
 
 **Cause.** By reading: the lease could not be revoked, and that error skipped the wait for the sites to store the entry. A status shows only what they have stored.
 
-**Fix.** The error is reported after that wait.
+**Fix.** The error is reported only once the cancel is published. The first fix reported it after a wait of a few seconds, even if that wait had run out, as the test then showed.
 
-**Test.** `test_the_status_shows_a_cancel_that_is_in_the_ledger_of_a_full_disk`, which meets the race only now and then.
+**Test.** `test_a_cancel_on_a_full_disk_waits_until_the_sites_have_stored_it`, which forces the race by pausing the gateways.

@@ -9,7 +9,7 @@ import signal
 import sqlite3
 import struct
 import subprocess
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -126,6 +126,30 @@ def test_the_status_shows_a_cancel_that_is_in_the_ledger_of_a_full_disk(new_rig)
             if done.returncode == 0 or "is in the ledger" in done.stderr:
                 assert cluster.scan_status(scan)["state"] == "cancelled"
                 return
+
+
+def test_a_cancel_on_a_full_disk_waits_until_the_sites_have_stored_it(new_rig):
+    rig = new_rig(small_disks=["ledger"], old_disks=False)
+    cluster = rig.cluster
+    cluster.kill(rig.named("worker", "site05")[0])
+    scan = cluster.submit(*LINEAR)
+    until(lambda: f"running scan={scan}" in cluster.log(COORDINATOR), "the scan's lease")
+    words = [COFIT, "scan", "cancel", scan, "--profile", cluster.profile]
+    with ExitStack() as absence, ExitStack() as lack:
+        absence.enter_context(rig.paused(*rig.named("gateway")))
+        # With the least room that takes the cancel, none is left to revoke the scan's lease.
+        for free_pages in itertools.count(1):
+            lack.enter_context(nearly_full(rig, free_pages))
+            cancel = lack.enter_context(subprocess.Popen(words, stderr=subprocess.PIPE, text=True))
+            lack.callback(cancel.kill)
+            if "the request is" in (said := cancel.stderr.readline()):
+                break
+            lack.close()
+        assert "once half of the sites have stored it" in said
+        absence.close()
+        said = cancel.stderr.read()
+        assert cancel.wait() == 0 or "is in the ledger" in said, said
+        assert cluster.scan_status(scan)["state"] == "cancelled"
 
 
 @pytest.mark.parametrize("call", ["read", "stat"])

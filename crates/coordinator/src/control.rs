@@ -77,7 +77,7 @@ impl Coordinator {
             return Ok(Reply::ControlNumber(scan.controls.next_number()));
         }
         // A retry does the rest again, since the first coordinator may have stopped before it.
-        // A status shows only what is published, so a failure here is reported after the wait for that.
+        // A status shows only what is published, so a failure here is reported only once the cancel is.
         let mut revoked = Ok(());
         if matches!(control, ScanControl::Cancel) && scan.state().has_ended() {
             revoked = self.revoke_lease(&lease_name(&scan.id)).await.map_err(unconfirmed);
@@ -90,7 +90,7 @@ impl Coordinator {
         if matches!(control, ScanControl::Cancel) && has_ended {
             self.site_connections.broadcast(&ToSite::ScanEnded(scan.request.digest()));
         }
-        revoked.and(confirmed).map(|()| Reply::Done)
+        confirmed.and(revoked).map(|()| Reply::Done)
     }
 
     /// Shows one site the latest cancel or resume of every scan that could still run, once on each
