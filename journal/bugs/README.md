@@ -25,10 +25,12 @@ They also list some that have no page.
 - [One party's word was taken in three places](one-partys-word.md)
 - [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)
 - [Two strata could differ by one carrier among cases, or by one site's term of heterogeneity](options-in-overlapping-strata.md)
+- [Several coordinators served nothing while too few sites counted](outage-blocks-complete-scans.md)
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
 - [A reader stays on a branch of the charter that the sites have left](reader-stays-on-abandoned-branch.md)
 - [The first rebuild takes the present files for those of 0.1.0](rebuild-trusts-present-files.md)
+- [A replaced coordinator serves an analyst who was revoked since](replaced-coordinator-serves-revoked-analyst.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
 - [A run of refused variants stops a scan](run-of-refusals-stops-scan.md)
@@ -419,6 +421,7 @@ They also list some that have no page.
 - [After a lost history, a sound conditioned scan is held](lost-history-holds-conditioned-scan.md)
 - [With three sites, a lost key can hold every later scan](lost-key-holds-every-scan.md)
 - [Lost lines go unnoticed after a new import](lost-lines-after-import.md)
+- [One scan's lost rows blocked every look-up](lost-rows-block-look-ups.md)
 - [Under `standard`, a lost set of people counts as far from every other](lost-set-counts-as-far.md)
 - [A store that an idle site has lost fails every freeze](lost-store-blocks-freeze.md)
 - [A file or panel with the major allele first loses some sound indels](major-first-loses-indels.md)
@@ -547,6 +550,7 @@ They also list some that have no page.
 - [A scan that was reduced to under half of the sites never ended](reduced-scan-never-ends.md)
 - [A reduced scan's metadata gave a sample that no row has](reduced-scan-states-full-size.md)
 - [A reduced scan did not say that it was reduced, or why it refused rows](reduction-not-shown.md)
+- [No report could be replaced during a long refill](refill-refuses-overwrites.md)
 - [A replicated ledger that is made afresh never gets a replica](refounded-ledger-keeps-term.md)
 - [After a refresh and a rebuild, no set was compared with the people who had been scanned](refresh-forgets-scanned-people.md)
 - [The approval of a refused covariate released it as the trait](refused-covariate-released-as-trait.md)
@@ -578,6 +582,7 @@ They also list some that have no page.
 - [Repeated rounds hid a hung site after another site's restart](repeated-rounds-hide-hang.md)
 - [A charter's only coordinator denied its replacement's scans](replaced-coordinator-denies-scans.md)
 - [A replaced coordinator that wakes ends its successor's scans](replaced-coordinator-ends-scans.md)
+- [A replaced coordinator showed a finished scan as waiting](replaced-coordinator-shows-old-state.md)
 - [A revocation through a link, or as root, had no effect](replaced-file-loses-link-and-owner.md)
 - [A key that had been replaced still approved scans](replaced-key-approves.md)
 - [Keeping links and owners locked nodes out, and gave records away](replacing-files-locked-nodes-out.md)
