@@ -82,6 +82,11 @@ trait VariantSource: Send + Sync {
     /// Makes a reader for one thread.
     fn reader(&self) -> Box<dyn DosageReader + '_>;
 
+    /// Returns whether it is a PGEN that has dosages besides its calls.
+    fn has_dosage_track(&self) -> bool {
+        false
+    }
+
     /// Prepares the file for random access, if that would otherwise be slow. It may write a
     /// temporary copy in the given folder.
     fn prepare_to_seek(&mut self, _scratch: &Path) -> Result<(), InputError> {
@@ -122,6 +127,8 @@ pub struct GenotypeFile {
     pub(crate) format: GenotypeFormat,
     pub(crate) origin: ImputationOrigin,
     steps: RecordedSteps,
+    /// Whether it is a PGEN, VCF or BCF that has more than calls.
+    has_dosages: bool,
     /// Whether the format shows that the file is whole. An uncompressed VCF or BCF does not.
     pub(crate) has_end_mark: bool,
     /// Whether its variants are in a `.bim`, which has the allele that is listed as REF last.
@@ -220,6 +227,10 @@ impl GenotypeFile {
             format,
             origin,
             steps,
+            has_dosages: match format {
+                GenotypeFormat::Vcf | GenotypeFormat::Bcf => steps.declares_dosages,
+                _ => source.has_dosage_track(),
+            },
             has_end_mark,
             has_bim,
             sexes,
@@ -272,6 +283,25 @@ impl GenotypeFile {
                 Locator { states_ref: at.states_ref && !self.steps.has_forced_ref, ..at },
             );
         })
+    }
+
+    /// Returns whether PLINK wrote the file, and nothing in it comes from an imputation or a variant
+    /// caller. Its REF then shows no strand, since `--ref-from-fa` and `--ref-allele` leave no trace.
+    pub(crate) fn may_be_array_from_plink(&self) -> bool {
+        (self.format == GenotypeFormat::Pgen || self.steps.is_from_plink)
+            && !(self.has_dosages || self.steps.has_original_info)
+    }
+
+    /// Returns whether the header records a step that can leave a record's dosages stale, in a way that
+    /// its `cells` would not show. A PGEN's calls are made from its dosages, and so show nothing.
+    pub(crate) fn hides_stale_dosages(&self, cells: &[Cell]) -> bool {
+        let may_be_stale = self.steps.may_have_copied_dosages()
+            || self.steps.has_forced_ref && cells.iter().all(|cell| cell.call.is_none());
+        may_be_stale
+            && match self.format {
+                GenotypeFormat::Pgen => self.has_dosages,
+                _ => cells.iter().any(|cell| cell.field != DosageField::Other),
+            }
     }
 
     /// Converts between the place of an allele as the file writes it, and as [`Self::list`] gives it.

@@ -1,34 +1,102 @@
 //! Finds the commands in a file's header after which its records no longer mean what they state.
 
-/// The steps of bcftools that the header of a VCF, a BCF or a `.pvar` records.
+/// The INFO fields that PLINK and bcftools compute from any genotypes, and that so show no origin.
+const DERIVED_INFO: [&str; 12] = [
+    "PR",
+    "AC",
+    "AN",
+    "AF",
+    "MAF",
+    "NS",
+    "AC_Het",
+    "AC_Hom",
+    "AC_Hemi",
+    "HWE",
+    "ExcHet",
+    "F_MISSING",
+];
+/// The starts of the lines which show that a record has the dosages of only one ALT allele. A `.pvar`
+/// keeps no FORMAT lines, but it keeps minimac's ER2.
+const SINGLE_DOSAGE_LINES: [&str; 4] = [
+    "##FORMAT=<ID=DS,Number=1,",
+    "##FORMAT=<ID=HDS,Number=2,",
+    "##FORMAT=<ID=GP,Number=3,",
+    "##INFO=<ID=ER2,",
+];
+
+/// What the header of a VCF, a BCF or a `.pvar` records about how the file was made.
 #[derive(Clone, Copy, Default)]
 pub(super) struct RecordedSteps {
-    /// Whether a command forced REF to fit the genome.
+    /// Whether a command forced REF to fit the genome, as `bcftools +fixref` and `norm --check-ref s` do.
+    ///
+    /// Those make an A/T or C/G SNP on the other strand look like a sound one, and leave a reversed
+    /// indel as it is. They exchange alleles and calls, but no dosages.
     pub has_forced_ref: bool,
     /// Whether files of different people were merged.
     pub is_merged: bool,
+    /// Whether PLINK exported the file.
+    pub is_from_plink: bool,
+    /// Whether it has an INFO field of another tool than PLINK and bcftools, such as a variant caller.
+    pub has_original_info: bool,
+    /// Whether it declares DS, HDS or GP.
+    pub declares_dosages: bool,
+    has_single_dosage: bool,
+    /// Whether a command may have joined the records of several ALT alleles.
+    is_joined: bool,
+    /// Whether a later one may have left such a record with one ALT allele again.
+    is_split_again: bool,
 }
 
 impl RecordedSteps {
     pub(super) fn take_line(&mut self, line: &[u8]) {
-        self.is_merged |= line.starts_with(b"##bcftools_mergeCommand");
-        self.has_forced_ref |=
-            line.starts_with(b"##bcftools_") && forces_ref(&String::from_utf8_lossy(line));
+        let line = String::from_utf8_lossy(line);
+        let id_after = |start| line.strip_prefix(start)?.split(',').next();
+        self.is_from_plink |= line.starts_with("##source=PLINK");
+        self.has_original_info |=
+            id_after("##INFO=<ID=").is_some_and(|id| !DERIVED_INFO.contains(&id));
+        self.declares_dosages |= matches!(id_after("##FORMAT=<ID="), Some("DS" | "HDS" | "GP"));
+        self.has_single_dosage |= SINGLE_DOSAGE_LINES.iter().any(|start| line.starts_with(start));
+        if let Some(command) = line.strip_prefix("##bcftools_") {
+            self.take_command(&Vec::from_iter(command.split([' ', '=', ';'])));
+        }
+    }
+
+    fn take_command(&mut self, words: &[&str]) {
+        let value = |short, long| option_value(words, short, long);
+        let mut splits = false;
+        match words[0] {
+            "pluginCommand" => self.has_forced_ref |= words.contains(&"fixref"),
+            "mergeCommand" => {
+                self.is_merged = true;
+                self.is_joined |= value('m', "--merge") != Some("none");
+            }
+            "normCommand" => {
+                let mode = value('m', "--multiallelics").unwrap_or_default();
+                self.has_forced_ref |= value('c', "--check-ref").is_some_and(|it| it.contains('s'));
+                self.is_joined |= mode.starts_with('+');
+                splits = mode.starts_with('-') || value('a', "--atomize").is_some();
+            }
+            "viewCommand" => splits = value('a', "--trim-alt-alleles").is_some(),
+            _ => {}
+        }
+        self.is_split_again |= self.is_joined && splits;
+    }
+
+    /// Returns whether a record may have the dosages of another ALT allele. No call rules that out,
+    /// since a carrier's dosage below 1 is also what a sound `0/0` can have.
+    pub(super) fn may_have_copied_dosages(&self) -> bool {
+        self.has_single_dosage && self.is_split_again
     }
 }
 
-/// Returns whether a header line records `bcftools +fixref` or `bcftools norm --check-ref s`.
-///
-/// Those make an A/T or C/G SNP on the other strand look like a sound one, and leave a reversed indel
-/// as it is. So the file's REF no longer shows either.
-fn forces_ref(line: &str) -> bool {
-    let mut words = line.split([' ', '=', ';']);
-    match words.next() {
-        Some("##bcftools_pluginCommand") => words.any(|word| word == "fixref"),
-        Some("##bcftools_normCommand") => words.clone().zip(words.skip(1)).any(|pair| match pair {
-            ("-c" | "--check-ref", modes) => modes.contains('s'),
-            (word, _) => word.strip_prefix("-c").is_some_and(|modes| modes.contains('s')),
-        }),
-        _ => false,
-    }
+/// Returns what follows an option of bcftools. A `short` one may come after flags, as in `-Nm-`.
+fn option_value<'a>(words: &[&'a str], short: char, long: &str) -> Option<&'a str> {
+    words.iter().enumerate().find_map(|(at, &word)| {
+        let is_flag = |letter| "0DINUux".contains(letter);
+        let attached = match word == long {
+            true => "",
+            false => word.strip_prefix('-')?.trim_start_matches(is_flag).strip_prefix(short)?,
+        };
+        Some(if attached.is_empty() { words.get(at + 1).unwrap_or(&"") } else { attached })
+    })
 }

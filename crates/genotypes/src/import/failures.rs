@@ -38,6 +38,7 @@ pub(super) enum RecordFault {
     FarFromCalls,
     UncalledZero,
     CopiedDosages,
+    Uncheckable,
     OtherField,
     HaploidGpOnAutosome,
     DiscordantDuplicates,
@@ -46,7 +47,9 @@ pub(super) enum RecordFault {
 impl RecordFault {
     pub(super) fn test(self) -> ImportTest {
         match self {
-            Self::FarFromCalls | Self::UncalledZero | Self::CopiedDosages => ImportTest::Calls,
+            Self::FarFromCalls | Self::UncalledZero | Self::CopiedDosages | Self::Uncheckable => {
+                ImportTest::Calls
+            }
             Self::OtherField => ImportTest::Fields,
             Self::HaploidGpOnAutosome => ImportTest::HaploidGp,
             Self::DiscordantDuplicates => ImportTest::Duplicates,
@@ -69,6 +72,12 @@ impl RecordFault {
                 "another record at the position has the same dosages for another ALT, as after \
                  `bcftools norm -m-` on one DS for several alleles. Import the records as they were \
                  before they were joined, and merge batches only with `bcftools merge -m none`"
+            }
+            Self::Uncheckable => {
+                "nothing shows whether the dosages are those of ALT. The header records that \
+                 bcftools exchanged alleles (`+fixref`, `norm -c s`), or joined records (`merge`, \
+                 `norm -m+`) and then split or trimmed them (`norm -m-`, `norm -a`, `view -a`). It \
+                 leaves the dosages as they were. Import the files as they were before that step"
             }
             Self::OtherField => {
                 "some people lack the record's dosage field and have another of DS, HDS and GP, as \

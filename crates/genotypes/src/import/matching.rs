@@ -12,7 +12,7 @@ use crate::formats::Locator;
 use crate::overlap::alleles_clash;
 use crate::{
     AlleleMatcher, ChromosomeKey, Declarations, FileRecord, GenotypeFile, GenotypeFormat, Import,
-    InputError, ListIndex, Omission, RefEvidence, Variant, VariantList, chromosome_key,
+    InputError, ListIndex, Omission, RefEvidence, Strand, Variant, VariantList, chromosome_key,
 };
 
 /// A record of a site's files that has one variant of the list.
@@ -153,7 +153,10 @@ fn list_file<'a>(
     index: &'a ListIndex,
 ) -> Result<(FileMatches, AlleleMatcher<'a, RecordTag>), InputError> {
     let reference = declared.reference.map(|place| file.as_listed(place));
-    let mut matcher = AlleleMatcher::new(index, &Declarations { reference, ..declared.clone() });
+    let hides_strand = reference.is_none() && file.may_be_array_from_plink();
+    let strand = declared.strand.or(hides_strand.then_some(Strand::Unknown));
+    let mut matcher =
+        AlleleMatcher::new(index, &Declarations { reference, strand, ..declared.clone() });
     let (mut matches, mut run) = (FileMatches::default(), Vec::new());
     let mut current = (None::<String>, ChromosomeKey::X, 0..0);
     let is_vcf = matches!(file.format, GenotypeFormat::Vcf | GenotypeFormat::Bcf);

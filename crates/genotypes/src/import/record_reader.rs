@@ -127,6 +127,9 @@ impl<'a> RecordReader<'a> {
         if let Dosages::Float(values) = raw {
             faults.extend(calls::faults_of(values, cells, at.alternates));
         }
+        faults.extend(
+            site.files[file].hides_stale_dosages(cells).then_some(RecordFault::Uncheckable),
+        );
         let runs = &site.matches[file].runs;
         let begun = &runs[..runs.partition_point(|run| run[0].at.number <= at.number)];
         let mut outcome = Ok(());

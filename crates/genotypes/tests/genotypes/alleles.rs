@@ -216,6 +216,33 @@ fn a_ref_that_bcftools_forced_shows_no_strand() {
 }
 
 #[test]
+fn a_ref_that_plink_may_have_forced_shows_no_strand() {
+    let (folder, list) = (Folder::new(), list_of(&["1 1 v A G", "1 2 v A T"]));
+    folder.write("genome.fa", ">1\nAAAA\n");
+    let verdict = |name, declared| folder.verdict(&[name], declared, &list, &rows(&["0", "0"]));
+    for (alleles, declared, expected) in
+        [("T A", "", "set aside: undeclared strand"), ("A T", "strand = 'forward'", "right")]
+    {
+        folder
+            .write("in.vcf", small_vcf("a", &["1 1 A G GT 0/0", &format!("1 2 {alleles} GT 0/0")]));
+        folder.plink2("--vcf in.vcf --make-bed --out array");
+        folder.plink2("--bfile array --fa genome.fa --ref-from-fa --make-pgen --out forced");
+        folder.plink2("--pfile forced --export vcf --out forced");
+        folder.run("bcftools +fill-tags forced.vcf -Ob -o forced.bcf");
+        for name in ["forced.pgen", "forced.vcf", "forced.bcf"] {
+            assert_eq!(verdict(name, declared), expected, "{name}");
+        }
+    }
+    let of_caller = "##INFO=<ID=MQ,Number=1,Type=Float,Description=\"\">\n#CHROM";
+    let records = ["1 1 A G GT:DS 0/0:0", "1 2 A T GT:DS 0/0:0", "1 3 A G GT:DS 0/0:0.25"];
+    folder.write("imputed.vcf", small_vcf("a", &records));
+    folder.write("called.vcf", small_vcf("a", &records).replace("#CHROM", of_caller));
+    folder.plink2("--vcf imputed.vcf dosage=DS --make-pgen --out imputed");
+    folder.plink2("--vcf called.vcf --make-pgen --out called");
+    assert_eq!(["imputed.pgen", "called.pgen"].map(|name| verdict(name, "")), ["right"; 2]);
+}
+
+#[test]
 fn one_of_two_mirrored_indels_needs_a_declaration_or_a_telling_frequency() {
     let folder = Folder::new();
     let people = Vec::from_iter((0..20).map(|it| format!("p{it}"))).join(" ");

@@ -156,3 +156,55 @@ fn copied_dosages_without_calls_are_not_used() {
         check(&folder, "in.vcf", &folder.list("in.vcf"), &rows(&["1 0.25"; 2]), expected);
     }
 }
+
+#[test]
+fn exchanged_alleles_stop_the_import_where_no_calls_could_show_them() {
+    let (folder, list) = (Folder::new(), list_of(&["1 1 v A C"]));
+    folder.write("genome.fa", ">1\nAAAA\n");
+    for (record, is_sound) in
+        [("1 1 C A GT:DS 0/0:0.25 1/1:2", false), ("1 1 A C GT:DS 1/1:1.75 0/0:0", true)]
+    {
+        for step in ["norm -f genome.fa -cs in.vcf", "+fixref in.vcf -- -f genome.fa -m flip"] {
+            folder.write("in.vcf", imputed("a b", &[record]));
+            folder.run(&format!("bcftools {step} >calls.vcf"));
+            folder.run("bcftools annotate -x FORMAT/GT -o bare.vcf calls.vcf");
+            folder.plink2("--vcf calls.vcf dosage=DS --make-pgen --out dosages");
+            folder.plink2("--vcf calls.vcf --make-pgen --out calls");
+            let verdict =
+                |name, declared| folder.verdict(&[name], declared, &list, &rows(&["1.75 0"]));
+            assert_eq!(folder.verdict(&["calls.pgen"], "", &list, &rows(&["2 0"])), "right");
+            assert_eq!(verdict("calls.vcf", "") == "right", is_sound);
+            for name in ["bare.vcf", "dosages.pgen"] {
+                assert_eq!(verdict(name, ""), "stopped: calls", "{name} after {step}");
+                assert_eq!(verdict(name, "accept = ['calls']").starts_with("right"), is_sound);
+            }
+        }
+    }
+}
+
+#[test]
+fn one_dosage_for_joined_alleles_stops_the_import_although_only_one_allele_is_left() {
+    let (folder, list) = (Folder::new(), list_of(&["1 1 v A C"]));
+    let of_minimac = "##INFO=<ID=ER2,Number=1,Type=Float,Description=\"\">\n#CHROM";
+    for (name, people, record) in [
+        ("c", "a b", "1 1 A C GT:DS 0/1:0.75 0/0:0"),
+        ("g", "c d", "1 1 A G GT:DS 0/0:0.25 0/0:0"),
+        ("also-c", "c d", "1 1 A C GT:DS 0/0:0.25 0/0:0"),
+    ] {
+        folder.write("in.vcf", imputed(people, &[record]).replace("#CHROM", of_minimac));
+        folder.run(&format!("bcftools view -Ob -o {name}.bcf in.vcf && bcftools index {name}.bcf"));
+    }
+    for (steps, expected) in [
+        ("merge c.bcf g.bcf | bcftools norm -m- | grep -vw G", "stopped: calls"),
+        ("merge c.bcf g.bcf | bcftools norm --multiallelics -any | grep -vw G", "stopped: calls"),
+        ("merge c.bcf g.bcf | bcftools view -a", "stopped: calls"),
+        ("merge c.bcf also-c.bcf", "right"),
+        ("merge -m none c.bcf also-c.bcf | bcftools norm -m- | bcftools view -a", "right"),
+    ] {
+        let truth = rows(&["0.75 0 0.25 0"]);
+        folder.run(&format!("bcftools {steps} >out.vcf"));
+        check(&folder, "out.vcf", &list, &truth, expected);
+        folder.plink2("--vcf out.vcf dosage=DS --make-pgen --out out");
+        assert_eq!(folder.verdict(&["out.pgen"], "", &list, &truth), expected, "{steps}");
+    }
+}

@@ -129,6 +129,11 @@ impl VariantSource for Pgen {
         Ok(())
     }
 
+    fn has_dosage_track(&self) -> bool {
+        let track = |index| self.header.record_type(index).dosage_track();
+        (0..self.header.variants).any(|index| track(index) != header::DosageTrack::Absent)
+    }
+
     fn reader(&self) -> Box<dyn DosageReader + '_> {
         Box::new(PgenReader {
             file: self,
