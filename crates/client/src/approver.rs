@@ -161,8 +161,8 @@ impl Analyst {
         self.rebuild_history_without(Vec::new()).await
     }
 
-    /// Does what [`Self::rebuild_history`] does, and gives up those of the scans of release 0.1.0
-    /// with these ids that cannot be carried over.
+    /// Does what [`Self::rebuild_history`] does, and gives up those of the scans with these ids whose
+    /// people a site has lost, or that cannot be carried over from release 0.1.0.
     ///
     /// # Errors
     ///

@@ -23,8 +23,8 @@ pub(crate) enum HistoryCommand {
     /// As an approver, accept the corrections and withdrawals of the sites that consent, and check
     /// the held scans again
     Rebuild {
-        /// Leave these scans of release 0.1.0 out of the history for good, if they cannot be carried
-        /// over. No later scan is compared with them
+        /// Give these scans up, if a site has lost their people or they cannot be carried over from
+        /// release 0.1.0. No later scan is compared with what was lost
         #[arg(long, value_name = "ID,ID", value_delimiter = ',')]
         without: Vec<String>,
     },

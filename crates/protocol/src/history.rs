@@ -90,8 +90,8 @@ pub struct RebuildRequest {
     /// When the request lapses, in seconds since 1970. A coordinator could otherwise keep it until
     /// just after a withdrawal.
     pub expires: u64,
-    /// The ids of the scans of release 0.1.0 that may be left out of the history for good, if they
-    /// cannot be carried over.
+    /// The ids of the scans that may be left out of the history for good, if a site has lost their people
+    /// or they cannot be carried over from release 0.1.0.
     pub without: Vec<String>,
 }
 

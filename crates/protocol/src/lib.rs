@@ -73,7 +73,7 @@ pub use health::HealthReport;
 pub use heterogeneity::{Heterogeneity, OfferedLeads};
 pub use job_tree::MerklePath;
 pub use labels::ScanLabels;
-pub use outline::{Cohort, FreezeOutline, PlanOutline};
+pub use outline::{Cohort, FirstReleaseColumns, FreezeOutline, PlanOutline};
 pub use pins::{Disagreement, InputPin, PlanPins, PlanePins, ScanPins, SourceInputs};
 pub use polygenic::{PooledScore, SourceScan};
 pub use quality::QualityVerdicts;

@@ -3,8 +3,10 @@
 //! These outlines can be read from the records of every release, while the whole of a record can
 //! be read only by the release that runs its scans.
 
+use std::collections::BTreeMap;
+
 use cofit_core::format::{FormatError, Stored};
-use cofit_core::{Digest, Family, SiteSet};
+use cofit_core::{Digest, Family, SiteName, SiteSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -43,6 +45,17 @@ pub struct PlanOutline {
     pub notices: Vec<String>,
     /// What the sites' settings allowed.
     pub consents: StandingConsents,
+    /// What the sites analysed. It is empty unless release 0.1.0 made the plan.
+    pub first_release_columns: FirstReleaseColumns,
+}
+
+/// What a plan of release 0.1.0 says about each site's columns.
+#[derive(Default)]
+pub struct FirstReleaseColumns {
+    /// Each site's keyed digest of them.
+    pub digests: BTreeMap<SiteName, Digest>,
+    /// The values that stood for the missing dosages of each conditioning variant.
+    pub conditioning_means: Vec<f64>,
 }
 
 /// The people whom a scan analyses on one site set.
@@ -71,7 +84,7 @@ impl Cohort {
 impl Admitted {
     /// Returns the digests that pin the columns of `site`, with any polygenic offsets and without them.
     /// `sites` are the plan's.
-    pub fn columns_at(&self, sites: &SiteSet, site: &cofit_core::SiteName) -> Vec<Digest> {
+    pub fn columns_at(&self, sites: &SiteSet, site: &SiteName) -> Vec<Digest> {
         let of_source = self.details.0.source_scan.iter().map(|source| &source.columns);
         let all = [&self.columns].into_iter().chain(of_source);
         all.filter_map(|pins| pins.get(sites.index_of(site)?).copied()).collect()
@@ -111,7 +124,15 @@ impl Plan {
             }
             _ => Default::default(),
         };
-        PlanOutline { scan: self.scan, sites: self.sites.clone(), cohort, pins, notices, consents }
+        PlanOutline {
+            scan: self.scan,
+            sites: self.sites.clone(),
+            cohort,
+            pins,
+            notices,
+            consents,
+            first_release_columns: FirstReleaseColumns::default(),
+        }
     }
 }
 

@@ -9,8 +9,8 @@ use std::task::{Context, Poll, Waker};
 use cofit_core::sum::{LocalSum, local_sums};
 use cofit_core::{Analysis, Digest, DisclosureThresholds, Policy, Row, SecureSum};
 use cofit_disclosure::checks::{
-    Column, ColumnSource, History, Role, ScanDefinition, Submission, admit, checked_columns,
-    rebuild,
+    Column, ColumnSource, History, RebuildScans, Role, ScanDefinition, Submission, admit,
+    checked_columns, rebuild,
 };
 use cofit_disclosure::{Consortium, VariantCounts, VariantEligibility, take_census};
 use cofit_kernels::PreparedDesign;
@@ -210,9 +210,8 @@ async fn admit_twice(
         recipe: vec![columns],
         sites: consortium.sites.clone(),
     });
-    rebuild(consortium, history, source, Digest::default(), || true, &scans[..1], sum)
-        .await
-        .ok()?;
+    let earlier = RebuildScans { carry_over: &scans[..1], ..RebuildScans::default() };
+    rebuild(consortium, history, source, Digest::default(), || true, earlier, sum).await.ok()?;
     let submissions = scans.map(|scan| Submission {
         study: None,
         scan,

@@ -27,10 +27,13 @@ pub(crate) struct Edits {
 ///
 /// If the files no longer yield a scan, its people are kept. Its other columns are kept only while the
 /// files have their values, since what a site has erased must not stay in its history.
+///
+/// People whom the disk has lost too keep their digest, and so stay lost, unless their scan is `given_up`.
 pub(crate) fn find_edits(
     view: &View,
     evaluator: &Evaluator,
     recomputed: Vec<Option<ColumnDigest>>,
+    given_up: &[String],
 ) -> Edits {
     let (mut unedited, Edits { mut now, mut scanned, mut edits }) = (Vec::new(), Edits::default());
     let mut found = BTreeMap::new();
@@ -50,7 +53,15 @@ pub(crate) fn find_edits(
                 && view.people_of(index).and_then(|at| edits.get(at)) != Some(&Edit::Any)
                 && may_differ_in_few(known, evaluator, digest, kept)
         };
+        let may_stay_lost =
+            spec.is_analysed_people() && known.scan().is_some_and(|it| !given_up.contains(&it.id));
+        let lost =
+            known.current.filter(|&it| may_stay_lost && kept.is_none() && it != ColumnDigest::ZERO);
         let (digest, edit) = match digest {
+            None if lost.is_some() => (lost, Edit::None),
+            Some(ColumnDigest::ZERO) if lost.is_some_and(|it| it != known.stand_in()) => {
+                (lost, Edit::Emptied)
+            }
             _ if known.last_edit == Some(Edit::Reranked) => (digest, Edit::Reranked),
             _ if kept.is_some() && known.last_edit == Some(Edit::Pinned) => (kept, Edit::Pinned),
             _ if digest == kept => (kept, Edit::None),
@@ -73,7 +84,8 @@ pub(crate) fn find_edits(
         // A site that has joined agrees by its rebuild to count as a part of the earlier scans.
         let people =
             known.scanned.filter(|&it| spec.is_analysed_people() && it != ColumnDigest::ZERO);
-        scanned.push(without_withdrawn(people).or(digest));
+        let lost = || people.filter(|&it| may_stay_lost && it != known.stand_in());
+        scanned.push(without_withdrawn(people).or_else(lost).or(digest));
         edits.push(edit);
     }
     for &Consent { approved, other } in &view.consents {

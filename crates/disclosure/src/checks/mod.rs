@@ -43,7 +43,7 @@ pub use freeze::{FreezeVerdict, GenotypeDigests, accept_freeze};
 pub use history::{History, HistoryError, HistoryRecord, agree, fingerprint};
 pub use job::Submission;
 pub use lost_values::{recipes_with_lost_values, restore_values};
-pub use rebuild::{Rebuilt, rebuild};
+pub use rebuild::{RebuildScans, Rebuilt, rebuild};
 pub use tested_variants::TestedVariants;
 pub use verdict::{
     Cause, CheckResult, CheckVerdict, Closeness, Concentration, CoveredColumn, Earlier,

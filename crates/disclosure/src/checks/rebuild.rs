@@ -33,6 +33,18 @@ pub struct Rebuilt {
     pub changed_here: Vec<String>,
 }
 
+/// What a rebuild is told about single scans.
+#[derive(Clone, Copy, Default)]
+pub struct RebuildScans<'a> {
+    /// Those that ran before there was a history. They are entered unchecked, as today's files give them.
+    pub carry_over: &'a [ScanDefinition],
+    /// The ids of those of them for which this site's files give other columns than were scanned. Their
+    /// values count as lost here, until a later rebuild accepts the change.
+    pub changed_here: &'a [String],
+    /// The ids of the scans with whose lost people no later scan need be compared, by the approver's word.
+    pub given_up: &'a [String],
+}
+
 /// Recomputes every column of the history from the sites' present files.
 ///
 /// A site that `consents` keeps both the original and the recomputed digests, and from then
@@ -41,8 +53,7 @@ pub struct Rebuilt {
 /// stored values. `consents` is asked once the files have been read, so
 /// that it can tell whether they are still those to which the operator consented.
 ///
-/// Each `request` is applied once, so a replay returns the first result. `carry_over` lists scans
-/// that ran before there was a history. They are entered unchecked, as today's files give them.
+/// Each `request` is applied once, so a replay returns the first result.
 ///
 /// # Errors
 ///
@@ -53,7 +64,7 @@ pub async fn rebuild(
     source: &impl ColumnSource,
     request: Digest,
     consents: impl FnOnce() -> bool,
-    carry_over: &[ScanDefinition],
+    scans: RebuildScans<'_>,
     sum: &mut impl SecureSum,
 ) -> Result<Rebuilt, HistoryError> {
     agree(history, sum).await?;
@@ -63,21 +74,27 @@ pub async fn rebuild(
     let view = View::of(history);
     let evaluator = Evaluator::new(consortium, history, &view, source)?;
     let entries: Vec<&Known> = view.entries.iter().collect();
+    // Who was scanned must be known before the withdrawn are taken out.
+    evaluator.recompute_lost(view.entries.iter().filter(|it| it.entry.spec.is_analysed_people()));
     let Edits { now: recomputed, scanned, edits } =
-        find_edits(&view, &evaluator, evaluator.recompute(&entries, true));
+        find_edits(&view, &evaluator, evaluator.recompute(&entries, true), scans.given_up);
     evaluator.values.as_ref().map(Values::check_writes).transpose()?;
     let changed =
         entries.iter().zip(recomputed.iter().zip(&edits)).filter(|&(known, (&digest, &edit))| {
             known.current != digest
                 || (known.last_edit == Some(Edit::Emptied)) != (edit == Edit::Emptied)
         });
-    let changed_here: BTreeSet<String> =
+    let mut changed_here: BTreeSet<String> =
         changed.map(|(known, _)| known.entry.spec.name.clone()).collect();
+    let given_up = entries.iter().zip(&scanned).filter(|(known, now)| known.scanned != **now);
+    changed_here.extend(given_up.map(|(known, _)| known.entry.spec.name.clone()));
+    changed_here.extend(scans.changed_here.iter().map(|id| format!("those of scan {id}")));
     let has_changed =
         !changed_here.is_empty() || view.needs_rebuild || evaluator.has_pending_withdrawals();
 
     let stays_approved = outlasts_withdrawals(&view, &evaluator);
-    let consent = has_changed && consents();
+    // No consent covers a change since release 0.1.0, which only this rebuild brings to light.
+    let consent = has_changed && scans.changed_here.is_empty() && consents();
     let answers = gather(has_changed.then_some(consent), sum).await?;
     let sites_with = |wanted| {
         let sites = consortium.sites.iter().zip(&answers);
@@ -87,7 +104,8 @@ pub async fn rebuild(
     let entered: BTreeSet<_> =
         history.bodies().flat_map(|b| &b.scans).map(|s| (&s.id, &s.sites)).collect();
     let absent = consortium.absent_sites();
-    let (present, postponed): (Vec<_>, Vec<_>) = carry_over
+    let (present, postponed): (Vec<_>, Vec<_>) = scans
+        .carry_over
         .iter()
         .filter(|scan| !entered.contains(&(&scan.id, &scan.sites)))
         .partition(|scan| scan.sites.is_disjoint(&absent));
@@ -96,6 +114,11 @@ pub async fn rebuild(
     let mut body = Body::new(consortium, history.next_number(), event);
     let mut part =
         enter_scans(consortium, &evaluator, &present, view.blur_secret, &mut body, sum).await?;
+    for (entry, digests) in body.entries.iter().zip(&mut part.digests) {
+        digests.take_if(|_| {
+            entry.scan.is_some_and(|at| scans.changed_here.contains(&body.scans[at].id))
+        });
+    }
     part.has_reread_sets = consent || !has_changed;
     if consent {
         part.stays_approved = stays_approved;

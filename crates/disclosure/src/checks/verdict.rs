@@ -368,7 +368,8 @@ impl fmt::Display for Hold {
                     f,
                     "{}{} cannot be compared with {lost}, whose people a site has lost, so the results \
                  could expose a few people. An approver can replace what was lost with `cofit \
-                 history rebuild`. Otherwise {APPROVE}",
+                 history rebuild`, if that site's files have the earlier scan's columns, or give that \
+                 scan up by adding `--without ID`. Otherwise {APPROVE}",
                     Check::Distance.heading(),
                     describe_all(column, *role, others),
                 )

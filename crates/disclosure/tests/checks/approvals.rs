@@ -145,7 +145,7 @@ fn a_replayed_rebuild_accepts_no_later_change() {
                 &site.files,
                 Digest::default(),
                 || true,
-                &[],
+                Default::default(),
                 sum,
             )
             .await

@@ -244,12 +244,16 @@ impl Network {
 
     /// Runs a rebuild that carries over the given scans.
     pub(crate) fn rebuild(&mut self, carry_over: &[ScanDefinition]) -> Rebuilt {
+        self.rebuild_with(RebuildScans { carry_over, ..RebuildScans::default() })
+    }
+
+    pub(crate) fn rebuild_with(&mut self, scans: RebuildScans) -> Rebuilt {
         self.requests += 1;
         let request = Digest::of("request", &self.requests);
         let rebuilt = self.run(async |consortium, site, sum| {
             let Site { history, files, consents, .. } = site;
             let rebuilt =
-                rebuild(consortium, history, files, request, || *consents, carry_over, sum).await?;
+                rebuild(consortium, history, files, request, || *consents, scans, sum).await?;
             Ok(Rebuilt { changed_here: Vec::new(), ..rebuilt })
         });
         let rebuilt = rebuilt.unwrap();

@@ -1,7 +1,7 @@
 //! A site remembers whom a scan analysed after its files have changed, and holds what it cannot compare.
 
 use cofit_core::Policy::{self, Standard, Strict};
-use cofit_disclosure::checks::CheckVerdict;
+use cofit_disclosure::checks::{CheckVerdict, RebuildScans};
 
 use crate::cohort::Model;
 use crate::damage::files_under;
@@ -70,7 +70,7 @@ fn the_sets_that_an_earlier_release_stored_are_kept() {
 }
 
 #[test]
-fn a_lost_set_holds_a_new_one_until_a_rebuild_unless_three_sites_can_vouch_for_it() {
+fn a_lost_set_holds_a_new_one_until_it_is_given_up_unless_three_sites_can_vouch_for_it() {
     for (losing, verdict) in [(3, "admitted"), (4, HELD)] {
         let mut network = without_the_covariate_of_women(Standard);
         network.sites[..losing].iter_mut().for_each(|site| site.lose_disk());
@@ -78,8 +78,72 @@ fn a_lost_set_holds_a_new_one_until_a_rebuild_unless_three_sites_can_vouch_for_i
         assert_eq!(network.check(&Model::of("y")), "admitted");
         assert_eq!(network.check(&Model::of("height")), verdict);
         network.rebuild(&[]);
+        assert!(network.rebuild(&[]).accepted.is_empty());
+        assert!(reason_for_men(&mut network).contains("cannot be compared with scan scan2"));
+        assert_eq!(network.check(&Model::of("height")), verdict);
+        network.rebuild_with(RebuildScans { given_up: &["scan2".into()], ..Default::default() });
         assert_eq!(network.check(&Model::of("height")), "admitted");
     }
+}
+
+#[test]
+fn a_set_that_the_disk_and_the_files_have_lost_holds_scans_until_the_files_are_back() {
+    for (policy, is_blank) in [(Standard, false), (Standard, true), (Strict, false)] {
+        let mut network = without_the_covariate_of_women(policy);
+        if is_blank {
+            network.add("bmi", |_, _, _| f64::NAN);
+        }
+        network.sites.iter_mut().for_each(|site| site.lose_disk());
+        network.rebuild(&[]);
+        assert!(network.check(&Model::of("y").of_sex(0)).starts_with(HELD));
+        network.add("bmi", |r, _, _| r.normal());
+        network.rebuild(&[]);
+        assert_eq!(network.check(&Model::of("height")), "admitted");
+        assert_eq!(network.check(&Model::of("y").of_sex(0)), HELD);
+    }
+}
+
+#[test]
+fn a_rebuild_does_not_take_an_edited_set_for_the_lost_one_that_was_scanned() {
+    let mut network = without_the_covariate_of_women(Standard);
+    network.add("bmi", |r, site, at| if site == 0 && at >= 500 { f64::NAN } else { r.normal() });
+    network.sites[0].lose_disk();
+    network.rebuild(&[]);
+    assert!(network.rebuild(&[]).accepted.is_empty());
+    assert_eq!(network.check(&Model::of("height")), "admitted");
+    assert_eq!(network.check(&Model::of("y").of_sex(0)), HELD);
+    network.rebuild_with(RebuildScans { given_up: &["scan2".into()], ..Default::default() });
+    assert_eq!(network.check(&Model::of("y").of_sex(0)), "admitted");
+}
+
+#[test]
+fn a_withdrawal_and_lost_disks_lose_no_set() {
+    let mut network = six_sites(Standard);
+    assert_eq!(network.check(&Model::of("y").of_sex(1)), "admitted");
+    for site in &mut network.sites {
+        site.files.withdrawn[..8].fill(true);
+        site.lose_disk();
+    }
+    network.rebuild(&[]);
+    assert_eq!(network.check(&Model::of("height")), "admitted");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the near copy was admitted")]
+fn a_near_copy_of_a_trait_that_all_sites_have_erased_is_held() {
+    let mut network = six_sites(Standard);
+    assert_eq!(network.check(&Model::of("y")), "admitted");
+    (0..3).for_each(|site| network.flip(site, "y", 0));
+    for site in &mut network.sites {
+        let values = site.files.columns.remove("y").unwrap();
+        site.files.columns.insert("z".into(), values);
+    }
+    assert_ne!(network.check(&Model::of("z")), "admitted");
+    network.rebuild(&[]);
+    assert_ne!(network.check(&Model::of("z")), "admitted");
+    (3..6).for_each(|site| network.flip(site, "z", 0));
+    assert_ne!(network.check(&Model::of("z")), "admitted", "the near copy was admitted");
 }
 
 #[test]

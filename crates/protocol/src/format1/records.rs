@@ -8,7 +8,10 @@ use cofit_core::format::{FormatError, Stored, decode};
 use cofit_core::{CallStats, Digest, Estimate, Method, Outcome, Row, WithholdingRule};
 
 use super::{site_set, types};
-use crate::{Batch, BatchOutline, Cohort, Freeze, FreezeOutline, Plan, PlanOutline, PlanPins};
+use crate::{
+    Batch, BatchOutline, Cohort, FirstReleaseColumns, Freeze, FreezeOutline, Plan, PlanOutline,
+    PlanPins,
+};
 
 /// The largest that a freeze's tables may be once decompressed, at three bytes for each variant.
 const MAX_TABLE_BYTES: u64 = 256 << 20;
@@ -32,12 +35,23 @@ pub(crate) fn freeze(body: &[u8]) -> Result<FreezeOutline, FormatError> {
 
 pub(crate) fn plan(body: &[u8]) -> Result<PlanOutline, FormatError> {
     let old: types::Plan = decode(Plan::NAME, body)?;
+    let sites = site_set(&old.sites);
+    let first_release_columns = match &old.verdict {
+        types::Verdict::Admitted(admitted) => FirstReleaseColumns {
+            digests: sites
+                .iter()
+                .cloned()
+                .zip(admitted.columns.iter().copied().map(Digest))
+                .collect(),
+            conditioning_means: admitted.conditioning_means.clone(),
+        },
+        _ => FirstReleaseColumns::default(),
+    };
     let (cohort, notices) = match old.verdict {
         types::Verdict::Admitted(admitted) => (Some(cohort(&admitted)), notices(*admitted)),
         types::Verdict::Admissible(notices) => (None, notices),
         types::Verdict::Refused(_) | types::Verdict::Failed(_) => (None, Vec::new()),
     };
-    let sites = site_set(&old.sites);
     let pins = cohort.as_ref().map(|cohort| PlanPins::new(cohort.family(), &sites, &[]));
     Ok(PlanOutline {
         scan: Digest(old.scan),
@@ -46,6 +60,7 @@ pub(crate) fn plan(body: &[u8]) -> Result<PlanOutline, FormatError> {
         pins,
         notices,
         consents: Default::default(),
+        first_release_columns,
     })
 }
 

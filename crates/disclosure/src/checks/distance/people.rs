@@ -108,6 +108,8 @@ pub(super) async fn sum(
         for terms in candidates {
             let is_consented = consented.iter().any(|&set| sets.differing(Some(set), terms) == 0);
             let people = if is_consented { 0 } else { sets.differing_people(column, terms) };
+            let is_unsure = terms.iter().any(|&(term, _)| sets.has_only_edited(term));
+            let people = if is_unsure { people.min(1) } else { people };
             for people in
                 [people].into_iter().chain(scanned.map(|it| sets.differing(sets.digest(it), terms)))
             {
@@ -188,6 +190,13 @@ impl<'a> Sets<'a> {
 
     fn is_lost(&self, term: Target) -> bool {
         self.digest(term).is_some_and(|digest| self.span.lost.contains(&digest))
+    }
+
+    /// Returns whether a set is wanted as it was scanned, and this site has it only as it is since an edit.
+    /// The site then counts one person at most.
+    fn has_only_edited(&self, term: Target) -> bool {
+        self.span.scope == Scope::ScannedPeople
+            && matches!(term, Target::Entry(at) if self.digest(term).is_some_and(|it| Some(it) != self.job.view.entries[at].scanned))
     }
 
     /// Returns whether this site has calls at the compared variants, and may differ from `terms` among

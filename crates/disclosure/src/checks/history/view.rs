@@ -85,11 +85,13 @@ impl<'a> Known<'a> {
     /// Returns the digests by which a consent names this column. If the site has lost them all, one
     /// that stands for the entry itself takes their place, and equals that of no column.
     pub(crate) fn consent_digests(&self) -> impl Iterator<Item = ColumnDigest> {
-        let stand_in = self.versions().next().is_none().then(|| {
-            let digest = Digest::of("cofit history entry", &self.reference());
-            ColumnDigest(std::array::from_fn(|index| digest.0[index]))
-        });
-        self.versions().chain(stand_in)
+        self.versions().chain(self.versions().next().is_none().then(|| self.stand_in()))
+    }
+
+    /// Returns a digest that stands for the entry itself. No values have it, so they count as lost.
+    pub(crate) fn stand_in(&self) -> ColumnDigest {
+        let digest = Digest::of("cofit history entry", &self.reference());
+        ColumnDigest(std::array::from_fn(|index| digest.0[index]))
     }
 
     /// Returns the column's scan, or `None` for the column of everyone.
@@ -172,6 +174,10 @@ impl<'a> View<'a> {
                 }
             }
         }
+        for known in view.entries.iter_mut().filter(|known| known.original.is_none()) {
+            known.current = Some(known.stand_in());
+            known.scanned = known.current;
+        }
         let is_approved = |&index: &usize| view.entries[index].entry.standing.outliers_approved;
         view.with_approved_outliers = (0..view.entries.len()).filter(is_approved).collect();
         let entry = |own_record: Digest, reference| {
@@ -208,7 +214,10 @@ impl<'a> View<'a> {
                         edit,
                         None | Some(Edit::Any | Edit::VoidsConsents | Edit::Reranked)
                     ) && digest != known.current;
-                    let accepted = digest.filter(|_| edit != Some(Edit::Reranked));
+                    let accepted = digest.filter(|&it| {
+                        edit != Some(Edit::Reranked)
+                            && (known.original.is_some() || it != known.stand_in())
+                    });
                     (known.rebuilt, known.current) = (accepted.or(known.rebuilt), digest);
                     known.scanned = digest;
                     known.approved = if stays { digest } else { known.approved };

@@ -4,20 +4,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::format::Stored;
-use cofit_core::{Analysis, SecureSum, SiteSet, in_lockstep};
+use cofit_core::{Analysis, Digest, SecureSum, SiteSet, in_lockstep};
 use cofit_disclosure::checks::{ColumnSource, History, ScanDefinition};
-use cofit_protocol::{Certified, Plan, ScanRequest, Signed};
+use cofit_protocol::history::Recipe;
+use cofit_protocol::{Certified, Plan, PlanOutline, ScanRequest, Signed};
 
 use super::columns::SiteData;
 use super::history::HistoryRun;
-use super::{DeclineReason, recipe};
+use super::{DeclineReason, GatewayState, recipe};
 
 /// A reason for declining is cut short, so it names only this many scans. The log names them all.
 const MAX_NAMED: usize = 5;
 
 const TOO_FEW_SITES: &str = "too few of its sites are in the charter";
 
-/// Returns the definitions of those `earlier` scans that were admitted, and that the history lacks.
+/// Returns the definitions of those `earlier` scans that were admitted, and that the history lacks, with
+/// the ids of those whose columns have changed at this site.
 ///
 /// One that cannot be defined must be among the ids `without`. It is then entered with no columns,
 /// so that later rebuilds do not ask about it again.
@@ -28,9 +30,9 @@ pub(super) async fn definitions(
     earlier: &[(Signed<ScanRequest>, Certified<Plan>)],
     without: &[String],
     sum: &mut impl SecureSum,
-) -> Result<Vec<ScanDefinition>, DeclineReason> {
+) -> Result<(Vec<ScanDefinition>, Vec<String>), DeclineReason> {
     if earlier.is_empty() {
-        return Ok(Vec::new());
+        return Ok(Default::default());
     }
     // Another site may have a record that this one has yet to be sent.
     let entered: BTreeSet<_> = history.scan_ids().collect();
@@ -47,7 +49,7 @@ pub(super) async fn definitions(
         if !request.is_from_earlier_release() || plan.scan != request.digest() {
             return Err("a scan to carry over is not one of an earlier release".into());
         }
-        let Some(cohort) = plan.cohort else { continue };
+        let Some(cohort) = &plan.cohort else { continue };
         let sites: SiteSet = plan.sites.intersection(run.sites).cloned().collect();
         if sites.is_empty() {
             failures.insert(id, TOO_FEW_SITES.to_owned());
@@ -55,18 +57,25 @@ pub(super) async fn definitions(
         }
         // This release might choose another model for the same values, or none.
         let analysis = Analysis { family: Some(cohort.family()), ..request.body.analysis.clone() };
-        admitted.push((id, analysis, sites));
+        admitted.push((id, analysis, sites, plan));
     }
 
     let shared = &*data;
-    let recipes = in_lockstep(&admitted, sum, |(_, analysis, _), mut sum| async move {
+    let recipes = in_lockstep(&admitted, sum, |(_, analysis, ..), mut sum| async move {
         recipe::resolve(run.site, shared, analysis, false, &mut sum).await
     });
-    let (recipes, mut definitions) = (recipes.await, Vec::new());
-    for ((id, _, sites), recipe) in admitted.into_iter().zip(recipes) {
+    let (recipes, mut definitions, mut changed) = (recipes.await, Vec::new(), Vec::new());
+    for ((id, _, sites, plan), recipe) in admitted.into_iter().zip(recipes) {
         match recipe {
             Ok(recipe) => {
                 data.fetch_genotypes(run.site, &recipe).await?;
+                if has_changed(run.site, data, &recipe, &plan) {
+                    tracing::warn!(
+                        "this site's files and key no longer give the columns of scan {id}; put the \
+                         files back or check the change, then consent to another rebuild"
+                    );
+                    changed.push(id.clone());
+                }
                 definitions.push(ScanDefinition { recipe: recipe.to_stored(), id, sites });
             }
             Err(error) => drop(failures.insert(id, error)),
@@ -103,5 +112,19 @@ pub(super) async fn definitions(
         run.audit(&line)?;
         definitions.push(ScanDefinition { recipe: Vec::new(), id, sites: SiteSet::default() });
     }
-    Ok(definitions)
+    Ok((definitions, changed))
+}
+
+/// Returns whether this site took part in a `plan` of release 0.1.0, and `data` do not give its digest there.
+fn has_changed(site: &GatewayState, data: &SiteData, recipe: &Recipe, plan: &PlanOutline) -> bool {
+    let pinned = &plan.first_release_columns;
+    let digest = || {
+        let mut columns = data.complete_cases(recipe, data.withdrawn()).ok()?;
+        data.add_conditioning(recipe.model.analysis(), &pinned.conditioning_means, &mut columns)
+            .ok()?;
+        let numbers = Vec::from_iter(columns.numbers().map(|it| Digest::of("cofit column", it)));
+        let unkeyed = Digest::of("cofit columns", &(plan.scan, &columns.analysed, numbers));
+        Some(site.identity().keyed_digest("cofit columns", &unkeyed.0))
+    };
+    pinned.digests.get(&site.name).is_some_and(|&earlier| Some(earlier) != digest())
 }

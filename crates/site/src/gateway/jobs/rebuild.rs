@@ -4,7 +4,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use cofit_core::SecureSum;
 use cofit_core::format::Stored;
-use cofit_disclosure::checks::{self, History, Rebuilt};
+use cofit_disclosure::checks::{self, History, RebuildScans, Rebuilt};
 use cofit_protocol::history::{HistoryOutcome, RebuildReport, RebuildRequest, Recipe};
 use cofit_protocol::{Certified, Plan, ScanRequest, Signed};
 
@@ -59,7 +59,7 @@ pub(super) async fn run(
         sum.sum_i64(vec![0]).await;
         history = run.history(sum).await?;
     }
-    let carried_over =
+    let (carried_over, changed_here) =
         carry_over::definitions(run, &mut data, &history, earlier, &request.body.without, sum)
             .await?;
     let recipes: Vec<_> =
@@ -75,7 +75,11 @@ pub(super) async fn run(
         &data,
         request.digest(),
         || delegates || consented.is_some() && consented == present(),
-        &carried_over,
+        RebuildScans {
+            carry_over: &carried_over,
+            changed_here: &changed_here,
+            given_up: &request.body.without,
+        },
         sum,
     );
     let Rebuilt { record, accepted, without_consent, changed_here } =
