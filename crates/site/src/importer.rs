@@ -11,7 +11,7 @@ use std::time::Duration;
 use cofit_core::{Digest, SiteWarning};
 use cofit_genotypes::{
     Chunk, ChunkRequest, Declarations, Exclusions, Import, ImportCheck, ImportError, ImportReport,
-    Inventory, Shard, Store, StoreError, Strand, VariantList, other_model_warning,
+    Inventory, Shard, Store, StoreError, VariantList, other_model_warning,
 };
 
 pub use self::scrub::last_unrepaired_chunk;
@@ -252,7 +252,7 @@ impl StoreImporter {
     }
 
     /// Imports at an operator's request. Unlike [`Self::import_if_stale`], it fails if an input is
-    /// missing, and also replaces a store that an earlier release imported.
+    /// missing, and also replaces a store that is damaged or that an earlier release imported.
     ///
     /// # Errors
     ///
@@ -266,6 +266,7 @@ impl StoreImporter {
         if self.is_outdated()
             || inputs.missing().is_some()
             || self.compare(&inputs, true)? != StoreState::Current
+            || self.has_damaged_chunk()?
         {
             return self.import_now(&inputs);
         }
@@ -341,12 +342,12 @@ impl StoreImporter {
         self.settings.inputs().map_err(failed)
     }
 
-    /// Returns the inputs with what the store's import took as declared. Releases that recorded no
-    /// source required the forward strand.
+    /// Returns the inputs with what the store's import took as declared.
     fn inputs_as_imported(&self) -> Result<StoreInputs<'_>, ImporterError> {
         let mut inputs = self.inputs()?;
-        let implied = (!self.has_source()).then_some(Strand::Forward);
-        inputs.declarations.iter_mut().for_each(|it| it.strand = it.strand.or(implied));
+        // A store that does not open is imported anew, and for that nothing is implied.
+        let lacks_source = self.identity().is_some_and(|it| it.origin.files.is_none());
+        inputs.declarations = inputs.declarations_as_imported(lacks_source);
         Ok(inputs)
     }
 
@@ -528,7 +529,7 @@ impl StoreImporter {
     fn import_chunk(&self, chunk: u32) -> Result<(), ImporterError> {
         let inputs = self.inputs()?;
         let Some(scheduler) = &self.imputing else {
-            return self.with_import(&inputs, |import| import.repair(chunk));
+            return self.with_import(&self.inputs_as_imported()?, |import| import.repair(chunk));
         };
         let (inodes, list) = (inputs.inodes(), self.list()?);
         let (array, has_changed) = (self.array(&inputs, &list)?, || inputs.inodes() != inodes);
@@ -547,7 +548,9 @@ impl StoreImporter {
         requests: impl Iterator<Item = (ChunkRequest, T)> + Send,
         reply: impl Fn(T, Result<Chunk, ImportError>) + Sync,
     ) -> Result<(), ImporterError> {
-        self.with_import(&self.inputs()?, |import| import.read_on_request(store, requests, reply))
+        self.with_import(&self.inputs_as_imported()?, |import| {
+            import.read_on_request(store, requests, reply)
+        })
     }
 
     /// Reads the site's copy of the consortium's variant list.

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use cofit_core::Digest;
 use cofit_core::durable::is_disk_fault;
 use cofit_genotypes::{
-    Declarations, Exclusions, Inventory, Sex, SexTable, Shard, VariantList, expand_pattern,
+    Declarations, Exclusions, Inventory, Sex, SexTable, Shard, Strand, VariantList, expand_pattern,
     with_sidecar_files,
 };
 
@@ -141,6 +141,15 @@ impl StoreInputs<'_> {
         let (path, remedy) =
             self.missing_and_wanted().or_else(|| Some((self.missing()?, unwanted.into())))?;
         Some(format!("{} does not exist; {remedy}", path.display()))
+    }
+
+    /// Returns what the store's import took as declared. If it `lacks_source`, it is from a release that
+    /// required the forward strand.
+    pub(crate) fn declarations_as_imported(&self, lacks_source: bool) -> Vec<Declarations> {
+        let strand = lacks_source.then_some(Strand::Forward);
+        let complete =
+            |it: &Declarations| Declarations { strand: it.strand.or(strand), ..it.clone() };
+        self.declarations.iter().map(complete).collect()
     }
 
     /// Returns the variant list, the exclusions and the tables of sexes.

@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use cofit_core::SiteWarning;
+use cofit_core::{Digest, SiteWarning};
 use rayon::prelude::*;
 
 use super::Import;
 use super::encoder::ChunkEncoder;
 use super::site_files::SiteFiles;
+use super::warnings::within;
 use crate::store::earlier;
-use crate::{ImportError, InputError, Inventory, Store};
+use crate::{EncodedChunk, ImportError, InputError, Inventory, Store};
 
 impl Import<'_> {
     /// Reads the files again without changing the store. Returns the chromosomes on which any stored
@@ -43,6 +44,41 @@ impl Import<'_> {
         Ok(earlier::revise(self.store, decide)?)
     }
 
+    /// Returns whether these files, which may be only some of the store's, give its people and all that
+    /// it has of their chromosomes.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the store or a file cannot be read.
+    pub fn gives_stored_chromosomes(&self) -> Result<bool, ImportError> {
+        self.on_threads(|| {
+            let (store, site) = (Store::open(self.store)?, SiteFiles::open(self)?);
+            let (held, encoder) = (store.inventory(), ChunkEncoder::new(&site));
+            let used = BTreeSet::from_iter(site.sources.iter().map(|source| source.file));
+            let has_same_families =
+                held.family_ids.is_empty() || held.family_ids == site.samples.family_ids;
+            if used.len() < self.files.len()
+                || held.sample_ids != site.samples.ids
+                || !has_same_families
+            {
+                return Ok(false);
+            }
+            let mut chromosomes = Vec::from_iter(self.list.chromosomes_by_key().into_values());
+            chromosomes.retain(|variants| !within(&site.sources, variants).is_empty());
+            let is_compared = |variant| chromosomes.iter().any(|it| it.contains(&variant));
+            let chunks = held.chunks.iter().filter(|it| held.variants_of(it.0).any(is_compared));
+            let agreements = chunks.par_bridge().map_init(
+                || encoder.buffer(),
+                |buffer, &chunk| {
+                    Ok(!differing_variants(&store, &encoder, chunk, buffer)?
+                        .into_iter()
+                        .any(is_compared))
+                },
+            );
+            agreements.find_any(|it| !matches!(it, Ok(true))).unwrap_or(Ok(true))
+        })
+    }
+
     fn compare(&self, store: &Store) -> Result<(Vec<String>, Vec<SiteWarning>), ImportError> {
         self.on_threads(|| {
             let (site, held) = (SiteFiles::open(self)?, store.inventory());
@@ -53,15 +89,9 @@ impl Import<'_> {
             let encoder = ChunkEncoder::new(&site);
             let of_chunks = held.chunks.iter().par_bridge().map_init(
                 || encoder.buffer(),
-                |buffer, &(chunk, digest)| {
-                    let encoded = encoder.encode(chunk, buffer)?;
-                    if encoded.digest(chunk) == digest {
-                        return Ok(BTreeSet::new());
-                    }
-                    let stored = store.export(chunk)?;
-                    let variants = held.variants_of(chunk).zip(encoded.agreement_with(&stored));
-                    let differing = variants.filter(|(_, agrees)| !agrees);
-                    Ok(differing.map(|(variant, _)| self.list.get(variant).chromosome).collect())
+                |buffer, &chunk| {
+                    let differing = differing_variants(store, &encoder, chunk, buffer)?.into_iter();
+                    Ok(differing.map(|variant| self.list.get(variant).chromosome).collect())
                 },
             );
             let differing: Vec<BTreeSet<&str>> = of_chunks.collect::<Result<_, ImportError>>()?;
@@ -74,4 +104,20 @@ impl Import<'_> {
             Ok((names.filter(differs).collect(), check.warnings))
         })
     }
+}
+
+/// Returns the variants of a stored chunk that the files now give differently.
+fn differing_variants(
+    store: &Store,
+    encoder: &ChunkEncoder,
+    (chunk, digest): (u32, Digest),
+    buffer: &mut EncodedChunk,
+) -> Result<Vec<u32>, ImportError> {
+    let encoded = encoder.encode(chunk, buffer)?;
+    if encoded.digest(chunk) == digest {
+        return Ok(Vec::new());
+    }
+    let stored = store.export(chunk)?;
+    let variants = store.inventory().variants_of(chunk).zip(encoded.agreement_with(&stored));
+    Ok(variants.filter(|(_, agrees)| !agrees).map(|(variant, _)| variant).collect())
 }

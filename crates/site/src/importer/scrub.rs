@@ -60,6 +60,15 @@ impl StoreImporter {
         }
     }
 
+    /// Verifies the whole store, and returns whether any of it is damaged or lost.
+    pub(super) fn has_damaged_chunk(&self) -> Result<bool, ImporterError> {
+        let Some(store) = self.open()? else { return Ok(true) };
+        match store.inventory().chunks.iter().try_for_each(|&(chunk, _)| store.check(chunk)) {
+            Err(error) if !error.is_corrupt() => Err(failed(error)),
+            checked => Ok(checked.is_err()),
+        }
+    }
+
     /// Mends the store's index and records, and the next few chunks.
     pub(super) fn scrub(&self, scrub: &mut Scrub) -> Result<(), ImporterError> {
         let store = match Store::open(&self.settings.store) {

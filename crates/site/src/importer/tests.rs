@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use cofit_genotypes::Strand;
+
 use super::*;
 
 /// A site's folder, with a variant on each of three chromosomes in its list.
@@ -265,6 +267,33 @@ fn the_forward_strand_is_implied_only_for_a_store_without_a_source() {
 }
 
 #[test]
+fn an_import_on_request_restores_lost_or_damaged_chunks() {
+    for is_lost in [true, false] {
+        let site = Site::imported();
+        if is_lost {
+            site.remove(&site.data_file())
+        } else {
+            site.flip(&site.data_file(), 0)
+        }
+        assert!(site.importer().import_on_request().unwrap().is_some());
+        Store::open(&site.at("store")).unwrap().check(0).unwrap();
+        assert!(site.importer().import_on_request().unwrap().is_none());
+    }
+}
+
+#[test]
+fn a_store_without_a_source_is_repaired_on_the_strand_that_its_import_implied() {
+    let site = Site::imported();
+    site.write("list", "1 5 v A C\n2 9 x A T\n");
+    site.write("chr2.bim", "2 x 0 9 T A\n");
+    let forward = Declarations { strand: Some(Strand::Forward), ..Declarations::default() };
+    site.importer().declaring(&forward).import_on_request().unwrap();
+    site.remove("store/imported-from");
+    site.remove(&site.data_file());
+    site.importer().repair(0).unwrap();
+}
+
+#[test]
 fn a_dropped_exclusion_is_noticed_beside_a_removed_file() {
     let site = Site::imported();
     site.write("exclude", "w\n");
@@ -303,9 +332,33 @@ fn an_earlier_store_notices_ids_that_were_corrected_before_the_upgrade() {
     assert_irreplaceable(&site.importer(), "chr1.fam");
 }
 
+#[test]
+fn an_earlier_store_that_lacks_a_file_notices_corrections_that_keep_the_sizes() {
+    for (name, text) in
+        [("chr2.bed", "l\x1b\x01\x03"), ("chr2.fam", "0 q\n"), ("chr2.bim", "2 v 0 6 C A\n")]
+    {
+        let site = earlier_site_without_a_file();
+        site.write(name, text);
+        fs::File::open(site.at("chr2.bed")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        assert_irreplaceable(&site.importer(), "chr2.");
+    }
+}
+
 /// A known issue.
 #[test]
 #[should_panic(expected = "only a date has changed")]
+fn an_earlier_store_that_lacks_a_batch_is_current_after_another_was_copied() {
+    let site = Site::imported();
+    site.write("chr1.bim", "2 v 0 5 C A\n");
+    site.write("chr1.fam", "0 q\n");
+    site.importer().import_on_request().unwrap();
+    site.remove("store/imported-from");
+    site.remove("chr1.bed");
+    fs::File::open(site.at("chr2.bed")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    assert_eq!(kept_state(&site.importer()), StoreState::Current, "only a date has changed");
+}
+
+#[test]
 fn an_earlier_store_that_lacks_a_file_is_current_after_another_was_copied() {
     let site = earlier_site_without_a_file();
     fs::File::open(site.at("chr2.bed")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
@@ -317,6 +370,10 @@ impl Site {
         let mut bytes = fs::read(self.at(name)).unwrap();
         bytes[at] ^= 64;
         fs::write(self.at(name), bytes).unwrap();
+    }
+
+    fn data_file(&self) -> String {
+        self.store_files().into_iter().map(|it| it.0).find(|it| it.contains("chunks.")).unwrap()
     }
 
     fn store_files(&self) -> Vec<(String, Vec<u8>)> {

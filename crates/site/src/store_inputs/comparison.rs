@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use cofit_core::Digest;
-use cofit_genotypes::{Inventory, Shard, with_sidecar_files};
+use cofit_genotypes::{Import, Inventory, Shard, with_sidecar_files};
 
 use super::{StoreInputs, StoreSettings, is_gone, sexes_in};
 use crate::store_source::{self, SourceRecord, StoreSource, naming};
@@ -88,6 +88,17 @@ impl StoreInputs<'_> {
         }
     }
 
+    /// Returns whether the genotype files that are left give what the store has of their chromosomes.
+    /// That tells a copy from a correction, which a new date does not.
+    fn present_files_give_store(&self, lacks_source: bool) -> Result<bool, BoxError> {
+        let all = self.files.iter().cloned().zip(self.declarations_as_imported(lacks_source));
+        let (files, declarations): (Vec<_>, Vec<_>) = all.filter(|it| !is_gone(&it.0)).unzip();
+        let list = self.settings.list()?;
+        let (exclusions, declarations) = (&self.settings.exclusions(&list)?, &declarations[..]);
+        let import = Import::new(&files, &list, &self.settings.store);
+        Ok(Import { declarations, exclusions, ..import }.gives_stored_chromosomes()?)
+    }
+
     /// Does what [`Self::compare`] does, as if no file of the last import were absent.
     fn compare_whole(
         &self,
@@ -149,12 +160,21 @@ impl StoreInputs<'_> {
             if list.is_some_and(|list| list.digest() != held.list) {
                 return named(variant_list);
             }
-            let mut paths =
-                self.files.iter().chain(&self.absent).flat_map(|it| with_sidecar_files(it));
-            return paths
-                .find(|it| !is_gone(it) && self.looks_edited(it))
-                .as_ref()
-                .map_or(Ok(None), named);
+            let edited = |file: &PathBuf| {
+                with_sidecar_files(file)
+                    .into_iter()
+                    .find(|it| !is_gone(it) && self.looks_edited(it))
+            };
+            let mut absent = self.files.iter().chain(&self.absent).filter(|it| is_gone(it));
+            // Nothing can record the outcome for an unchecked store, so every start would read the files.
+            let differs = |_: &PathBuf| {
+                held.is_unchecked()
+                    || !self.present_files_give_store(source.is_none()).unwrap_or(false)
+            };
+            let edited = absent
+                .find_map(edited)
+                .or_else(|| self.files.iter().find_map(edited).filter(differs));
+            return edited.as_ref().map_or(Ok(None), named);
         };
         let is_baseline = source.is_some_and(|it| matches!(it.record, SourceRecord::Baseline(_)));
         if earlier.declarations != self.settings.declaration_digests() {
