@@ -141,7 +141,8 @@ impl PhenotypeTable {
     fn find_unclear_number(&self, name: &str) -> Option<ValueProblem> {
         self.locations(name).ok()?.into_iter().find_map(|(file, column)| {
             let file = &self.files[file];
-            let line = &file.lines[*file.unclear_numbers.get(&column)?];
+            let is_categorical = |name: &str| self.levels(name).is_some();
+            let line = &file.lines[file.unclear_number(column, is_categorical)?];
             Some(ValueProblem::new(name, BrokenRule::UnclearMark, (file, line, column)))
         })
     }

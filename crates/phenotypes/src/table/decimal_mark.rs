@@ -8,6 +8,13 @@ use super::file::{TableFile, unquoted};
 /// The decimal point and the decimal comma.
 const MARKS: [char; 2] = ['.', ','];
 
+/// What a file shows about the [`MARKS`].
+#[derive(Clone, Default)]
+pub(crate) struct DecimalMarks {
+    uses: Vec<[MarkUse; 2]>,
+    has_semicolons: bool,
+}
+
 /// What one column's numbers show about one of the [`MARKS`].
 #[derive(Clone, Copy, Default)]
 struct MarkUse {
@@ -15,6 +22,8 @@ struct MarkUse {
     is_decimal: bool,
     /// Whether it stands in a number where it can only separate thousands.
     is_grouping: bool,
+    /// Whether it stands twice in a cell.
+    is_repeated: bool,
     /// The index of the first line on which it could be either.
     first_unclear: Option<usize>,
     /// Whether such a number ends in a zero.
@@ -63,24 +72,41 @@ fn is_three_digits(text: &str) -> bool {
 }
 
 impl TableFile {
-    /// Notes each column whose numbers have two readings, and turns decimal commas into points if the
-    /// file `has_semicolons`, as R's `write.csv2` and spreadsheets write it.
-    pub(super) fn settle_decimal_mark(&mut self, has_semicolons: bool) {
-        let uses = self.mark_uses();
-        let [has_points, has_commas] = [0, 1].map(|mark| uses.iter().any(|it| it[mark].is_decimal));
+    /// Returns the index of a line on which a column's number may have a separator of thousands.
+    ///
+    /// A column that has a cell such as `1,2,3` and `is_categorical` holds lists, and so shows no decimal
+    /// mark. Without that declaration, the cell may be a mistyped number.
+    pub(super) fn unclear_number(
+        &self,
+        column: usize,
+        is_categorical: impl Fn(&str) -> bool,
+    ) -> Option<usize> {
+        let DecimalMarks { ref uses, has_semicolons } = self.marks;
+        let own = uses
+            .get(column)
+            .filter(|own| own.iter().any(|it| it.first_unclear.is_some() && !it.is_decimal))?;
+        let numeric = uses
+            .iter()
+            .zip(&self.names)
+            .filter(|([_, comma], name)| !(comma.is_repeated && is_categorical(name)));
+        let [has_points, has_commas] =
+            [0, 1].map(|mark| numeric.clone().any(|it| it.0[mark].is_decimal));
         let groups = [0, 1].map(|mark| uses.iter().any(|it| it[mark].is_grouping));
         let is_doubted = [
             has_commas || (has_semicolons || groups[0]) && !has_points,
             has_semicolons && (has_points || groups[1]),
         ];
-        let unclear = uses.iter().enumerate().filter_map(|(column, uses)| {
-            let doubted = uses
-                .iter()
-                .zip(is_doubted)
-                .filter(|(it, doubted)| (*doubted || it.is_uneven()) && !it.is_decimal);
-            Some((column, doubted.filter_map(|(it, _)| it.first_unclear).min()?))
-        });
-        self.unclear_numbers = unclear.collect();
+        let doubted = own
+            .iter()
+            .zip(is_doubted)
+            .filter(|(it, doubted)| (*doubted || it.is_uneven()) && !it.is_decimal);
+        doubted.filter_map(|(it, _)| it.first_unclear).min()
+    }
+
+    /// Notes how each column writes its numbers, and turns decimal commas into points if the
+    /// file `has_semicolons`, as R's `write.csv2` and spreadsheets write it.
+    pub(super) fn settle_decimal_mark(&mut self, has_semicolons: bool) {
+        self.marks = DecimalMarks { uses: self.mark_uses(), has_semicolons };
         if has_semicolons {
             let cells = self.text.split_inclusive(['\t', '\n']);
             self.text = cells.map(|cell| with_point(cell).unwrap_or_else(|| cell.into())).collect();
@@ -102,6 +128,7 @@ impl TableFile {
                     continue;
                 };
                 let seen = &mut uses[mark];
+                seen.is_repeated |= cell.matches(MARKS[mark]).nth(1).is_some();
                 if seen.is_decimal || cell.replacen(',', ".", 1).parse::<f64>().is_err() {
                     continue;
                 } else if may_separate_thousands(cell, MARKS[mark]) {

@@ -1,12 +1,13 @@
 //! Splits one phenotype or covariate file into lines and cells, whatever separates its columns.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use memchr::memchr_iter;
 
 use super::cell::label_of;
+use super::decimal_mark::DecimalMarks;
 use super::separators::{Separator, is_named, with_tabs};
 use super::{TableError, TableErrorKind};
 use crate::text;
@@ -25,8 +26,8 @@ pub(crate) struct TableFile {
     pub has_open_end: bool,
     /// Whether the file was in UTF-8 or UTF-16, so that its characters are certain.
     pub is_unicode: bool,
-    /// For each column whose numbers may have a separator of thousands, the index of such a line.
-    pub unclear_numbers: BTreeMap<usize, usize>,
+    /// How each column writes its numbers.
+    pub marks: DecimalMarks,
     id_column: usize,
     family_column: Option<usize>,
 }
@@ -135,7 +136,7 @@ impl TableFile {
             text,
             has_open_end: false,
             is_unicode: true,
-            unclear_numbers: BTreeMap::new(),
+            marks: DecimalMarks::default(),
             id_column,
             family_column,
         };

@@ -113,7 +113,8 @@ impl std::fmt::Display for ValueProblem {
                 f,
                 "column {name} has numbers like 2.150 or 2,150, whose mark may separate thousands, since \
                  the rest of the file does not show that it is the only decimal mark. The site saves \
-                 the file with tabs, decimal points and no separator of thousands"
+                 the file with tabs, decimal points and no separator of thousands. A column of lists \
+                 such as 1,2,3 must be categorical in dictionary.tsv"
             ),
             BrokenRule::UnclearSpelling => write!(
                 f,
