@@ -292,6 +292,11 @@ impl GenotypeFile {
             && !(self.has_dosages || self.steps.has_original_info)
     }
 
+    /// Returns whether the header records a step that exchanges alleles and calls, but no dosages.
+    pub(crate) fn has_forced_ref(&self) -> bool {
+        self.steps.has_forced_ref
+    }
+
     /// Returns whether the header records a step that can leave a record's dosages stale, in a way that
     /// its `cells` would not show. A PGEN's calls are made from its dosages, and so show nothing.
     pub(crate) fn hides_stale_dosages(&self, cells: &[Cell]) -> bool {

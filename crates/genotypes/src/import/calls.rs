@@ -15,11 +15,13 @@ const WHOLE_COPY: f64 = 0.9995;
 /// The same for a haploid call, whose dosage is doubled. One tie is enough to put that 1 away.
 const WHOLE_HAPLOID_COPY: f64 = 1.8;
 
-/// Returns the faults of a record with these `values`, from 0 to 2, and this many ALT alleles.
+/// Returns the faults of a record with these `values`, from 0 to 2, and this many ALT alleles. If its
+/// file `has_forced_ref`, a small batch may have been turned round, so no share of the people is required.
 pub(super) fn faults_of(
     values: &[f64],
     cells: &[Cell],
     alternates: u16,
+    has_forced_ref: bool,
 ) -> impl Iterator<Item = RecordFault> + use<> {
     // The best guess among k alleles can have a probability as low as 1 / k on both haplotypes.
     let beside_homozygote = WHOLE_COPY + 1.0 - 2.0 / (f64::from(alternates) + 1.0);
@@ -43,7 +45,8 @@ pub(super) fn faults_of(
     };
     let are_many_far = far > 0
         && (far >= MIN_FAR_PEOPLE || 2 * far > count_calls(0..=2))
-        && 100 * far >= MIN_FAR_PERCENT * count_calls(0..=1).min(count_calls(1..=2));
+        && (has_forced_ref
+            || 100 * far >= MIN_FAR_PERCENT * count_calls(0..=1).min(count_calls(1..=2)));
     [
         are_many_far.then_some(RecordFault::FarFromCalls),
         (has_uncalled_zero && count_calls(0..=2) > 0).then_some(RecordFault::UncalledZero),

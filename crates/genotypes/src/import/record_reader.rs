@@ -125,7 +125,12 @@ impl<'a> RecordReader<'a> {
             }
         }
         if let Dosages::Float(values) = raw {
-            faults.extend(calls::faults_of(values, cells, at.alternates));
+            faults.extend(calls::faults_of(
+                values,
+                cells,
+                at.alternates,
+                site.files[file].has_forced_ref(),
+            ));
         }
         faults.extend(
             site.files[file].hides_stale_dosages(cells).then_some(RecordFault::Uncheckable),

@@ -233,6 +233,13 @@ fn a_ref_that_plink_may_have_forced_shows_no_strand() {
             assert_eq!(verdict(name, declared), expected, "{name}");
         }
     }
+    let array = cofit_genotypes::HaplotypeFile::open(&folder.path("forced.vcf")).unwrap();
+    array
+        .for_each(|it| {
+            assert!(!it.states_ref);
+            Ok::<_, cofit_genotypes::InputError>(())
+        })
+        .unwrap();
     let of_caller = "##INFO=<ID=MQ,Number=1,Type=Float,Description=\"\">\n#CHROM";
     let records = ["1 1 A G GT:DS 0/0:0", "1 2 A T GT:DS 0/0:0", "1 3 A G GT:DS 0/0:0.25"];
     folder.write("imputed.vcf", small_vcf("a", &records));
@@ -240,6 +247,18 @@ fn a_ref_that_plink_may_have_forced_shows_no_strand() {
     folder.plink2("--vcf imputed.vcf dosage=DS --make-pgen --out imputed");
     folder.plink2("--vcf called.vcf --make-pgen --out called");
     assert_eq!(["imputed.pgen", "called.pgen"].map(|name| verdict(name, "")), ["right"; 2]);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "1:2:A:T: Some(2.0), not Some(0.0)")]
+fn a_ref_that_plink_forced_beside_other_info_shows_no_strand() {
+    let (folder, list) = (Folder::new(), list_of(&["1 2 v A T"]));
+    let info = "##INFO=<ID=CR,Number=1,Type=Float,Description=\"\">\n#CHROM";
+    folder.write("genome.fa", ">1\nAAAA\n");
+    folder.write("in.vcf", small_vcf("a", &["1 2 T A GT 0/0"]).replace("#CHROM", info));
+    folder.plink2("--vcf in.vcf --fa genome.fa --ref-from-fa force --make-pgen --out forced");
+    folder.verdict(&["forced.pgen"], "", &list, &rows(&["0"]));
 }
 
 #[test]

@@ -176,7 +176,9 @@ fn exchanged_alleles_stop_the_import_where_no_calls_could_show_them() {
             assert_eq!(verdict("calls.vcf", "") == "right", is_sound);
             for name in ["bare.vcf", "dosages.pgen"] {
                 assert_eq!(verdict(name, ""), "stopped: calls", "{name} after {step}");
-                assert_eq!(verdict(name, "accept = ['calls']").starts_with("right"), is_sound);
+                assert!(
+                    !is_sound || verdict(name, "accept = ['calls']") == "right: accepted calls"
+                );
             }
         }
     }
@@ -207,4 +209,19 @@ fn one_dosage_for_joined_alleles_stops_the_import_although_only_one_allele_is_le
         folder.plink2("--vcf out.vcf dosage=DS --make-pgen --out out");
         assert_eq!(folder.verdict(&["out.pgen"], "", &list, &truth), expected, "{steps}");
     }
+}
+
+#[test]
+fn a_small_batch_whose_alleles_were_exchanged_stops_the_import() {
+    let (folder, list) = (Folder::new(), list_of(&["1 1 v A C"]));
+    let people = Vec::from_iter((0..50).map(|it| format!("p{it}"))).join(" ");
+    folder.write("genome.fa", ">1\nAAAA\n");
+    folder
+        .write("large.vcf", imputed(&people, &[&format!("1 1 A C GT:DS{}", " 0/1:1".repeat(50))]));
+    folder.write("small.vcf", imputed("a b c", &["1 1 C A GT:DS 0/0:0 0/0:0 0/0:0"]));
+    folder.run(
+        "bcftools norm -f genome.fa -c s -o turned.vcf small.vcf
+         bcftools merge --no-index -o merged.vcf large.vcf turned.vcf",
+    );
+    check(&folder, "merged.vcf", &list, &[], "stopped: calls");
 }

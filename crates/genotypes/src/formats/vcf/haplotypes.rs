@@ -93,7 +93,9 @@ impl HaplotypeFile {
                     variant,
                     unphased: calls.unphased,
                     haploid: &calls.haploid,
-                    states_ref: at.states_ref && !header.steps.has_forced_ref,
+                    states_ref: at.states_ref
+                        && !header.steps.has_forced_ref
+                        && (!header.steps.is_from_plink || header.steps.has_original_info),
                     is_multiallelic: at.alternates > 1,
                     alleles: calls.alleles.as_flattened(),
                 })?;
