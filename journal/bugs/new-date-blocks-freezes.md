@@ -1,6 +1,6 @@
 # A copied file blocks freezes at a site whose earlier store lacks another
 
-**Status.** Open.
+**Status.** Open if the absent file is a batch of people or part of a chromosome. It is fixed for files of whole chromosomes.
 
 **Found by.** An outside test of the operator's tools.
 
@@ -8,6 +8,11 @@
 
 **Cause.** 0.3.0 recorded only each file's size and date, so a copy looks like a correction.
 
-**Fix.** None yet. Letting `--trust-earlier` record the new dates was rejected, since exchanged ids keep a file's size too. The present files' variants could be compared with the store.
+**Fix.** Once the store is trusted, the present files are read again if one has a new date. The store is current if they give all its people, and all that it has of their chromosomes.
+Letting `--trust-earlier` record the new dates was rejected, since exchanged ids keep a file's size too.
 
-**Test.** `an_earlier_store_that_lacks_a_file_is_current_after_another_was_copied` in `crates/site` is expected to fail.
+We did not try the other case. The store does not say which file supplied a dosage, so a record that an edit removed would pass for one of the absent file.
+
+**Cost.** The comparison takes about as long as an import of those files. It is repeated only while they differ.
+
+**Test.** `an_earlier_store_that_lacks_a_file_is_current_after_another_was_copied` in `crates/site`. `an_earlier_store_that_lacks_a_batch_is_current_after_another_was_copied` is expected to fail.

@@ -15,6 +15,6 @@ It does the same if the files now give the column for nobody, which is how a ren
 The store lists its people by pseudonym, so it is converted when the samples change, and no longer deleted.
 
 **Cost.** Under `standard`, a site now keeps eight bytes for each person and distinct column, or one bit if the column is binary. [The measurements](../unknown-means-held.md) have the rest.
-A column is still forgotten if the disk and the files have both lost it, and the site then consents to a rebuild.
+What the disk and the files have both lost has [its own page](rebuild-gives-up-lost-values.md).
 
 **Test.** `test_a_renamed_covariate_does_not_erase_the_people_of_a_scan`, `test_a_new_list_does_not_erase_the_people_of_a_conditional_scan`, and `stored_values.rs` in `crates/disclosure`.

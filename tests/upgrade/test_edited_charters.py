@@ -68,6 +68,23 @@ def change_pulse(cluster, sites, change):
         file.write_text("".join("\t".join(line) + "\n" for line in [header, *people]))
 
 
+def test_the_first_rebuild_finds_unedited_files_unchanged(tmp_path):
+    with restore(RELEASE, tmp_path) as cluster:
+        report = cluster.rebuild()
+        assert report["accepted"] == report["without_consent"] == []
+
+
+def test_the_first_rebuild_notices_a_value_that_was_edited_since_the_first_release(tmp_path):
+    cluster = restore(RELEASE, tmp_path)
+    change_pulse(cluster, "a", lambda number, pulse: pulse if number else pulse + 0.5)
+    with cluster:
+        assert cluster.rebuild()["without_consent"] == ["a"]
+        scan = cluster.submit(*"--pheno pulse --covar age --site-intercepts --sites a,b,c".split())
+        assert cluster.outcome(scan)["state"] == "held"
+        assert cluster.rebuild()["accepted"] == ["a"]
+        cluster.wait(scan)
+
+
 def test_a_rebuild_carries_every_scan_over_or_fails(tmp_path):
     cluster, ids = restore(RELEASE, tmp_path), {k: v["id"] for k, v in SCANS["stopped"].items()}
     # This release would choose no model for a trait of 1 and 3, and the trait weight is gone.

@@ -21,6 +21,14 @@ fn without_the_covariate_of_women(policy: Policy) -> Network {
     network
 }
 
+/// Leaves every site only the records, which the ledger restores after a lost disk.
+fn lose_all_values(network: &mut Network) {
+    for site in &mut network.sites {
+        std::fs::remove_dir_all(site.directory.join("values")).unwrap();
+        site.restart();
+    }
+}
+
 fn reason_for_men(network: &mut Network) -> String {
     let submission = network.submission(&Model::of("y").of_sex(0));
     match network.decide(&[submission]).remove(0).verdict {
@@ -93,9 +101,9 @@ fn a_set_that_the_disk_and_the_files_have_lost_holds_scans_until_the_files_are_b
         if is_blank {
             network.add("bmi", |_, _, _| f64::NAN);
         }
-        network.sites.iter_mut().for_each(|site| site.lose_disk());
+        lose_all_values(&mut network);
         network.rebuild(&[]);
-        assert!(network.check(&Model::of("y").of_sex(0)).starts_with(HELD));
+        assert_eq!(network.check(&Model::of("y").of_sex(0)), HELD, "{policy:?} {is_blank}");
         network.add("bmi", |r, _, _| r.normal());
         network.rebuild(&[]);
         assert_eq!(network.check(&Model::of("height")), "admitted");
@@ -120,10 +128,8 @@ fn a_rebuild_does_not_take_an_edited_set_for_the_lost_one_that_was_scanned() {
 fn a_withdrawal_and_lost_disks_lose_no_set() {
     let mut network = six_sites(Standard);
     assert_eq!(network.check(&Model::of("y").of_sex(1)), "admitted");
-    for site in &mut network.sites {
-        site.files.withdrawn[..8].fill(true);
-        site.lose_disk();
-    }
+    network.sites.iter_mut().for_each(|site| site.files.withdrawn[..8].fill(true));
+    lose_all_values(&mut network);
     network.rebuild(&[]);
     assert_eq!(network.check(&Model::of("height")), "admitted");
 }
