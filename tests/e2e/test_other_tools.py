@@ -122,6 +122,8 @@ LINES = {
     "plink2_bcf": 'haploid_ds = "0-1"',
     "plink1_kept": 'ref = "last"',
     "plink1_minor": 'strand = "forward"',
+    # Its source has no INFO field, so it looks like an array whose REF plink2 has forced.
+    "plink2_multiallelic": 'strand = "forward"',
     "plink1_vcf": 'ref = "first"',
     "minimac4_gp": 'accept = ["haploid-gp"]',
 }
