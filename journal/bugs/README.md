@@ -18,7 +18,6 @@ They also list some that have no page.
 - [Two scans can still differ in a few people at variants that others lack](few-people-with-calls.md)
 - [Two holds give advice that does not apply](holds-with-wrong-advice.md)
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
-- [A list of answers has a sound column with three decimals refused](list-of-answers-doubts-column.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
 - [A copied file blocks freezes at a site whose earlier store lacks another](new-date-blocks-freezes.md)
 - [Copies of old keys stay in a folder that the node cannot change](old-key-copies-stay.md)
@@ -28,8 +27,9 @@ They also list some that have no page.
 - [Several coordinators served nothing while too few sites counted](outage-blocks-complete-scans.md)
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
+- [PLINK forces REF without a trace, and flipped A/T and C/G SNPs are used](plink-forces-ref-without-trace.md)
 - [A reader stays on a branch of the charter that the sites have left](reader-stays-on-abandoned-branch.md)
-- [The first rebuild takes the present files for those of 0.1.0](rebuild-trusts-present-files.md)
+- [A rebuild gives up what a site's disk and files have both lost](rebuild-gives-up-lost-values.md)
 - [A replaced coordinator serves an analyst who was revoked since](replaced-coordinator-serves-revoked-analyst.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
@@ -350,6 +350,7 @@ They also list some that have no page.
 - [An import took a failed read for something that is absent](import-ignores-failed-read.md)
 - [A gateway whose import fails or waits does not serve the ledger](import-keeps-gateway-from-ledger.md)
 - [An import kept the old store after several failed calls of `stat`](import-keeps-store-after-failed-stats.md)
+- [`cofit import` reports success and leaves a store without its data](import-leaves-damaged-store.md)
 - [Warnings of an import get lost](import-warnings-lost.md)
 - [Imputation misreads indels of a panel or an array that has the major allele first](imputation-misreads-major-indels.md)
 - [A site that imputes on another build adds nothing](imputing-on-another-build.md)
@@ -396,6 +397,7 @@ They also list some that have no page.
 - [An indel that was said to be left out was filled with zeros](left-out-indel-filled.md)
 - [The variant list dropped a whole file's variants](list-drops-a-file.md)
 - [One site's file of XY renamed all of X](list-names-x-as-xy.md)
+- [A list of answers has a sound column with three decimals refused](list-of-answers-doubts-column.md)
 - [A SNP in both orders became two rows](list-splits-swapped-snp.md)
 - [A SNP that a hand-written list has in both orders gives two rows](list-with-both-orders.md)
 - [A test failed by chance while it listed processes](listing-processes-failed-by-chance.md)
@@ -541,10 +543,12 @@ They also list some that have no page.
 - [A rebuild dropped scans of 0.1.0 from the history and reported success](rebuild-drops-earlier-scan.md)
 - [A rebuild forgets the people of a scan that it cannot recompute](rebuild-forgets-people.md)
 - [After a rebuild, strata that leave one person pass as repeats](rebuild-skips-distance-check.md)
+- [The first rebuild takes the present files for those of 0.1.0](rebuild-trusts-present-files.md)
 - [A recoding to a listed level gives people another level, or none](recode-ignores-levels.md)
 - [A line of `recode.txt` for an unknown column is ignored](recode-unknown-column.md)
 - [A cancel that was recorded was reported as rejected](recorded-cancel-called-failed.md)
 - [A submission that was rejected on a full disk ran all the same](recorded-request-called-rejected.md)
+- [Stale dosages are used although the header records the step](recorded-step-leaves-stale-dosages.md)
 - [A reduced scan can show whether one site has a carrier](recount-shows-carrier.md)
 - [A rerun's admission gave a lost site a second timeout](reduced-admission-clears-lost-time.md)
 - [A scan that was reduced to under half of the sites never ended](reduced-scan-never-ends.md)
