@@ -199,6 +199,37 @@ fn a_bad_value_is_blamed_on_its_own_file() {
 }
 
 #[test]
+fn a_second_header_must_repeat_the_first() {
+    let joined = |header| read(format!("IID x y\n0 0 1\n{header}\n1 0 1\n"), &[]);
+    assert!(joined("IID x y").is_ok() && joined("\u{feff}#IID \"x\" y").is_ok());
+    for header in ["IID y x", "\u{feff}IID y x", "\"iid\" x z"] {
+        assert!(
+            joined(header).is_err_and(|it| it.contains("line 3 is a second header")),
+            "{header}"
+        );
+    }
+}
+
+#[test]
+fn a_spreadsheets_error_is_no_label_until_it_is_declared() {
+    let cells = ["0", "1", "#DIV/0!"];
+    assert!(problem(&column(&cells, &[])).contains("code for a missing value"));
+    assert_eq!(people_with(&column(&cells, &[("recode.txt", "x #DIV/0!=NA\n")]), "1"), [1]);
+}
+
+#[test]
+fn a_label_is_the_same_with_composed_and_decomposed_accents() {
+    let cells = ["r\u{f6}k", "ro\u{308}k", "nej"];
+    for label in &cells[..2] {
+        assert_eq!(people_with(&column(&cells, &[]), label), [0, 1]);
+        let (recode, levels) =
+            (format!("x {label}=ja\n"), format!("NAME TYPE LEVELS\nx categorical nej,{label}\n"));
+        assert_eq!(people_with(&column(&cells, &[("recode.txt", &recode)]), "ja"), [0, 1]);
+        assert_eq!(people_with(&column(&cells, &[("dictionary.tsv", &levels)]), label), [0, 1]);
+    }
+}
+
+#[test]
 fn one_mistyped_number_does_not_hide_a_files_decimal_commas() {
     let table = read("IID\tx\tz\n0\t3.153\t24,5\n1\t2.981\t24,5,1\n", &[]).unwrap();
     assert!(problem(&table).contains("thousands"));

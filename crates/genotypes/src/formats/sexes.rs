@@ -65,6 +65,15 @@ impl SexTable {
                     format!("row {number} does not have a cell for each column; correct it");
                 return Err(InputError::new(path, problem));
             };
+            let has = |at: usize, name| {
+                cells[skipped + at].trim_matches(['\u{feff}', '"', '#']).eq_ignore_ascii_case(name)
+            };
+            if has(id, "IID") && !has(sex, "SEX") {
+                let problem = format!(
+                    "row {number} is a second header, with other columns; correct the table"
+                );
+                return Err(InputError::new(path, problem));
+            }
             let (id, sex) = (&cells[skipped + id], Sex::parse(&cells[skipped + sex]));
             let family = family.map_or_else(String::new, |family| cells[skipped + family].clone());
             let known = sexes.entry((family, id.clone())).or_insert(sex);

@@ -308,3 +308,12 @@ fn a_table_of_sexes_names_people_as_a_phenotype_file_does() {
     folder.write("sexes", "IID SEX\na 1\nb 2\nb 2\n7 1\n");
     assert_eq!(verdict(&folder, "in.vcf", "sex = 'sexes'", &rows(&["2 1 0"])), "right");
 }
+
+#[test]
+fn a_second_header_in_a_table_of_sexes_must_repeat_the_first() {
+    let folder = Folder::new();
+    for (header, is_read) in [("IID SEX y", true), ("IID y SEX", false)] {
+        let path = folder.write("sex.tsv", format!("IID SEX y\na 1 2\n{header}\nb 1 2\n"));
+        assert_eq!(cofit_genotypes::SexTable::read(&path).is_ok(), is_read);
+    }
+}

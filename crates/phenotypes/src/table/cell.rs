@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use unicode_normalization::UnicodeNormalization;
+
 /// The largest absolute value of a number. Larger ones could overflow the range of a secure sum,
 /// and are not real measurements.
 pub(crate) const MAX_ABS_VALUE: f64 = 1e60;
@@ -31,13 +33,14 @@ pub(super) fn code_of(cell: &[u8]) -> String {
 }
 
 /// Returns the cell as a label, or `None` if it is missing. Numbers get one spelling, so that one
-/// site's 1.0 matches another's 1, and -0.0 matches 0.
+/// site's 1.0 matches another's 1, and -0.0 matches 0. So do accents, which Unicode can write in two ways.
 pub(crate) fn label_of(cell: &[u8]) -> Option<String> {
     let cell = cell.trim_ascii();
     match number(cell) {
         Some(value) if value.is_nan() => None,
         Some(value) if value.abs() < 1e15 => Some((value + 0.0).to_string()),
-        _ => Some(String::from_utf8_lossy(cell).into()),
+        _ if cell.is_ascii() => Some(String::from_utf8_lossy(cell).into()),
+        _ => Some(String::from_utf8_lossy(cell).nfc().collect()),
     }
 }
 

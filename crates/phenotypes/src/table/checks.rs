@@ -9,7 +9,7 @@ use std::sync::PoisonError;
 use cofit_core::{Analysis, ColumnValue, Condition};
 
 use super::cell::{code_of, is_missing};
-use super::likely_codes::{CODE_WORDS, PLINK_CODE, likely_codes};
+use super::likely_codes::{PLINK_CODE, is_code_word, likely_codes};
 use super::problem::{BrokenRule, ValueProblem};
 use super::{PhenotypeTable, SampleMatches, number};
 use crate::limits::{MAX_LEVELS, MIN_SAMPLES};
@@ -127,8 +127,8 @@ impl PhenotypeTable {
             codes.push(PLINK_CODE);
         }
         let coded = numbers.iter().position(|value| codes.contains(value));
-        let coded = coded
-            .or_else(|| find_label(&|it| CODE_WORDS.contains(&it) && is_open(it, f64::NAN)))?;
+        let coded =
+            coded.or_else(|| find_label(&|it| is_code_word(it) && is_open(it, f64::NAN)))?;
         self.locate(name, matches, coded, BrokenRule::LikelyCode)
     }
 

@@ -46,6 +46,10 @@ pub(crate) enum TableErrorKind {
     TwoReadings,
     #[error("line {line} has an empty IID. Fill it in or remove the line")]
     EmptyId { line: usize },
+    #[error(
+        "line {line} is a second header, with other columns than the first. Join the tables by their columns' names"
+    )]
+    OtherHeader { line: usize },
     #[error("line {line} has a duplicate IID, that of line {first}. Keep one line per person")]
     DuplicateId { line: usize, first: usize },
     #[error("line 1 has two columns named {0}. Rename one")]

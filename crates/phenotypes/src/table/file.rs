@@ -198,8 +198,23 @@ impl TableFile {
             && lines.all(|(own, others)| self.cells(own).zip(other.cells(others)).all(is_same))
     }
 
+    /// Returns whether a line is a header that differs from the first, as when two tables were concatenated.
+    fn is_other_header(&self, line: &Line) -> bool {
+        let bare =
+            |cell| unquoted(str::trim_start_matches(cell, '\u{feff}')).trim_start_matches('#');
+        let repeats = |(cell, name): (_, &String)| match &name[..] {
+            "FID" | "IID" => is_named(bare(cell), name),
+            name => bare(cell) == name.trim_start_matches('#'),
+        };
+        ["FID", "IID"].iter().any(|name| is_named(bare(self.cell(line, self.id_column)), name))
+            && !self.cells(line).zip(&self.names).all(repeats)
+    }
+
     /// Checks that each line names a person, and that no two name the same one.
     pub(super) fn check_ids(&self) -> Result<(), TableError> {
+        if let Some(line) = self.lines.iter().find(|line| self.is_other_header(line)) {
+            return Err(self.error(TableErrorKind::OtherHeader { line: line.number }));
+        }
         let mut seen = HashMap::with_capacity(self.lines.len());
         for (id, &Line { number: line, .. }) in self.ids().into_iter().zip(&self.lines) {
             // PLINK writes 0, or the IID again, for somebody who is in no family.

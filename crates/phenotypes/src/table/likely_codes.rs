@@ -2,8 +2,14 @@
 //!
 //! The test never decides what a value means. It only makes the site say so.
 
-/// The labels that plink2 and Python write for a missing value, either of which may be a true label.
-pub(super) const CODE_WORDS: [&str; 2] = ["NONE", "None"];
+/// The labels that plink2 and Python write for a missing value, either of which may be a true label,
+/// and the errors of a spreadsheet's formulas that do not end in `!` or `?`.
+const CODE_WORDS: [&str; 6] = ["NONE", "None", "#NV", "#N/D", "#N/B", "#I/T"];
+
+/// Returns whether a label may stand for a missing value, as `#DIV/0!` and `#NAME?` do in any language.
+pub(super) fn is_code_word(label: &str) -> bool {
+    CODE_WORDS.contains(&label) || label.starts_with('#') && label.ends_with(['!', '?'])
+}
 
 /// What PLINK 1 writes for a missing value, even in a column whose true values include it.
 pub(super) const PLINK_CODE: f64 = -9.0;

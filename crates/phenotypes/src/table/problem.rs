@@ -99,7 +99,7 @@ impl std::fmt::Display for ValueProblem {
             ),
             BrokenRule::LikelyCode => write!(
                 f,
-                "column {name} has what may be a code for a missing value, such as -9 or NONE. The \
+                "column {name} has what may be a code for a missing value, such as -9, NONE or #DIV/0!. The \
                  site adds the line `{name} CODE=NA` to recode.txt, beside its phenotype file, or \
                  `{name} CODE=CODE` if it is a true value"
             ),
