@@ -663,6 +663,7 @@ They also list some that have no page.
 - [A second coordinator serves nothing on a full embedded ledger](second-coordinator-on-full-disk.md)
 - [`covariates.csv` beside `covariates.tsv` is ignored](second-covariate-file-ignored.md)
 - [A site that declined twice was not asked again while the rerun stood still](second-decline-awaits-an-advance.md)
+- [A second header with another order exchanges traits](second-header-exchanges-columns.md)
 - [A newer backup was set aside once old disks had begun a second history](second-history-outranks-backup.md)
 - [A second probe on the other strand is subtracted as a third allele](second-probe-spoils-snp.md)
 - [A second record in one file does not fill the first one's missing calls](second-record-calls-lost.md)
@@ -706,6 +707,7 @@ They also list some that have no page.
 - [A third allele of a split indel is counted](split-indel-third-allele.md)
 - [One wrong call beside an indel changed a site's dosages](split-indel-weak-evidence.md)
 - [Sites count different alleles of a split SNP](split-snps-counted-two-ways.md)
+- [A spreadsheet's error, or an accent's other encoding, is a label of its own](spreadsheet-error-is-a-label.md)
 - [GWAS-SSF metadata misstated the model](ssf-metadata-omits-model.md)
 - [A GWAS-SSF export does not say that some rows are penalised](ssf-omits-penalty.md)
 - [Acceptances on different days did not add up](staggered-acceptances.md)
