@@ -1,36 +1,41 @@
 # Some rows get `NO_CONVERGENCE` although float64 can give them
 
-**Status.** Open. It came with the fix for [the rounding of the fill](last-digit-of-the-fill.md).
+**Status.** Open for dosages that are stored as floats, for males' halved dosages, and for Firth's fits without `--condition`. It came with the fix for [the rounding of the fill](last-digit-of-the-fill.md).
 
 **Found by.** That fix, and an outside test of this release's fixes.
 
 **How it showed.** With `--condition`, 8,000 people and a trait with a standard deviation of 60, 15 close proxies that
 one site lacked had no estimate. Release 0.2.0 gave them to 3e-7. Other rows with missing dosages, or with faint dosages
-near 2, are lost only with a far larger `SE`.
+near 2, were lost only with a far larger `SE`.
 
 **Cause.** The fill's rounding is multiplied by the sum of the residuals of the people without a dosage. That sum [may
-be one site's own](status-shows-a-sites-mean.md), so the rule takes it at its largest. The rule also does not know
+be one site's own](status-shows-a-sites-mean.md), so the rule takes it at its largest. The rule also did not know
 whether the sites store dosages exactly, as codes, or as rounded floats.
 
-**Fix.** None yet. We built the program with smaller margins, and compared 600 rows of such proxies and ordinary variants, in three units, with fits in extended
-precision. The rule as it stands leaves 186 without an estimate.
+**Fix.** The rounding is gone wherever every site stores the dosages as codes. The sites pool their sums of codes to 72 bits after the point (`batch/exact_means.rs`), and the kernels centre each dosage with twice the digits
+of float64 (`task/exact.rs`). They subtract the conditioning variants from a close proxy in the same way, so that only the small difference is projected.
+
+Every round of a least-squares fit uses those digits. A gateway could otherwise compare a corrected total with an uncorrected one, and get that sum of residuals.
+
+| `bench/rounding.py --cohorts 4` | rows | without an estimate before | now | worst error now |
+|---|---|---|---|---|
+| `--seed 2`, quantitative traits in units up to 30,000 | 58,800 | 1,982 | 2 | 1.3e-7 |
+| the same in millions, where `BETA` runs out of digits | 11,200 | 1,988 | 1,240 | 1.5e-7 |
+| `--seed 1 --share 0.3`, binary traits | 10,080 | 140 | 0 | 1.1e-7 |
+
+One new row, with an `SE` of 1e8, seemed to be off by 1.1e-6. A fit in exact fractions showed that 1.05e-6 of this was the error of the reference in extended precision.
+The reference now subtracts the lead in whole steps, and agrees with the fractions to 4e-10 on that cohort's four hardest proxies.
+
+Smaller margins had failed. On 600 rows of proxies and ordinary variants, they gave:
 
 | Share of the largest sum that the rule assumes | 1 | 0.3 | 0.1 | 0.03 | 0 |
 |---|---|---|---|---|---|
 | Rows without an estimate | 186 | 153 | 114 | 85 | 59 |
 | Wrong rows | 0 | 0 | 0 | 3 | 20 |
-| Worst error | 1.2e-7 | 2.6e-7 | 7.6e-7 | 1.2e-6 | 3.4e-6 |
 
-The true sum was about 0.3 of the largest here, and it reaches the largest if a site differs enough. So a share that gains many rows is wrong in another
-cohort. Without the rule, one row of the test's own cohort is off by 1.7e-6, so no margin can pass that test.
+**What remains.** A float does not say which decimal or fraction it was rounded from, so such variants keep the earlier rule. Halved dosages and Firth's fits of faint ones could take the new coding, but we did not try that.
 
-The rows would be accurate if the two means, and the
-conditioning variant's column of the design, had more digits than one float64. That was designed, and not built.
-Each site could add the means' lost digits, times its sum of those residuals, to its product with the trait. But a
-gateway knows those digits, so comparing a corrected total with an uncorrected one would give it that sum. Every round,
-the first visit's too, would have to use the longer means from the start, and plans would have to store them.
+**Cost.** A batch with rows that the shared pass leaves to exact least squares takes up to two more short rounds. A close proxy takes one more read and round. Workers keep a copy of each conditioning variant.
 
-**Cost.** None so far, since nothing has changed.
-
-**Test.** `tests/known_issues/test_rounding.py::test_close_proxies_that_a_site_lacks_keep_their_estimates`, which is
-expected to fail.
+**Test.** `test_close_proxies_that_a_site_lacks_keep_their_estimates`, `test_faint_dosages_near_two_keep_their_estimates` and `test_firths_fit_of_a_proxy_is_right_where_a_site_lacks_it`
+in `tests/e2e/test_uncounted_rounding.py`. `test_close_proxies_with_six_decimals_keep_their_estimates` is expected to fail.

@@ -1,8 +1,13 @@
 """Covariates that nearly determine a trait do not leave it to one person or one site."""
 
+from dataclasses import replace
+
+import numpy as np
 import pytest
 from e2e.cluster import Cluster
 from known_issues.study import Study
+
+from .test_shares import MODEL, statuses
 
 
 @pytest.mark.parametrize("fault", ["none", "a mistyped value", "one site's rounding"])
@@ -26,3 +31,25 @@ def test_a_trait_given_what_it_was_computed_from(tmp_path, fault):
             else:
                 assert (status["state"], status["published"]) == ("refused", 0), status["reason"]
                 assert "the trait is not shared" in status["reason"]
+
+
+@pytest.mark.parametrize("is_binary", [False, True])
+def test_a_row_is_withheld_if_the_covariates_leave_the_trait_to_one_of_its_holders(
+    tmp_path, is_binary
+):
+    """Sites e and f derive the trait from the covariate. Only they and d hold ten of the variants."""
+    study = Study(tmp_path, sites=6, people=2000)
+    table = study.table
+    table["marker"] = study.normal() + np.where(study.at("ef"), 2.5, 0) * (-1) ** table.index
+    noise = study.random.logistic(size=len(table))
+    table["y"] = (table.marker + noise * np.where(study.at("ef"), 0.15, 1)).round(3)
+    if is_binary:
+        table["marker"] *= np.where(study.at("ef"), 2, 0.2)
+        table["y"] = 1 * (2 * table.marker + noise > 0)
+    for variant in list(study.dosages)[:10]:
+        study.dosages[variant][study.at("abc")] = np.nan
+    with Cluster(study.write(), tmp_path / "state") as cluster:
+        assert statuses(cluster) == ["OK"] * 30
+        for site_intercepts in True, False:
+            model = replace(MODEL, covar=["marker"], site_intercepts=site_intercepts)
+            assert statuses(cluster, model) == ["WITHHELD"] * 10 + ["OK"] * 20

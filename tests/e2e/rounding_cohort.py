@@ -143,14 +143,22 @@ class RoundingCohort:
         y = self.table[model.trait].to_numpy()
         logistic, residual = model.trait in CASE_RATES and Logistic(basis, y), basis.residual(y)
 
-        def fit(g):
-            h = basis.residual(g)
+        def fit(dosages):
+            g = filled(self._centred(dosages))
+            h = basis.residual(filled(self._less_lead(dosages)) if model.conditioned else g)
             share = h.var() / g.var() / MIN_INDEPENDENT_SHARE if np.ptp(g) > 0 else 0
             if share < 1.001:
                 return "COLLINEAR" if share < 0.999 else None
             return logistic.fit(g, h) if logistic else least_squares(residual, h, len(basis.rows))
 
-        return [fit(filled(self._centred(dosages))) for dosages in self.dosages]
+        return list(map(fit, self.dosages))
+
+    def _less_lead(self, dosages):
+        """Takes the lead out of a proxy exactly. Extended precision would miss 1e-6 at an SE of 1e8."""
+        lead = self.dosages[0]
+        signs = (0, 1, -1) if np.array_equal(np.isnan(dosages), np.isnan(lead)) else (0,)
+        choices = (self._centred(dosages - sign * np.nan_to_num(lead)) for sign in signs)
+        return min(choices, key=np.nanvar)
 
     @staticmethod
     def _centred(dosages):

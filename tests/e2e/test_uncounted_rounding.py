@@ -75,6 +75,23 @@ def test_faint_dosages_are_right_or_absent_for_traits_in_large_units(tmp_path):
     assert all(fit.se > 1e5 for fits in absent for fit in fits)
 
 
+@pytest.mark.parametrize("simd", ["best", "portable", "reference"])
+def test_close_proxies_that_a_site_lacks_keep_their_estimates(tmp_path, monkeypatch, simd):
+    monkeypatch.setenv("COFIT_SIMD", simd)
+    cohort = RoundingCohort(8000, 30, seed=1, kinds=("proxy", "ordinary"))
+    with Cluster(cohort.write(tmp_path / "data"), tmp_path / "state", RULES) as cluster:
+        models = [Model(trait, conditioned=True) for trait in ("tens", "hundreds")]
+        report, absent = check((cluster, cohort), models)
+    assert report.worst < AIM and not any(absent)
+
+
+def test_faint_dosages_near_two_keep_their_estimates(tmp_path):
+    cohort = RoundingCohort(6000, 60, seed=1, kinds=("faint",))
+    with Cluster(cohort.write(tmp_path / "data"), tmp_path / "state", RULES) as cluster:
+        report, absent = check((cluster, cohort), [Model("income")])
+    assert report.worst < AIM and all(abs(fit.beta) + fit.se > 5e8 for fit in absent[0])
+
+
 def error(row, fit):
     return max(abs(float(row["BETA"]) - fit.beta), abs(float(row["SE"]) - fit.se))
 
@@ -91,6 +108,25 @@ def test_rare_variants_keep_their_estimates_for_a_trait_in_large_units(tmp_path)
     basis = Basis([np.ones(people), age])
     for row, g in zip(rows, dosages, strict=True):
         assert error(row, least_squares(basis.residual(cost), basis.residual(g), 2)) < AIM
+
+
+@pytest.mark.parametrize("dosage", [1e-4, 1.01e-4])
+def test_a_tiny_mean_that_fills_dosages_gives_no_wrong_row(tmp_path, dosage):
+    """The first dosage is stored as a code, and the second as a float."""
+    rng, people = np.random.default_rng(4), 5000
+    site, dosages = np.arange(people) % 5, np.zeros((13, people), EXTENDED)
+    for row, carriers in zip(dosages, range(4, 40, 3)):
+        row[rng.choice(np.flatnonzero(site < 4), carriers, replace=False)] = dosage
+    dosages[:-1, site == 4], dosages[-1] = np.nan, rng.binomial(2, 0.3, people)
+    income = np.round(1e4 * (4 + rng.normal(size=people) + 2 * (site == 4)))
+    data = write_sites(tmp_path / "data", site, pd.DataFrame({"income": income}), dosages)
+    with Cluster(data, tmp_path / "state", RULES) as cluster:
+        rows = read_results(cluster.scan("--pheno", "income"))
+    basis = Basis([np.ones(people)])
+    for row, g in zip(rows, map(filled, dosages), strict=True):
+        if dosage == 1e-4 or row["STATUS"] != "NO_CONVERGENCE":
+            fit = least_squares(basis.residual(income), basis.residual(g), 1)
+            assert error(row, fit) < TOLERANCE
 
 
 def test_no_status_shows_the_mean_trait_of_the_one_site_that_lacks_a_variant(tmp_path):
@@ -111,7 +147,7 @@ def test_no_status_shows_the_mean_trait_of_the_one_site_that_lacks_a_variant(tmp
     assert apart == alike and apart[-2] == "OK"
 
 
-def test_firths_fit_of_a_proxy_is_right_or_absent_where_a_site_lacks_it(tmp_path):
+def test_firths_fit_of_a_proxy_is_right_where_a_site_lacks_it(tmp_path):
     rng, people = np.random.default_rng(2), 20_000
     site = np.arange(people) % 5
     lead = 10 * np.round(900 * rng.binomial(2, 0.3, people) + 50 + 100 * rng.random(people))
@@ -128,8 +164,8 @@ def test_firths_fit_of_a_proxy_is_right_or_absent_where_a_site_lacks_it(tmp_path
     with threadpool_limits(1):
         model = Logistic(Basis([np.ones(people), filled(dosages[0])]), disease)
         for row, g in zip(rows[1:], map(filled, dosages[1:]), strict=True):
-            if row["STATUS"] != "NO_CONVERGENCE":
-                assert error(row, model.fit(g, model.basis.residual(g))) < TOLERANCE
+            assert row["STATUS"] == "OK"
+            assert error(row, model.fit(g, model.basis.residual(g))) < TOLERANCE
 
 
 def test_a_weight_that_float32_rounds_to_zero(tmp_path):

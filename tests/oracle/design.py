@@ -119,7 +119,7 @@ class Design:
                 column[places] = values - values[0]
                 self._add(column)
 
-        own_basis = self.basis[: len(self.basis) * has_own_columns]
+        self.own_basis = own_basis = self.basis[: len(self.basis) * has_own_columns]
         levels = [_numeric(pooled[name]) for name in scan.covar]
         shared = [*(column for columns in levels for column in columns), *more_columns(self)]
         for column in shared:

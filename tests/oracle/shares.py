@@ -1,6 +1,11 @@
 """The rule that no row may be nearly one or two sites' own, from docs/disclosure.md."""
 
+from functools import cached_property
+
 import numpy as np
+from scipy.special import expit
+
+from .fast import _maximum_likelihood
 
 GRID = 1.2
 
@@ -45,6 +50,22 @@ class Shares:
         within = ({site: weights.get(site, 0) for site in group} for group in self.groups)
         return [weights, *(it for it in within if is_reducible and not exposed(it)[1])]
 
+    @cached_property
+    def residual_weights(self):
+        """The sites' weights in the null fit without offsets, on the scale of the trait."""
+        design, y = self.design, self.design.y
+        if design.logistic:
+            fit = _maximum_likelihood(design.basis, y, np.zeros(len(design.basis)), steps=300)
+            if fit is None:
+                return self.trait
+            fitted = expit(fit.coefficients @ design.basis)
+            scale = y.var() / np.mean(fitted * (1 - fitted))
+        else:
+            fitted, own = design.basis @ y @ design.basis, design.own_basis
+            scale = np.var(y - own @ y @ own) / np.var(y - fitted)
+        left = design.by_site(y - fitted).items()
+        return {site: rounded(scale * len(it) * it.var()) * (len(it) >= 5) for site, it in left}
+
     def allows(self, parts):
         dominant, few = exposed(parts)
         return (dominant or few) <= self.consenting
@@ -60,6 +81,9 @@ class Shares:
         by_people, weightings = (
             self.weightings(it, is_reducible) for it in (self.people, self.trait)
         )
+        weightings += [
+            {site: self.residual_weights.get(site, 0) for site in it} for it in weightings
+        ]
 
         def parts(weights, variances):
             return {site: weights.get(site, 0) * variances[site] for site in variances}

@@ -88,6 +88,9 @@ pub type VariantIndex = u32;
 /// CHUNK_VARIANTS`.
 pub const CHUNK_VARIANTS: u32 = 128;
 
+/// The denominators of the dosages in four-decimal text, in PGEN, and in 8-bit BGEN.
+pub const USUAL_DENOMINATORS: [u16; 3] = [10_000, 16_384, 255];
+
 /// The version of the wire protocol, which two nodes must share to talk to each other.
 ///
 /// Raise it with any change to a message, a record, or the arithmetic that sites share. What is

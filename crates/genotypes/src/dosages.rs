@@ -108,9 +108,7 @@ impl Dosages {
 
     /// Converts floats to codes, if one of the usual denominators represents all of them exactly.
     pub(crate) fn quantise(values: &[f64]) -> Option<Self> {
-        /// The denominators of four-decimal text, of PGEN, and of 8-bit BGEN.
-        const DENOMINATORS: [u16; 3] = [10_000, 16_384, 255];
-        DENOMINATORS.into_iter().find_map(|denominator| {
+        cofit_core::USUAL_DENOMINATORS.into_iter().find_map(|denominator| {
             let mut codes = Vec::with_capacity(values.len());
             for block in values.chunks(256) {
                 let mut exact = true;

@@ -43,6 +43,7 @@ mod small_matrix;
 mod tiled;
 mod vectorised;
 
+use std::num::NonZeroU16;
 use std::sync::{Arc, Mutex, Weak};
 
 use cofit_core::Family;
@@ -261,6 +262,12 @@ fn run_as_stored(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Parti
     carriers::complete(tasks.iter().zip(&mut results).filter_map(|(one, reply)| {
         Some((one.chunk, one.design.carrier_limits.as_ref()?, one.task, reply))
     }))?;
+    for (one, reply) in tasks.iter().zip(&mut results) {
+        let Partials::Counts(all) = reply else { continue };
+        for (counts, &variant) in all.iter_mut().zip(one.task.variants()) {
+            counts.denominator = one.chunk.denominator(variant).and_then(NonZeroU16::new);
+        }
+    }
     Ok(results)
 }
 

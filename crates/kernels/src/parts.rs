@@ -360,6 +360,7 @@ impl<T: Value> Members<T> {
             away_from_two,
             counted_carriers,
             variation,
+            denominator: None,
         }
     }
 }

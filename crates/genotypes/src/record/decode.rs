@@ -75,6 +75,14 @@ pub(crate) fn float_decoder(bytes: &[u8], sample_count: u32) -> Option<FloatDeco
         .float_decoder(sample_count as usize)
 }
 
+/// Returns the code of a dosage of 1, unless the record holds floats.
+pub(crate) fn denominator(bytes: &[u8]) -> Option<u16> {
+    if bytes.is_empty() {
+        return Some(1);
+    }
+    ParsedRecord::parse(bytes).filter(|it| it.form != form::FLOAT).map(|it| it.denominator)
+}
+
 /// Returns the number of samples that differ from the major homozygote, if the record lists them.
 pub(crate) fn differing_count(bytes: &[u8]) -> Option<usize> {
     let mut record = ParsedRecord::parse(bytes)?;

@@ -29,7 +29,8 @@ mod state;
 mod tests;
 
 pub(crate) use decode::{
-    decode, differing, differing_count, float_decoder, quantised_decoder, sparse_floats,
+    decode, denominator, differing, differing_count, float_decoder, quantised_decoder,
+    sparse_floats,
 };
 pub(crate) use encode::RecordEncoder;
 pub use floats::FloatDecoder;

@@ -315,6 +315,11 @@ impl Chunk {
         record::float_decoder(self.record(variant)?, self.sample_count)
     }
 
+    /// Returns the code of a dosage of 1, unless [`decode`](Self::decode) would give [`Dosages::Float`].
+    pub fn denominator(&self, variant: VariantIndex) -> Option<u16> {
+        record::denominator(self.record(variant)?)
+    }
+
     /// Returns the number of samples whose dosage is missing or is not exactly the major homozygote.
     ///
     /// Returns `None` if the record does not list them, as when they are most of the samples.

@@ -49,7 +49,11 @@ fn variants(rng: &mut Rng) -> Vec<(NewtonPoint, Dosages)> {
         };
         let mut draw = |count| Vec::from_iter((0..count).map(|_| f64::from(lane > 2) * rng.f64()));
         let point = NewtonPoint {
-            genotype: GenotypeCoding { mean: 0.9, projection_coefficients: draw(COLUMNS) },
+            genotype: GenotypeCoding {
+                mean: 0.9,
+                projection_coefficients: draw(COLUMNS),
+                exact: None,
+            },
             coefficients: draw(COLUMNS + 1),
             hat_root: None,
             series_radius: 1.0,

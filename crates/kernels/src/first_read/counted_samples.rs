@@ -96,6 +96,7 @@ impl CountedSamples {
         }));
         let squares = joined_squares(squares, self.count.into()) as f64 - mean * sum;
         DosageCounts {
+            denominator: None,
             called: called as u32,
             dosage: (sum + one * called) / one,
             variation: self.regression.variation(

@@ -159,6 +159,7 @@ impl ListedSamples {
             away_from_two: from_two as u32,
             counted_carriers: 0,
             variation: samples.regression.variation_of(self.dosages.0, listed),
+            denominator: None,
         }
     }
 }

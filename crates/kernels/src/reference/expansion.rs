@@ -19,7 +19,7 @@ pub(crate) fn answer(
     task: &Task,
 ) -> Result<Expansions, StoreError> {
     let mut all = Expansions::zeros(task.variants().len(), basis.columns.len());
-    let coded = |mean| GenotypeCoding { mean, projection_coefficients: Vec::new() };
+    let coded = GenotypeCoding::centred;
     TaskVariants { chunk, design, task }.map(|row, dosages| {
         let (scalars, vectors) = all.row_mut(row);
         let genotype = match task.work() {

@@ -5,7 +5,8 @@
 use cofit_regression::linalg::{BLOCK, PackedTriangle, add_scaled, dot};
 use cofit_regression::logistic::LogisticTerms;
 use cofit_regression::{
-    CrossProducts, Design, DosageCounts, Evaluation, GenotypeCoding, NewtonPoint, SampleGroup,
+    CrossProducts, Design, DosageCounts, Evaluation, ExactCoding, GenotypeCoding, NewtonPoint,
+    SampleGroup,
 };
 
 /// Counts the calls and carriers among the samples of `group`.
@@ -113,8 +114,17 @@ pub(crate) fn into_column<'a>(
     genotype: &GenotypeCoding,
     dosages: &'a mut [f64],
 ) -> &'a [f64] {
-    for dosage in dosages.iter_mut() {
-        *dosage = if dosage.is_nan() { 0.0 } else { *dosage - genotype.mean };
+    if let Some(exact) = &genotype.exact {
+        let of_analysed = |all: &Vec<f64>| {
+            all.iter().zip(&design.analysed).filter_map(|(&it, &is)| is.then_some(it)).collect()
+        };
+        let conditioning = Vec::from_iter(design.conditioning.iter().map(of_analysed));
+        dosages.iter_mut().filter(|it| it.is_nan()).for_each(|it| *it = ExactCoding::MISSING);
+        exact.apply(&conditioning, 0, dosages, &mut vec![0.0; dosages.len()]);
+    } else {
+        for dosage in dosages.iter_mut() {
+            *dosage = if dosage.is_nan() { 0.0 } else { *dosage - genotype.mean };
+        }
     }
     if let Some(males) = &design.males {
         // Halving moves the mean too, which is put back so that the column stays centred.

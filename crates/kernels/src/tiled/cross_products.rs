@@ -12,7 +12,7 @@ use cofit_regression::{CrossProducts, GenotypeCoding};
 use super::decoder::SampleBlock;
 use super::products::add_products;
 use super::tile::Tile;
-use super::visits::{Accumulators, Genotype, Sums, Visit, Visitor, Workspace};
+use super::visits::{Accumulators, Genotype, Sums, TileCoding, Visit, Visitor, Workspace};
 use crate::simd::{Doubles, reals};
 
 /// The most variants that are visited together, which limits their accumulators to a few megabytes.
@@ -27,11 +27,11 @@ pub(super) fn compute<V: Doubles>(
     let mut all = Vec::with_capacity(requests.len());
     for requests in requests.chunks(MAX_VISITS) {
         let mut visits = Vec::from_iter(requests.iter().map(|&(genotype, coding)| {
-            let (genotype, zero) =
-                (genotype.centred(), CompensatedSum { rounded: V::zeroed(), lost: V::zeroed() });
+            let (genotype, coding) = genotype.for_everybody(coding);
+            let zero = CompensatedSum { rounded: V::zeroed(), lost: V::zeroed() };
             let sums = ProductSums {
                 family: genotype.rows.family,
-                coding: genotype.to_coding(coding),
+                coding,
                 with_columns: Accumulators::new(genotype.rows.design_columns),
                 with_itself: zero,
                 with_outcome: zero,
@@ -74,20 +74,19 @@ impl<V: Doubles> CompensatedSum<V> {
 }
 
 /// One variant's running sums.
-struct ProductSums<V> {
+struct ProductSums<'a, V> {
     family: Family,
-    /// The combination of the design's columns that is added to the dosages.
-    coding: Vec<f64>,
+    coding: TileCoding<'a>,
     with_columns: Accumulators<V>,
     with_itself: CompensatedSum<V>,
     with_outcome: CompensatedSum<V>,
 }
 
-impl<V: Doubles> Sums<V> for ProductSums<V> {
+impl<V: Doubles> Sums<V> for ProductSums<'_, V> {
     const NEEDS_DESIGN: bool = true;
 
     fn add(&mut self, tile: &mut Tile<V>, work: &mut Workspace<V>) {
-        tile.set_genotype(&work.genotype, &self.coding);
+        let is_exact = self.coding.apply(tile, work);
         let Some((genotype, design)) = tile.with_genotype().split_last() else { return };
         add_products(self.with_columns.for_next_tile(), [genotype], design, tile.steps);
         V::enabled(
@@ -103,6 +102,13 @@ impl<V: Doubles> Sums<V> for ProductSums<V> {
                     };
                     self.with_itself.add(genotype * genotype);
                     self.with_outcome.add(genotype * outcome);
+                }
+                if is_exact && self.family == Family::Linear {
+                    for (&rest, &outcome) in
+                        work.spare[0][..tile.steps].iter().zip(tile.null_fits())
+                    {
+                        self.with_outcome.lost = rest.mul_add(outcome, self.with_outcome.lost);
+                    }
                 }
             },
         );

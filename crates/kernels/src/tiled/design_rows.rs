@@ -66,6 +66,8 @@ pub(crate) struct DesignRows {
     pub(super) summary: BasisSummary,
     /// The pooled share of males, if their dosages are halved.
     pub(super) male_share: Option<f64>,
+    /// The conditioning variants' dosages, with a zero for each sample that is not analysed.
+    pub(super) conditioning: Vec<Vec<f64>>,
     pub(super) sources: Sources,
     /// These rows are empty if the scan has no basis.
     singles: RowMatrix,
@@ -113,6 +115,9 @@ impl DesignRows {
             short[NULL_FIT] = null_fit as f32;
             short[width] = (null_fit - f64::from(short[NULL_FIT])) as f32;
         }
+        let of_analysed = |all: &Vec<f64>| {
+            all.iter().zip(&design.analysed).map(|(&it, &is)| if is { it } else { 0.0 }).collect()
+        };
         Self {
             family: design.family,
             samples,
@@ -121,6 +126,7 @@ impl DesignRows {
             constant,
             summary: basis.map(|basis| basis.summary.clone()).unwrap_or_default(),
             male_share: design.males.as_ref().map(|males| males.share),
+            conditioning: design.conditioning.iter().map(of_analysed).collect(),
             sources,
             singles,
             doubles,
@@ -139,7 +145,8 @@ impl DesignRows {
         let shared = self.sources.shared.as_ref().map_or(0, |rows| {
             (rows.singles.memory_bytes() + rows.doubles.memory_bytes()) / Arc::strong_count(rows)
         });
-        self.singles.memory_bytes() + self.doubles.memory_bytes() + shared
+        let conditioning = self.conditioning.len() * self.samples * size_of::<f64>();
+        self.singles.memory_bytes() + self.doubles.memory_bytes() + conditioning + shared
     }
 
     /// Returns the sources that can stand for the site covariates of `design`, if there are such.

@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use cofit_core::VariantIndex;
 use cofit_genotypes::Chunk;
-use cofit_regression::GenotypeCoding;
 use cofit_regression::linalg::add_scaled;
+use cofit_regression::{ExactCoding, GenotypeCoding};
 
 use super::decoder::{BLOCK_SAMPLES, CarrierList, SampleBlock, SharedDecoder};
 use super::design_rows::DesignRows;
@@ -19,7 +19,7 @@ use super::dosage_slice::{Centre, DosageSlice};
 use super::prefetches::Prefetches;
 use super::products::{TILE_VECTORS, TileColumn};
 use super::tile::{Samples, Tile};
-use crate::simd::SimdVector;
+use crate::simd::{Doubles, SimdVector, reals_mut};
 
 /// The number of tiles after which the accumulators are added to float64 totals, so that rounding
 /// error does not grow with the site.
@@ -86,6 +86,16 @@ impl<'a> Genotype<'a> {
         Self { level, carrier_count: None, ..self }
     }
 
+    /// Returns the same dosages for a visit to everybody, and how to turn each tile of them into the column
+    /// of `coding`.
+    pub(super) fn for_everybody(self, coding: &'a GenotypeCoding) -> (Self, TileCoding<'a>) {
+        let centred = self.centred();
+        let mut tiles = TileCoding::of(centred, coding);
+        let Some(exact) = &coding.exact else { return (centred, tiles) };
+        tiles.exact = Some((exact, &self.rows.conditioning));
+        (Self { mean: ExactCoding::MISSING, level: 0.0, ..centred }, tiles)
+    }
+
     /// Returns the coefficients of the design's columns that turn this column into that of `coding`.
     /// Zeros at the end are left out.
     pub(super) fn to_coding(self, coding: &GenotypeCoding) -> Vec<f64> {
@@ -102,6 +112,51 @@ impl<'a> Genotype<'a> {
     #[inline(always)]
     pub(super) fn value(&self, dosage: f64) -> f64 {
         (if dosage.is_nan() { self.mean } else { dosage }) - self.level
+    }
+}
+
+/// Turns the tiles of one visit's [`Genotype`] into those of a [`GenotypeCoding`].
+pub(super) struct TileCoding<'a> {
+    /// The combination of the design's columns that is added.
+    combination: Vec<f64>,
+    /// Any exact coding, with the conditioning variants. It needs a visit to everybody.
+    exact: Option<(&'a ExactCoding, &'a [Vec<f64>])>,
+    /// The first sample of that visit's next tile.
+    next: usize,
+}
+
+impl TileCoding<'_> {
+    /// `coding` must not be exact.
+    pub(super) fn of(genotype: Genotype, coding: &GenotypeCoding) -> Self {
+        Self { combination: genotype.to_coding(coding), exact: None, next: 0 }
+    }
+
+    /// Sets the tile's genotype column. Returns whether the coding is exact, in which case the first spare
+    /// column holds the digits that it lost before the combination was added.
+    pub(super) fn apply<V: Doubles>(
+        &mut self,
+        tile: &mut Tile<V>,
+        work: &mut Workspace<V>,
+    ) -> bool {
+        if let Some((exact, conditioning)) = self.exact {
+            let (column, rests) = (&mut work.genotype[..tile.steps], &mut work.spare[0]);
+            let signs = &tile.derived().signs;
+            V::enabled(
+                #[inline(always)]
+                || {
+                    for (value, &sign) in column.iter_mut().zip(signs) {
+                        *value = *value * sign;
+                    }
+                    exact.apply(conditioning, self.next, reals_mut(column), reals_mut(rests));
+                    for ((value, rest), &sign) in column.iter_mut().zip(rests).zip(signs) {
+                        (*value, *rest) = (*value * sign, *rest * sign);
+                    }
+                },
+            );
+            self.next += Tile::<V>::SAMPLES;
+        }
+        tile.set_genotype(&work.genotype, &self.combination);
+        self.exact.is_some()
     }
 }
 

@@ -25,13 +25,24 @@ pub(crate) struct GenotypeColumn {
     pub variant: VariantIndex,
     pub calls: CallStats,
     pub genotype: GenotypeCoding,
+    /// This site's counts of the dosages that `genotype` centres.
+    pub own: DosageCounts,
+    /// The most that the sites' fixed-point sums have moved the mean, if it fills any dosage.
+    pub fill_error: f64,
     /// An upper bound on the column's pooled, unweighted Euclidean length.
     pub length: f64,
     /// The length of the terms that cancel to leave the column's residual, once it has been projected.
     pub cancelled: f64,
+    /// Whether the projection has found that no rounded mean or dosage is among those terms.
+    pub is_exact: bool,
 }
 
 impl GenotypeColumn {
+    /// Returns the size of a number whose roundings in float64 would move the estimate as the mean's do.
+    pub(super) fn rounded_mean(&self) -> f64 {
+        if self.is_exact { 0.0 } else { self.genotype.mean + self.fill_error / f64::EPSILON }
+    }
+
     /// Returns the mean dosage of the minor allele.
     pub(super) fn minor_mean(&self) -> f64 {
         self.genotype.mean.min(2.0 - self.genotype.mean)
@@ -116,9 +127,12 @@ pub(super) async fn pool_dosages(
         GenotypeColumn {
             variant: one.variant,
             calls: CallStats { samples: one.calls, alt_frequency: 0.5 * mean, info: None },
-            genotype: GenotypeCoding { mean, projection_coefficients: Vec::new() },
+            genotype: GenotypeCoding::centred(mean),
+            own: one.own,
+            fill_error: if calls < samples { 0.5 * sites * fine / calls.max(1.0) } else { 0.0 },
             length: squares.sqrt() + from_halving * mean,
             cancelled: 0.0,
+            is_exact: false,
         }
     };
     Ok(passed.iter().zip(totals).map(column).collect())

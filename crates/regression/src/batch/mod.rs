@@ -10,12 +10,13 @@
 //!
 //! 4. [`newton`] finishes a binary trait by Newton-Raphson, with a penalty where that is needed.
 //!
-//! [`rounding`] checks that float64 was enough for the estimates of the last two. A Cox model takes
-//! stages 1 and 3, and then those of [`cox`].
+//! [`rounding`] checks that float64 was enough for the estimates of the last two, and [`exact_means`]
+//! gives them more digits where it can. A Cox model takes stages 1 and 3, and then those of [`cox`].
 
 mod calls;
 mod context;
 mod cox;
+mod exact_means;
 mod gate;
 mod newton;
 mod options;
@@ -33,6 +34,7 @@ use cofit_core::{
 use self::calls::GenotypeColumn;
 pub use self::context::BatchError;
 pub(crate) use self::context::{BatchContext, add_fields};
+pub(crate) use self::exact_means::{CodeSum, RoundedMean};
 use self::newton::NewtonFit;
 pub use self::parts::cases::CaseFrequencies;
 use self::rounding::Candidate;

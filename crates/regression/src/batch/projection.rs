@@ -3,15 +3,19 @@
 //! This finds the collinear variants. For a quantitative trait it also gives β and its standard
 //! error, by the Frisch-Waugh-Lovell theorem. `journal/fit-numerics.md` explains the error control.
 
-use cofit_core::{Estimate, Family, Method, Outcome, Row, SecureSum};
+use cofit_core::{Estimate, Family, Firth, Method, Outcome, Row, SecureSum};
 
 use super::calls::GenotypeColumn;
 use super::context::{BatchContext, BatchError};
-use super::rounding::{MAX_PUBLISHED_ERROR, Sensitivity};
+use super::exact_means;
+use super::rounding::{Candidate, MAX_PUBLISHED_ERROR, Sensitivity};
 use crate::fixed_point::{FixedPointLayout, WordCount};
 use crate::linalg::dot;
 use crate::p_value::student_log10p;
-use crate::{CrossProducts, MIN_INDEPENDENT_SHARE, NullModel, Partials, SiteModel, Work, Workers};
+use crate::{
+    CrossProducts, ExactCentre, MIN_INDEPENDENT_SHARE, NullModel, Partials, SiteModel, Work,
+    Workers,
+};
 
 /// If 1 - R² is below this, the variant is replaced by its residual, because sums over the variant
 /// itself would cancel. Tuned; the `pooled` tests of `cofit-kernels` check it.
@@ -65,46 +69,88 @@ pub(crate) struct Projected {
 /// Returns the variants that are not collinear, in order. The others get a row that says so.
 pub(crate) async fn project(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
-    columns: Vec<GenotypeColumn>,
+    mut columns: Vec<GenotypeColumn>,
     rows: &mut Vec<Row>,
 ) -> Result<Vec<Projected>, BatchError> {
-    let null = &context.model.null;
+    let (model, null) = (context.model, &context.model.null);
     let mut collinear = |column: &GenotypeColumn| {
         rows.push(Row { variant: column.variant, outcome: Outcome::Collinear(column.calls) });
     };
-    let (mut accepted, mut inexact, mut originals) = (Vec::new(), Vec::new(), Vec::new());
-    for mut one in round(context, columns, WordCount::One).await? {
+    let may_be_exact = null.male_share.is_none() && model.cox.is_none();
+    let is_linear = null.family == Family::Linear;
+    let wanted = columns.iter_mut().filter(|_| may_be_exact && is_linear).collect();
+    let of_linear = exact_means::pool(context, wanted).await?;
+    let (mut accepted, mut doubtful) = (Vec::new(), Vec::new());
+    for one in round(context, columns, WordCount::One).await? {
         if one.squares <= 1e-20 * f64::from(null.sample_count()) {
             collinear(&one.column);
-        } else if one.is_exact_enough(null) {
+        } else if one.is_exact_enough(model) {
             accepted.push(one);
         } else {
-            one.column.genotype.projection_coefficients = one.projection_coefficients;
-            // A residual is no longer than its column. Two words have enough bits for a wide
-            // margin.
-            one.column.length *= 1024.0;
-            originals.push((one.squares, one.column.cancelled));
-            inexact.push(one.column);
+            doubtful.push(one);
         }
     }
-    for (one, (variation, cancelled)) in
+    // Of the logistic fits, only Firth's can have an SE at which the last digits matter.
+    let is_for_firth = may_be_exact && !is_linear && null.firth != Firth::Off;
+    let wanted =
+        doubtful.iter_mut().filter(|_| is_for_firth && !model.conditioning_means.is_empty());
+    let wanted = wanted.map(|one| &mut one.column).collect();
+    let of_logistic = exact_means::pool(context, wanted).await?;
+    let centres = if is_linear { of_linear } else { of_logistic }.unwrap_or_default();
+    let variations = Vec::from_iter(doubtful.iter().map(|one| one.squares));
+    let doubtful = subtract_conditioning(context, doubtful, &centres).await?;
+
+    let (mut inexact, mut originals) = (Vec::new(), Vec::new());
+    for (mut one, variation) in doubtful.into_iter().zip(variations) {
+        one.column.genotype.projection_coefficients = one.projection_coefficients;
+        // A residual is no longer than its column. Two words have enough bits for a wide margin.
+        one.column.length *= 1024.0;
+        originals.push((variation, one.column.cancelled, one.column.is_exact));
+        inexact.push(one.column);
+    }
+    for (one, (variation, cancelled, is_exact)) in
         round(context, inexact, WordCount::Two).await?.into_iter().zip(originals)
     {
         if one.unexplained < MIN_INDEPENDENT_SHARE * variation {
             collinear(&one.column);
         } else {
+            let column = GenotypeColumn { cancelled, is_exact, ..one.column };
             // A dosage that is stored as a float has a rounding of its own. That matters if it differs
             // only faintly from the others, and such a row keeps the allowance of plain sums.
-            let minor_total = one.column.minor_mean() * f64::from(null.sample_count());
-            let in_dosages = one.column.genotype.mean.min(1.0) * minor_total / one.unexplained;
+            let minor_total = column.minor_mean() * f64::from(null.sample_count());
+            let in_dosages = column.rounded_mean().min(1.0) * minor_total / one.unexplained;
             let roundings = COMPENSATED_SUM_ROUNDINGS + in_dosages;
             let sum_error = one.sum_error.min(roundings * f64::EPSILON);
-            let column = GenotypeColumn { cancelled, ..one.column };
             accepted.push(Projected { column, sum_error, ..one });
         }
     }
     accepted.sort_by_key(|one| one.column.variant);
     Ok(accepted)
+}
+
+/// Takes the conditioning variants, which have these `centres`, out of each variant that has an exact
+/// coding, and regresses what is left. The design's own columns for them are too coarsely rounded for that.
+async fn subtract_conditioning(
+    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    projected: Vec<Projected>,
+    centres: &[ExactCentre],
+) -> Result<Vec<Projected>, BatchError> {
+    let root_samples = f64::from(context.model.null.sample_count()).sqrt();
+    let (mut all, mut reduced) = (Vec::new(), Vec::new());
+    for mut one in projected {
+        let Some(exact) = one.column.genotype.exact.as_mut().filter(|_| !centres.is_empty()) else {
+            all.push(one);
+            continue;
+        };
+        let factors = context.model.conditioning_factors(&one.projection_coefficients);
+        // Dosages have a variance of at most one.
+        one.column.length += root_samples * factors.iter().map(|it| it.abs()).sum::<f64>();
+        exact.conditioning = centres.iter().copied().zip(factors).collect();
+        reduced.push(one.column);
+    }
+    all.extend(round(context, reduced, WordCount::Two).await?);
+    all.sort_by_key(|one| one.column.variant);
+    Ok(all)
 }
 
 /// Pools the cross products in one round, and regresses each variant on the design.
@@ -150,9 +196,13 @@ async fn round(
         column.cancelled = column.length + terms;
         // Columns made from nearly collinear covariates are orthonormal only up to this error.
         let from_basis = 2.0 * f64::EPSILON * terms * column.length;
+        let unexplained = totals[SQUARES_WITHIN_SITES] - dot(&orthonormal, &orthonormal);
+        let subtracted = column.genotype.exact.as_ref().map(|exact| exact.conditioning.len());
+        column.is_exact = subtracted == Some(model.conditioning_means.len())
+            && !is_near_copy(unexplained, column.cancelled);
         projected.push(Projected {
             squares,
-            unexplained: totals[SQUARES_WITHIN_SITES] - dot(&orthonormal, &orthonormal),
+            unexplained,
             with_outcome: totals[WITH_OUTCOME],
             projection_coefficients: model.unweighted.solve(&own, &projection_coefficients),
             errors: [
@@ -179,6 +229,11 @@ fn contribution(model: &SiteModel, products: &CrossProducts) -> (Vec<f64>, Vec<f
     (own, [&head[..], &shared].concat())
 }
 
+/// Returns whether the design nearly copies a column, given the length of the terms that cancel.
+fn is_near_copy(unexplained: f64, cancelled: f64) -> bool {
+    unexplained < MIN_UNEXPLAINED_SHARE * cancelled.powi(2)
+}
+
 impl Projected {
     /// Returns the column for a Newton-Raphson fit.
     pub(super) fn into_column(self, null: &NullModel) -> GenotypeColumn {
@@ -189,17 +244,18 @@ impl Projected {
     /// variant, since both are rounded before they are centred.
     fn cancelled_with_mean(&self, null: &NullModel) -> f64 {
         let GenotypeColumn { cancelled, ref genotype, .. } = self.column;
-        let is_near_copy = self.unexplained < MIN_UNEXPLAINED_SHARE * cancelled.powi(2);
+        let is_near_copy = is_near_copy(self.unexplained, cancelled);
         let copied = if is_near_copy { f64::from(null.sample_count()) } else { 0.0 };
         libm::hypot(cancelled, 0.5 * genotype.mean * copied.sqrt())
     }
 
-    fn is_exact_enough(&self, null: &NullModel) -> bool {
+    fn is_exact_enough(&self, model: &SiteModel) -> bool {
+        let null = &model.null;
         if self.unexplained < MIN_UNEXPLAINED_SHARE * self.squares + 1e6 * self.errors[0] {
             return false;
         }
         null.family == Family::Logistic
-            || self.least_squares(null).is_some_and(|(estimate, _)| {
+            || self.least_squares(null).is_some_and(|(estimate, sensitivity)| {
                 let relative = self.errors[0] / self.unexplained;
                 let absolute = null.trait_unit() * self.errors[1] / self.unexplained;
                 // The p-value does not depend on the trait's units. It needs the share of the trait
@@ -209,6 +265,8 @@ impl Projected {
                 (estimate.beta.abs() + estimate.se) * relative + absolute < MAX_ONE_WORD_ERROR
                     && (estimate.beta.abs() + estimate.se) * self.sum_error < MAX_PLAIN_SUM_ERROR
                     && in_residual < MAX_ONE_WORD_RESIDUAL_ERROR * (1.0 - explained)
+                    && Candidate::new(null, &self.column, estimate, sensitivity).is_accurate(model)
+                        == Some(true)
             })
     }
 
@@ -227,7 +285,7 @@ impl Projected {
         // The fill for missing dosages is rounded before it is centred.
         let (samples, called) = (f64::from(null.sample_count()), self.column.calls.samples);
         let filled = (f64::from(called) * (1.0 - f64::from(called) / samples)).max(0.0);
-        let of_fill = 2.0 * self.column.genotype.mean * filled.sqrt();
+        let of_fill = 2.0 * self.column.rounded_mean() * filled.sqrt();
         let cancelled = libm::hypot(self.cancelled_with_mean(null), of_fill);
         let magnified = libm::hypot(se * cancelled, in_trait) / self.unexplained.sqrt();
         let rounding =

@@ -4,7 +4,8 @@
 //! Most rounding errors differ from person to person, and average out. That of the mean which
 //! replaces missing dosages does not: it is multiplied by the sum of those people's residuals, which
 //! is large if a site lacks the variant and differs in the trait. The mean that fills a conditioning
-//! variant acts in the same way on that variant's close proxies.
+//! variant acts in the same way on that variant's close proxies. Neither mean is rounded in an
+//! [exact coding](crate::ExactCoding), which needs dosages that every site stores as whole codes.
 //!
 //! That sum of residuals may be one site's own number, and a row's status is published. So the
 //! decision never looks at the sum, and takes it at its largest.
@@ -49,7 +50,7 @@ impl Candidate {
         estimate: Estimate,
         Sensitivity { error, information, cancelled }: Sensitivity,
     ) -> Self {
-        let (mean, missing) = (column.genotype.mean, missing_count(null, column.calls));
+        let (mean, missing) = (column.rounded_mean(), missing_count(null, column.calls));
         let samples = f64::from(null.sample_count());
         // The fill also changes the information, by at most this share.
         let weight = null.weight() / samples * missing * (1.0 - missing / samples);
@@ -67,7 +68,7 @@ impl Candidate {
 
     /// Returns whether the estimate is accurate enough, or `None` if it is so provided that the sites'
     /// intercepts absorb the fill.
-    fn is_accurate(&self, model: &SiteModel) -> Option<bool> {
+    pub(super) fn is_accurate(&self, model: &SiteModel) -> Option<bool> {
         let (null, missing) = (&model.null, missing_count(&model.null, self.calls));
         // This is the Cauchy-Schwarz inequality, for residuals that add up to zero.
         let called_share = 1.0 - missing / f64::from(null.sample_count());

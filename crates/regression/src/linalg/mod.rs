@@ -253,6 +253,14 @@ impl From<PackedTriangle> for Vec<f64> {
     }
 }
 
+/// Returns the rounded sum, and what the rounding lost (Knuth's method).
+#[inline(always)]
+pub(crate) fn exact_sum(a: f64, b: f64) -> (f64, f64) {
+    let sum = a + b;
+    let from_b = sum - a;
+    (sum, (a - (sum - from_b)) + (b - from_b))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -1,5 +1,7 @@
 //! A column with twice the digits of float64, for differences in which most digits cancel.
 
+use crate::linalg::exact_sum;
+
 /// Each value is the sum of its two parts, and `high` is the nearest float to it.
 pub(super) struct PreciseColumn {
     pub high: Vec<f64>,
@@ -31,11 +33,4 @@ impl PreciseColumn {
 pub(super) fn times(factor: f64, (high, low): (&f64, &f64)) -> (f64, f64) {
     let product = factor * high;
     (product, factor.mul_add(*high, -product) + factor * low)
-}
-
-/// Returns the rounded sum, and what the rounding lost (Knuth's method).
-fn exact_sum(a: f64, b: f64) -> (f64, f64) {
-    let sum = a + b;
-    let from_b = sum - a;
-    (sum, (a - (sum - from_b)) + (b - from_b))
 }

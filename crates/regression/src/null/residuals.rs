@@ -2,9 +2,10 @@
 
 use cofit_core::{Columns, Estimate, Family};
 
+use super::basis::ColumnScale;
 use super::null_columns::NullColumns;
 use super::{AnalysedData, NullModel};
-use crate::linalg::total;
+use crate::linalg::{dot, total};
 use crate::logistic::LogisticTerms;
 
 /// What a null model leaves of the trait at one site. Each vector has an entry for each analysed sample.
@@ -29,6 +30,17 @@ impl NullModel {
         };
         let mean_weight = total(&weights) / weights.len() as f64;
         SiteResiduals { residuals, covariates: columns, mean_weight }
+    }
+
+    /// Returns the trait's pooled squares, in its own unit, for each square of the design's residuals.
+    pub(crate) fn trait_squares_per_residual(&self) -> f64 {
+        let ColumnScale { centre, spread } = self.outcome_scale;
+        match self.family {
+            Family::Logistic => f64::from(self.samples) * centre * (1.0 - centre) / self.weight(),
+            Family::Linear => {
+                spread * spread * (self.loss + dot(&self.coefficients, &self.coefficients))
+            }
+        }
     }
 
     /// Returns the product of a variant's dosages with all sites' residuals, from its row alone. That is

@@ -2,16 +2,18 @@
 
 use std::sync::Arc;
 
-use cofit_core::{Columns, Digest, Firth};
+use cofit_core::{Columns, Digest, Family, Firth};
 use serde::{Deserialize, Serialize};
 
 use super::leverage::{curvature_margin, longest, squared_lengths};
 use super::null_columns::NullColumns;
 use super::sharing::votes_for_partly_shared;
 use super::{AnalysedData, NullModel};
+use crate::batch::{CodeSum, RoundedMean};
 use crate::design::{Design, DesignShape};
 use crate::elimination::Elimination;
 use crate::linalg::PackedTriangle;
+use crate::logistic::LogisticTerms;
 use crate::{
     Ancestry, BasisSummary, CoxNull, PartRules, PrivacyGroups, ScanOptions, ShareRule, SiteBasis,
 };
@@ -21,6 +23,8 @@ pub struct SiteModel {
     pub(crate) null: NullModel,
     design: Design,
     shape: DesignShape,
+    /// The number of shared covariates that were requested, of which the last are the conditioning variants.
+    covariate_count: usize,
     /// The value of the design's first column. It scales the shared intercept, so it comes from the
     /// pooled model and is the same at a site that analyses nobody.
     pub(crate) constant: f64,
@@ -42,6 +46,8 @@ pub struct SiteModel {
     pub(crate) part_rules: PartRules,
     /// The number of cases at this site, if the scan gives their frequencies.
     pub(crate) own_cases: u32,
+    /// The means that fill the conditioning variants.
+    pub(crate) conditioning_means: Vec<RoundedMean>,
     /// The null fit, if the variants are fitted by Cox regression.
     pub(crate) cox: Option<CoxNull>,
 }
@@ -102,6 +108,8 @@ impl SiteModel {
             basis: basis.summary,
             part_rules: PartRules::default(),
             own_cases: 0,
+            conditioning_means: Vec::new(),
+            covariate_count: columns.covariates.len(),
             cox: None,
         }
     }
@@ -137,15 +145,37 @@ impl SiteModel {
         Self { groups, ..self }
     }
 
-    /// Says whether the model's batches withhold a variant that one or two sites dominate.
+    /// Says whether the model's batches withhold a variant that one or two sites dominate. Call it after
+    /// [`Self::with_cox`], and before [`Self::drop_design_values`].
     pub fn with_share_rule(self, share_rule: Option<ShareRule>) -> Self {
+        let Design { family, outcome, predictor, .. } = &self.design;
+        let share_rule = share_rule.map(|rule| match family {
+            _ if self.cox.is_some() => rule,
+            Family::Linear => rule.with_residuals(&self.null, outcome),
+            Family::Logistic => {
+                rule.with_residuals(&self.null, &LogisticTerms::of_all(predictor, outcome).1)
+            }
+        });
         Self { share_rule, ..self }
     }
 
-    /// Says that the last `count` covariates of the model's `columns` are conditioning variants.
-    pub fn with_conditioning(mut self, columns: &Columns, count: usize) -> Self {
-        self.design.conditioning = last_covariates(columns, count);
+    /// Says that the last covariates of the model's `columns` are conditioning variants, whose missing
+    /// dosages were filled with these `means`.
+    pub fn with_conditioning(mut self, columns: &Columns, means: &[f64]) -> Self {
+        self.design.conditioning = last_covariates(columns, means.len());
+        let rounded = |(dosages, &mean): (&Vec<f64>, &f64)| {
+            let own = CodeSum::of_filled(&columns.of_analysed(dosages), mean);
+            RoundedMean { mean, own, fills: true }
+        };
+        self.conditioning_means = self.design.conditioning.iter().zip(means).map(rounded).collect();
         self
+    }
+
+    /// Returns the multiple of each conditioning variant in a `combination` of the design's columns.
+    pub(crate) fn conditioning_factors(&self, combination: &[f64]) -> Vec<f64> {
+        let shared = &combination[self.own_columns()..];
+        let mut factors = self.null.basis.on_raw_scales(shared, self.covariate_count);
+        factors.split_off(factors.len() - self.conditioning_means.len())
     }
 
     /// Returns how many of the design's first columns belong to this site alone: its intercept and

@@ -6,7 +6,10 @@
 //! its site covariates leave. All must be shared. So must they within each privacy group that
 //! another scan could leave out, and so must what the conditioning variants leave of the information.
 //!
-//! In a Cox model a site weighs its number of events. At variants that a batch lacks, a binary trait is weighed
+//! A row is a sum over the null fit's residuals, and covariates or offsets may leave far less of the trait at some
+//! sites than at others. So the information must also be shared with each site weighed by its residuals.
+//!
+//! In a Cox model a site weighs only its number of events. At variants that a batch lacks, a binary trait is weighed
 //! among the others.
 //!
 //! A scan of everyone, less one of a stratum, is a scan of the rest. So their calls must be shared too. They are
@@ -25,7 +28,7 @@ use cofit_core::{Columns, Digest, Family, SecureSum, VariantIndex};
 pub(crate) use self::comparison::{Comparer, Term, vote};
 use crate::linalg::total;
 use crate::null::squares_about_mean;
-use crate::{BatchError, DosageCounts, PrivacyGroups};
+use crate::{BatchError, DosageCounts, NullModel, PrivacyGroups};
 
 /// A variant is a close proxy of the conditioning variants if they leave less than this share of its
 /// information. A stepwise search passes over such variants.
@@ -40,6 +43,8 @@ pub struct ShareRule {
     samples: usize,
     /// The site's rounded weight among the people, and in the trait.
     weights: [f64; 2],
+    /// Its rounded weight in the residuals, on the scale of that in the trait.
+    residual_weight: f64,
     /// Its rounded weight among the people who are outside the scan's stratum.
     outside_weight: f64,
     batches: Option<Batches>,
@@ -74,7 +79,24 @@ impl ShareRule {
         let outcome = columns.of_analysed(&columns.outcome);
         let samples = outcome.len();
         let weights = [site_weight(samples, 1.0), trait_weight(columns, &outcome)];
-        Self { consents, secret, groups, samples, weights, outside_weight: 0.0, batches: None }
+        let (residual_weight, outside_weight) = (weights[1], 0.0);
+        Self {
+            consents,
+            secret,
+            groups,
+            samples,
+            weights,
+            residual_weight,
+            outside_weight,
+            batches: None,
+        }
+    }
+
+    /// Also weighs the site by its `residuals` under `null`.
+    pub(crate) fn with_residuals(self, null: &NullModel, residuals: &[f64]) -> Self {
+        // Covariates that explain as much at every site then change no weight, and cost no sum.
+        let squares = squares_about_mean(residuals) * null.trait_squares_per_residual();
+        Self { residual_weight: site_weight(self.samples, squares / self.samples as f64), ..self }
     }
 
     /// Weighs a binary trait among those who have calls. Each of the `patterns` says whether a sample has any.
@@ -108,15 +130,17 @@ impl ShareRule {
         let is_member = self.groups.iter().flat_map(|groups| &groups.is_member);
         let sets = Vec::from_iter([&true].into_iter().chain(is_member).map(|&is| f64::from(is)));
         let mine = self.weights.iter().flat_map(|weight| sets.iter().map(move |is| is * weight));
-        let mine = Vec::from_iter(mine.chain([self.outside_weight]));
-        let mut totals =
-            sum.sum_f64(mine.iter().map(|&it| blurred(it, MAX_BLUR, self.secret)).collect()).await;
+        let mut mine = Vec::from_iter(mine.chain([self.outside_weight]));
+        let (last, differs) = (mine.len() - 1, self.residual_weight != self.weights[1]);
+        mine.extend(sets.iter().map(|is| is * self.residual_weight));
+        let sent = mine.iter().map(|&it| blurred(it, MAX_BLUR, self.secret));
+        let mut totals = sum.sum_f64(sent.chain([differs.into()]).collect()).await;
+        let any_differs = totals.pop() > Some(0.0);
         totals.iter_mut().for_each(|total| *total /= 1.0 - MAX_BLUR);
         if totals.len() != mine.len() {
             return Err(BatchError::MalformedTotal);
         }
-        let (part, last) =
-            (|at: usize| if mine[at] > 0.0 { mine[at] / totals[at] } else { 0.0 }, mine.len() - 1);
+        let part = |at: usize| if mine[at] > 0.0 { mine[at] / totals[at] } else { 0.0 };
         let compared =
             (0..=last).filter(|&at| totals[at] > 0.0 && (at % sets.len() > 0 || at == last));
         let terms = Vec::from_iter(compared.map(|row| Term { row, variant: 0, value: part(row) }));
@@ -125,16 +149,19 @@ impl ShareRule {
 
         // A set that fails whatever the variant is left to the pair check, which holds any scan without
         // it. And a sum that is shared within every group is shared.
-        let [by_people, by_trait] = [0, sets.len()].map(|whole| {
+        let factors = |whole: usize, first_weight: usize| {
             let groups = (whole + 1..whole + sets.len()).filter(|&at| totals[at] > 0.0);
             let (mut tested, failed): (Vec<_>, Vec<_>) = groups.partition(|&at| are_shared[at]);
             tested.extend((tested.is_empty() || !failed.is_empty()).then_some(whole));
-            let factor = |at| part(at) / self.samples.max(1) as f64;
+            let factor = |at: usize| part(at - whole + first_weight) / self.samples.max(1) as f64;
             Factors { whole: [factor(whole)], in_groups: tested.into_iter().map(factor).collect() }
-        });
+        };
+        let [by_people, by_trait] = [0, sets.len()].map(|whole| factors(whole, whole));
+        // The pair check sees only the trait, so the residuals are weighed in the same sets.
+        let by_residuals = any_differs.then(|| factors(sets.len(), last + 1));
         let outside = (totals[last] > 0.0 && are_shared[last]).then(|| part(last));
         let comparer = Comparer { consents: self.consents, ..comparer };
-        Ok(ShareTest { comparer, rule: self, by_people, by_trait, outside })
+        Ok(ShareTest { comparer, rule: self, by_people, by_trait, by_residuals, outside })
     }
 }
 
@@ -151,6 +178,8 @@ pub(crate) struct ShareTest<'a> {
     rule: &'a ShareRule,
     by_people: Factors,
     by_trait: Factors,
+    /// This is `None` if it would be the same as `by_trait` at every site.
+    by_residuals: Option<Factors>,
     /// The site's part of the people outside the stratum, if those are weighed.
     outside: Option<f64>,
 }
@@ -213,7 +242,8 @@ impl ShareTest<'_> {
         let batches = self.rule.batches.as_ref();
         let weight = batches.and_then(|it| Some(it.relative_weights[(it.pattern_of)(variant)?]));
         let squares = weight.unwrap_or(1.0) * f64::from(squares);
-        self.factors(&self.by_trait, variant).map(move |factor| Term {
+        let all = std::iter::once(&self.by_trait).chain(&self.by_residuals);
+        all.flat_map(move |all| self.factors(all, variant)).map(move |factor| Term {
             row,
             variant,
             value: factor * squares,

@@ -3,6 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::ExactCoding;
 use crate::linalg::PackedTriangle;
 
 /// Says how a variant's dosages become a column of the regression.
@@ -16,6 +17,15 @@ pub struct GenotypeCoding {
     pub mean: f64,
     /// The coefficient of each of the design's columns in the combination. Empty if there is none.
     pub projection_coefficients: Vec<f64>,
+    /// Is set if the column starts from an exact coding, and not from `dosage - mean` in float64.
+    pub exact: Option<Box<ExactCoding>>,
+}
+
+impl GenotypeCoding {
+    /// Returns the coding that only subtracts `mean`.
+    pub fn centred(mean: f64) -> Self {
+        Self { mean, projection_coefficients: Vec::new(), exact: None }
+    }
 }
 
 /// A point at which a Newton-Raphson round needs an [`Evaluation`](crate::Evaluation).

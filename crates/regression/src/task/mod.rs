@@ -2,6 +2,7 @@
 //!
 //! The replies are one site's unmasked sums, so they never leave the site.
 
+mod exact;
 mod expansion;
 mod inputs;
 mod packed;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use cofit_core::{CHUNK_VARIANTS, VariantIndex};
 use serde::{Deserialize, Serialize};
 
+pub use self::exact::{ExactCentre, ExactCoding};
 pub use self::expansion::{
     Expansion, ExpansionVectors, Expansions, GAMMA_TERMS, GammaEstimate, NullPoint, PHI_TERMS,
     SeriesPoint, SeriesPoints,

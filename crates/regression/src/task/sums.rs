@@ -1,5 +1,7 @@
 //! The sums that a worker returns for one variant, over one site's analysed samples.
 
+use std::num::NonZeroU16;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Variation;
@@ -21,6 +23,8 @@ pub struct DosageCounts {
     pub counted_carriers: u32,
     /// How much the dosages vary.
     pub variation: Variation,
+    /// The code of a dosage of 1, if the site stores the variant as whole codes.
+    pub denominator: Option<NonZeroU16>,
 }
 
 impl DosageCounts {

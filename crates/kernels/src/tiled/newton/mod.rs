@@ -15,7 +15,9 @@ use super::decoder::{CarrierList, SampleBlock};
 use super::prefetches::Prefetches;
 use super::products::{TILE_VECTORS, TileColumn, WeightedGram, add_products, write_combination};
 use super::tile::Tile;
-use super::visits::{Accumulators, CarrierLists, Genotype, Sums, Visit, Visitor, Workspace};
+use super::visits::{
+    Accumulators, CarrierLists, Genotype, Sums, TileCoding, Visit, Visitor, Workspace,
+};
 use crate::simd::{Doubles, MAX_EXPONENT, reals, reals_mut};
 
 /// Only the carriers are visited if there is at most one in this many samples. Tuned, not derived:
@@ -66,8 +68,9 @@ fn plan<'a, V: Doubles>(
 ) -> Option<Visit<'a, PointSums<'a, V>>> {
     let is_few = |count: usize| count * MIN_SAMPLES_PER_CARRIER <= genotype.rows.samples;
     let is_sparse = genotype.carrier_count.is_some_and(is_few);
-    let may_list =
-        point.series_radius > 0.0 && (is_sparse || point.may_drop_residues && genotype.is_level());
+    let may_list = point.series_radius > 0.0
+        && point.genotype.exact.is_none()
+        && (is_sparse || point.may_drop_residues && genotype.is_level());
     let expansion = may_list.then(|| NonCarrierExpansion::of::<V>(genotype.rows)).flatten();
     let list = match expansion {
         Some(_) if is_sparse => Some(lists.of(&genotype)?),
@@ -79,10 +82,12 @@ fn plan<'a, V: Doubles>(
     let series = expansion
         .filter(|_| list.is_some())
         .and_then(|it| it.evaluate::<V>(genotype.to_coding(&point.genotype), point));
-    let genotype = if series.is_some() || drops_residues { genotype } else { genotype.centred() };
+    let (genotype, coding) = match series.is_some() || drops_residues {
+        true => (genotype, TileCoding::of(genotype, &point.genotype)),
+        false => genotype.for_everybody(&point.genotype),
+    };
     let sums = Accumulators::new(sum_count(point) * (1 + usize::from(series.is_some())));
-    let (carriers, coding) =
-        (list.filter(|_| series.is_some()), genotype.to_coding(&point.genotype));
+    let carriers = list.filter(|_| series.is_some());
     Some(Visit {
         genotype,
         carriers,
@@ -115,8 +120,7 @@ fn sum_count(point: &NewtonPoint) -> usize {
 /// One variant's running sums.
 struct PointSums<'a, V> {
     point: &'a NewtonPoint,
-    /// The combination of the design's columns that is added to the dosages.
-    coding: Vec<f64>,
+    coding: TileCoding<'a>,
     drops_residues: bool,
     /// The sums as if nobody were a carrier, if only the carriers are visited.
     series: Option<Evaluation>,
@@ -157,7 +161,7 @@ impl<V: Doubles> Sums<V> for PointSums<'_, V> {
             if is_subtracted {
                 work.genotype[..tile.steps].fill(V::zeroed());
             }
-            tile.set_genotype(&work.genotype, &self.coding);
+            self.coding.apply(tile, work);
             let (tile, [residuals, weights, _, spare @ ..]) = (&*tile, &mut work.spare);
             write_combination(
                 &mut spare[0],

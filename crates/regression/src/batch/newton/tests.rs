@@ -114,9 +114,12 @@ fn fit(sites: &[Site], hostile: u32) -> Vec<Outcome> {
             let column = GenotypeColumn {
                 variant,
                 calls: CallStats { samples, alt_frequency: 0.5 * mean, info: None },
-                genotype: GenotypeCoding { mean, projection_coefficients: Vec::new() },
+                genotype: GenotypeCoding::centred(mean),
+                own: Default::default(),
+                fill_error: 0.0,
                 length: (f64::from(samples) * mean * (2.0 - mean)).sqrt(),
                 cancelled: 0.0,
+                is_exact: false,
             };
             if variant == 0 {
                 return NewtonFit::from_null(model, column);

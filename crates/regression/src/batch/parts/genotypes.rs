@@ -57,12 +57,15 @@ pub(in crate::batch) async fn recode(
     }));
     let pooled = calls::pool_dosages(context, thresholds, &called).await?;
     let mut recoded = Vec::new();
-    for ((mut column, _), pooled) in kept.into_iter().zip(pooled.chunks(3)) {
+    for ((mut column, own), pooled) in kept.into_iter().zip(pooled.chunks(3)) {
         let is_recessive = model.design().options.coding == Coding::Recessive;
         let homozygotes = &pooled[if is_recessive { 2 } else { 0 }];
         let (share, length) = (homozygotes.genotype.mean, homozygotes.length);
         column.genotype.mean =
             ScanOptions::shifted_mean(if is_recessive { share } else { 1.0 - share });
+        let called = f64::from(column.own.called);
+        column.own.dosage = if is_recessive { own[2].dosage } else { called - own[0].dosage }
+            + called * f64::from(ScanOptions::adds_one(column.genotype.mean));
         // That length allows for values up to 2, and these end at 1.
         column.length = (length * length - share * f64::from(column.calls.samples)).sqrt();
         recoded.push(column);

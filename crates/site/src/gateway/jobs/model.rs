@@ -93,7 +93,7 @@ pub(super) async fn build(
         .with_options(ScanOptions { coding, case_frequencies, diploid }, part_rules)
         .with_cox(cox)
         .with_dither_key(dither_key)
-        .with_conditioning(&columns, plan.scan.request.analysis.conditioning.len())
+        .with_conditioning(&columns, &plan.admitted.conditioning_means)
         .with_share_rule(share_rule)
         .with_privacy_groups(counted_groups(site, plan));
 
