@@ -765,6 +765,7 @@ They also list some that have no page.
 - [Three analysing sites suffice, whatever the groups' size](three-analysing-sites.md)
 - [Rows are published with no more copies than the disks that may be lost](three-copies-of-nine.md)
 - [One correction at each of three sites needed no consent](three-corrections-pass.md)
+- [A tiny mean dosage lost digits, and moved huge estimates](tiny-mean-loses-digits.md)
 - [A `P` below 1e-308 misleads some readers of the text export](tiny-p-breaks-readers.md)
 - [A text copy of a Parquet export did not verify if a `P` was under 1e-300](tiny-p-in-a-copy.md)
 - [A trait that varies at one site is published](trait-varies-at-one-site.md)
