@@ -94,7 +94,7 @@ struct OpenFile {
     file: Arc<File>,
     inode: u64,
     length: u64,
-    /// Has this file's name and the chain's end, for a start after the files were moved away.
+    /// Has this file's day and the chain's end, for a start after the files were moved away.
     end_file: Arc<File>,
 }
 
@@ -162,10 +162,7 @@ impl AuditLog {
         if end.is_none() {
             *end = Some(self.find_end(&files)?);
         }
-        // The files are read in the order of their names, also after the clock was set back.
-        let days = files.iter().filter_map(|path| path.file_stem()?.to_str());
-        let newest = days.filter(|name| name.len() == day.len() && name.parse::<Date>().is_ok());
-        let path = self.directory.join(format!("{}.log", newest.fold(day, Ord::max)));
+        let path = self.file_for(day, &files);
         let end_file = File::options()
             .create(true)
             .write(true)
@@ -189,6 +186,20 @@ impl AuditLog {
         })
     }
 
+    /// Returns the file for the lines of `day`, given the `files` that exist.
+    fn file_for(&self, day: &str, files: &[PathBuf]) -> PathBuf {
+        // The files are read in the order of their names, also after the clock was set back.
+        if let Some(newest) = files.iter().rfind(|path| day_of(path) >= Some(day)) {
+            return newest.clone();
+        }
+        // The name of a file that was moved away is not used again, or the next move would overwrite that.
+        let noted = fs::read_to_string(end_path(&self.directory)).unwrap_or_default();
+        self.directory.join(match noted.starts_with(day) {
+            true => format!("{day}_{}.log", Timestamp::now().strftime("%H%M%S%6f")),
+            false => format!("{day}.log"),
+        })
+    }
+
     /// Returns where the last process left the chain. The `files` show that, unless the one that it
     /// wrote last has been moved away or has lost synced lines.
     fn find_end(&self, files: &[PathBuf]) -> io::Result<ChainEnd> {
@@ -209,7 +220,7 @@ impl AuditLog {
         let noted = fs::read_to_string(end_path(&self.directory)).unwrap_or_default();
         if let [name, hash, cut, ..] = noted.split_whitespace().collect::<Vec<_>>()[..]
             && [hash, cut].iter().all(|digest| digest.len() == HASH_DIGITS)
-            && !self.directory.join(name).exists()
+            && !files.iter().any(|path| day_of(path) == day_of(name.as_ref()))
             && chained_file.is_none_or(|chained| chained < name)
         {
             return Ok(ChainEnd { hash: hash.into(), cut: cut.into() });
@@ -243,10 +254,18 @@ impl OpenFile {
             &line.as_bytes()[..(line.len() - 1).min(written as usize)],
         ));
         // The note has one length and is written in place, so a full disk does not stop it.
-        let name = self.path.file_name().unwrap_or_default().display();
-        let note = format!("{name} {} {}\n", end.hash, end.cut);
+        let day = day_of(&self.path).unwrap_or(&self.day);
+        let note = format!("{day}.log {} {}\n", end.hash, end.cut);
         outcome.and(self.end_file.write_all_at(note.as_bytes(), 0))
     }
+}
+
+/// Returns the date in the name of a file that is `DATE.log` or `DATE_TIME.log`.
+fn day_of(path: &Path) -> Option<&str> {
+    let stem = path.file_stem()?.to_str()?;
+    let (day, time) = stem.split_once('_').unwrap_or((stem, ""));
+    let is_date = day.len() == "2000-01-01".len() && day.parse::<Date>().is_ok();
+    (is_date && time.bytes().all(|byte| byte.is_ascii_digit())).then_some(day)
 }
 
 fn end_path(directory: &Path) -> PathBuf {
