@@ -665,6 +665,7 @@ They also list some that have no page.
 - [A site that declined twice was not asked again while the rerun stood still](second-decline-awaits-an-advance.md)
 - [A second header with another order exchanges traits](second-header-exchanges-columns.md)
 - [A newer backup was set aside once old disks had begun a second history](second-history-outranks-backup.md)
+- [Moving the audit files twice destroyed lines](second-move-overwrites-audit-file.md)
 - [A second probe on the other strand is subtracted as a third allele](second-probe-spoils-snp.md)
 - [A second record in one file does not fill the first one's missing calls](second-record-calls-lost.md)
 - [A region of a panel can be released twice](second-release-of-region.md)
