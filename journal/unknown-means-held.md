@@ -50,12 +50,16 @@ A study took 27 to 49 s against 14 to 24 s. A test that admits twelve scans with
 
 The option `batches` adds Y, and variants that a third of each site lacks. All scans test them.
 
-| people | scans, with `batches` | before | with [controls compared among the people who have calls](bugs/few-people-with-calls.md) |
-|---|---|---|---|
-| 30,000 | a week, 150 in all | 2 | 2 |
-| | a study, 450 in all | 16 | 17 |
-| | the same with `awkward` | 62 | 64 |
-| 200,000 | a week | 0 | 0 |
+| people | scans, with `batches` | before | with [controls compared among the people who have calls](bugs/few-people-with-calls.md) | and with [traits of other people, and tiny differences](bugs/few-people-in-other-differences.md) |
+|---|---|---|---|---|
+| 30,000 | a week, 150 in all | 2 | 2 | 2 |
+| | a study, 450 in all | 16 | 17 | 17 |
+| | the same with `awkward` | 62 | 64 | 64 |
+| 200,000 | a week | 0 | 0 | 0 |
+| | a study | 8 | 8 | 8 |
+| | the same with `awkward` | 36 | 37 | 37 |
+
+Traits of other people added one or two rounds to a week's 29 to 39.
 
 ## Rules that we did not build
 

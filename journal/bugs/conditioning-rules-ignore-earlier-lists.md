@@ -15,10 +15,14 @@
 - A scan that halves the males' dosages is also tested in each sex.
 - A covariate and a conditioning variant of the same people count as versions of one column, so they must differ in nobody or in ten.
 
-Three gaps remain. No site can read a variant that the new list lacks, or one that a modified client named falsely. Keeping its dosages would be a second store of genotypes, which no corrected import would reach.
+No site can read a variant that the new list lacks. Keeping its dosages would be a second store of genotypes, which no corrected import would reach.
+So the distance check holds a new conditioning variant within 6 Mb of it. One that had passed before stays usable.
+
+These gaps remain, and no fix of them has been tried. A variant goes unseen if a modified client named it falsely, or if it is listed but no longer in the files. So does a distant copy of an unlisted one.
 A covariate is compared with a variant only singly, and as a count of its minor allele. And an earlier variant is not tested again in each sex against later ones.
 
 **Cost.** A conditional admission takes one more round, and up to three in a list of over 20,000 variants. After a restart, the first one reads every earlier variant once, and needs their chunks to be readable.
 After a new list, it reads the list's file once. No row is withheld.
+Each new conditioning variant beside an unlisted one needs an approval, as after a change of the genome's build.
 
-**Test.** `tests/disclosure/test_earlier_variants.py`. `test_a_near_copy_is_refused_after_the_list_has_lost_the_earlier_variant` is expected to fail.
+**Test.** `tests/disclosure/test_earlier_variants.py` and `test_a_near_copy_is_refused_after_the_list_has_lost_the_earlier_variant`. `test_a_conditioning_variant_is_compared_with_a_sum_of_covariates` is expected to fail.

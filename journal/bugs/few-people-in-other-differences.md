@@ -22,8 +22,11 @@ Each site also regresses a new trait or covariate on all earlier columns of the 
 If most people cancel at some site, and one to nine in all have a quarter of the pooled squared residuals, the distance check holds the scan. So it does if one or two sites have nearly all of a trait's. That covers rescaled traits, three or more traits, and covariates under any name.
 At first each site judged by its own scale. An outside test found that this held a plain Cox scan with six events at one site, and that a large site's rounding hid a mistyped value.
 
-Three gaps remain, beside the combinations of sets above. A difference of under 0.02 standard deviations passes as rounding, since a limit of 0.001 held a scan with many close powers of age. A site with under two people for each term can fit anything, so it counts nobody.
-And columns of other people are no terms. On paper, taking them would hold sound scans: if two filters differ in 40 people, ten traits scanned under both let each site's own coefficients cancel ten of them.
+A difference of under 0.02 standard deviations passed as rounding, since a limit of 0.001 held a scan with many close powers of age. It now counts down to 0.00001, if leaving out a few people makes it a thousand times smaller.
+A trait is also regressed on each single trait of other people with which it is closely correlated, and on both sets of people. Those whom it leaves out then hide nobody if they have one value, as controls do.
+
+Two gaps remain, beside the combinations of sets above. A site with under two people for each term can fit anything, so it counts nobody.
+And several columns of other people are never terms together. On paper, taking them would hold sound scans: if two filters differ in 40 people, ten traits scanned under both let each site's own coefficients cancel ten of them.
 Coefficients that all sites share would avoid that, but opening them can give a person's value.
 
 **Cost.** See [the measurements](../unknown-means-held.md).

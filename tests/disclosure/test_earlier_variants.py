@@ -95,3 +95,21 @@ def test_a_variant_that_was_refused_for_its_sites_does_not_block_its_neighbour(t
         assert outcome(ONE, "--covar", "centre") == "refused"
         assert outcome(COPY, "--covar", "centre") == "complete"
         assert [outcome(ONE), outcome(COPY)] == ["a copy", "complete"]
+
+
+def test_a_new_variant_beside_an_unlisted_one_runs_after_an_approval(tmp_path):
+    (distant,), (elsewhere,) = snps(1, "1", 9_000_000), snps(1, "2")
+    study = Study(tmp_path, [*VARIANTS, distant, elsewhere])
+    with running(study.write(), tmp_path) as (cluster, outcome):
+        assert [outcome(ONE), outcome(THIRD)] == ["complete"] * 2
+        cluster.down()
+        del study.dosages[ONE]
+        study.write()
+        cluster.up()
+        assert [outcome(it) for it in (THIRD, distant, elsewhere)] == ["complete"] * 3
+        held = cluster.submit("--pheno", "y", "--condition", variant_id(COPY))
+        status = cluster.outcome(held)
+        assert status["state"] == "held" and variant_id(ONE) in status["reason"], status
+        cluster.approve(held)
+        cluster.wait(held)
+        assert outcome(COPY, "--covar", "age") == "complete"

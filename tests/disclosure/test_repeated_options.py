@@ -61,3 +61,32 @@ def test_two_tests_of_heterogeneity_do_not_differ_by_one_sites_term(tmp_path):
         cluster.scan(*model)
         status = cluster.outcome(cluster.submit(*model, "--keep-if", "kept=1"))
         assert status["state"] == "held" and "Leave out --heterogeneity" in status["reason"]
+
+
+@pytest.mark.parametrize(
+    "strata",
+    ["age<55 age>=55 sex=0", "age<=55 sex=0 age>=55", "third=0 third=1 sex=0 third=2"],
+)
+def test_some_strata_do_not_give_the_homozygotes_of_another(strata, tmp_path):
+    study, (*first, last) = Study(tmp_path), strata.split()
+    study.table["sex"], study.table["third"] = study.table.index % 2, study.table.index % 3
+    words = ("--pheno", "y", "--coding", "recessive", "--keep-if")
+    with Cluster(study.write(), tmp_path / "state", {"policy": "standard"}) as cluster:
+        for people in first:
+            cluster.scan(*words, people)
+        status = cluster.outcome(held := cluster.submit(*words, last))
+        assert status["state"] == "held" and "Leave out --coding" in status["reason"]
+        cluster.approve(held)
+        cluster.wait(held)
+        for people in (first[0], last):
+            cluster.scan(*words, people, "--covar", "age")
+
+
+def test_a_coding_runs_in_each_sex_on_many_traits(tmp_path):
+    study = Study(tmp_path, people=600)
+    study.table["sex"] = study.table.index % 2
+    for k in range(4):
+        study.table[f"y{k}"] = np.where(study.table.index % 21 == k % 3, np.nan, study.normal())
+    with Cluster(study.write(), tmp_path / "state", {"policy": "standard"}) as cluster:
+        for k, sex in np.ndindex(4, 2):
+            cluster.scan("--pheno", f"y{k}", "--coding", "recessive", "--keep-if", f"sex={sex}")

@@ -62,3 +62,15 @@ def test_two_conditioned_rows_do_not_show_one_persons_genotype_at_the_lead(start
     guesses = [np.diff(products_with(cluster, lead, study.table.y))[0] for lead in leads]
     truth = [dosages[lead][PERSON] for lead in leads]
     require(not np.allclose(guesses, truth, atol=0.05), "six genotypes of one person are shown")
+
+
+@known_issue("a conditioning variant is compared with covariates only singly")
+def test_a_conditioning_variant_is_compared_with_a_sum_of_covariates(start, tmp_path):
+    study = Study(tmp_path, VARIANTS)
+    study.dosages[ONE][::300] = 0
+    typed = study.dosages[ONE] + (ROW % 300 == 0)
+    study.table["carrier"], study.table["homozygote"] = 1 * (typed >= 1), 1 * (typed == 2)
+    study.table["score"] = study.table.carrier + study.table.age
+    cluster = start(study.write(), STANDARD)
+    cluster.scan("--pheno", "y", "--covar", "score,age,homozygote")
+    require(state(cluster, ONE) != "complete", "the variant and the sum differ in five people")

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from .marker import known_issue, require
+from .marker import require
 from .study import Study, snps, variant_id, write_records
 from .support import finish
 from .test_disclosure import MODEL, STANDARD
@@ -77,7 +77,6 @@ def test_a_rebuild_settles_a_withdrawal_despite_a_conditional_scan_of_an_old_lis
     require(status["state"] == "complete", status["reason"])
 
 
-@known_issue("no site can read a variant that is no longer listed")
 def test_a_near_copy_is_refused_after_the_list_has_lost_the_earlier_variant(start, tmp_path):
     study, (first, copy) = Study(tmp_path, VARIANTS), VARIANTS[8:10]
     study.dosages[first][::300] = 0

@@ -11,7 +11,7 @@ use super::controls;
 use super::coverage::approved_distances;
 use super::decide::{CheckTotals, JobVerdicts, decide};
 use super::differences::add_voters;
-use super::distance::{Classes, Distances, combinations, polygenic};
+use super::distance::{Classes, Distances, combinations, polygenic, unlisted};
 use super::dry_run::{decide_deferred, is_dry_run_of_study};
 use super::evaluate::Evaluator;
 use super::former_sites;
@@ -112,6 +112,7 @@ pub(super) async fn check_together(
         shares: None,
         combinations: &Default::default(),
         refitted: &BTreeMap::new(),
+        beside_unlisted: &BTreeMap::new(),
         close_among_called: &BTreeSet::new(),
     };
     let distances = match &evaluator.values {
@@ -158,6 +159,7 @@ pub(super) async fn check_together(
         distances: distances.as_ref(),
         outliers: Some(&outliers),
         shares: Some(&shares),
+        beside_unlisted: &unlisted::beside_unlisted(&job, source),
         close_among_called: &unequal.among_called,
         combinations: &combinations::isolating(&job, &pairs, &columns, &evaluator, sum).await?,
         refitted: &polygenic::refitted(&job, &pairs, &columns, &evaluator, sum).await,

@@ -178,6 +178,12 @@ pub trait ColumnSource: Sync {
         None
     }
 
+    /// Pairs the names of the job's conditioning variants with those of earlier ones nearby that the variant list
+    /// now lacks. It is the same at all sites.
+    fn unlisted_neighbours(&self) -> &[[String; 2]] {
+        &[]
+    }
+
     /// Returns a registered column for everyone, with NaN for those who lack a value.
     ///
     /// # Errors

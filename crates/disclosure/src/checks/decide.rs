@@ -38,6 +38,8 @@ pub(crate) struct CheckTotals<'a> {
     pub(crate) combinations: &'a Combinations,
     /// The traits whose [polygenic offsets](distance::polygenic) an earlier scan fitted to other genotypes.
     pub(crate) refitted: &'a BTreeMap<usize, Target>,
+    /// The conditioning variants that cannot be compared with an [unlisted](distance::unlisted) one.
+    pub(crate) beside_unlisted: &'a BTreeMap<usize, Target>,
     /// The pairs whose [cases or controls](super::controls) are too close among the people who have calls.
     pub(crate) close_among_called: &'a BTreeSet<(usize, Target)>,
 }
@@ -214,6 +216,10 @@ impl Decider<'_> {
         if let Some(&earlier) = self.evidence.refitted.get(&column) {
             let closeness = Closeness::Refitted(self.job.earlier(scan, earlier).into());
             return has_own_approval.then_some(None).ok_or(NoVoters::TooClose(closeness));
+        }
+        if let Some(&earlier) = self.evidence.beside_unlisted.get(&column) {
+            let closeness = Closeness::Unlisted(self.job.earlier(scan, earlier).into());
+            return is_approved.then_some(None).ok_or(NoVoters::TooClose(closeness));
         }
         let Combinations { explained, terms, .. } = self.evidence.combinations;
         let is_dropped =

@@ -23,6 +23,7 @@ mod leverage;
 mod listed_pairs;
 mod lost_values;
 mod messages;
+mod nested_sets;
 mod outlier;
 mod pair;
 mod rebuild;

@@ -4,8 +4,8 @@
 //! carriers by whom two scans differ. So such an option may not be used on two [versions](super::versions)
 //! of a trait. Men and women have nobody in common, and are not versions.
 //!
-//! The homozygotes that `--coding` counts do not depend on the trait. So that option may not be used on two
-//! sets of people of which one has nearly all of the other.
+//! The homozygotes that `--coding` counts do not depend on the trait. So that option may not be used on
+//! [nested sets](super::nested_sets) of people.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,12 +13,11 @@ use cofit_core::{Analysis, Coding, SecureSum};
 
 use super::column::Role;
 use super::coverage::repeated_entries;
-use super::distance::MIN_DIFFERING_PEOPLE;
 use super::evaluate::Evaluator;
 use super::job::{CheckJob, Target};
+use super::nested_sets::nested;
 use super::pair::Pairs;
 use super::versions;
-use crate::counts::count_sites;
 
 /// The option that counts homozygotes.
 const CODING_OPTION: &str = "--coding";
@@ -75,35 +74,7 @@ pub(crate) async fn isolating(
     }
     let (traits, sets) = shared.keys().partition(|it| job.columns[it.0].spec.role == Role::Outcome);
     let versions = versions::find(job, traits, &repeats, evaluator, sum).await;
-    let nested = nested(job, sets, &repeats, evaluator, sum).await;
+    let read = |set| evaluator.values.as_ref()?.read_bits(job.stored_digest(set)?);
+    let nested = nested(sets, &repeats, read, sum).await;
     versions.into_iter().map(|it| it.pair).chain(nested).map(|pair| (pair, shared[&pair])).collect()
-}
-
-/// Returns those pairs of `sets` in which one has only a few people whom the other lacks, unless some site
-/// has the new one among its `repeats`. A site that has lost a set counts nobody.
-async fn nested(
-    job: &CheckJob<'_>,
-    sets: Vec<(usize, Target)>,
-    repeats: &BTreeSet<usize>,
-    evaluator: &Evaluator<'_>,
-    sum: &mut impl SecureSum,
-) -> Vec<(usize, Target)> {
-    let repeated = count_sites(sets.iter().map(|it| repeats.contains(&it.0)).collect(), sum).await;
-    let sets = Vec::from_iter(sets.into_iter().zip(repeated).filter(|it| it.1 == 0).map(|it| it.0));
-    if sets.is_empty() {
-        return sets;
-    }
-    let read = |set| evaluator.values.as_ref()?.read(job.stored_digest(set)?).ok();
-    let only_in = |(one, other)| {
-        let (one, other) = (read(one)?, read(other)?);
-        let people =
-            one.as_bits()?.iter().zip(other.as_bits()?).map(|(a, b)| (a & !b).count_ones());
-        Some(people.sum::<u32>().min(MIN_DIFFERING_PEOPLE as u32))
-    };
-    let both_ways = sets
-        .iter()
-        .flat_map(|&(own, other)| [(Target::Column(own), other), (other, Target::Column(own))]);
-    let totals = sum.sum_i64(both_ways.map(|it| only_in(it).unwrap_or(0).into()).collect()).await;
-    let are_few = |counts: &[i64]| counts.iter().any(|&it| it < MIN_DIFFERING_PEOPLE as i64);
-    sets.into_iter().zip(totals.chunks(2)).filter(|it| are_few(it.1)).map(|it| it.0).collect()
 }

@@ -196,6 +196,8 @@ pub enum Closeness {
     Unknown(Box<Earlier>),
     /// This earlier trait had polygenic offsets too, and a site's genotypes have changed since.
     Refitted(Box<Earlier>),
+    /// The variant list no longer has this earlier conditioning variant.
+    Unlisted(Box<Earlier>),
 }
 
 /// How a column fails the share check.
@@ -380,6 +382,16 @@ impl fmt::Display for Hold {
                     "{}{} cannot be compared with {earlier}, whose polygenic offsets were fitted before a \
                  freeze changed a site's genotypes, so the results could expose the people whom that freeze \
                  corrected, if they are few. Leave out --polygenic, or {APPROVE}",
+                    Check::Distance.heading(),
+                    describe_all(column, *role, others),
+                )
+            }
+            Cause::Distance { column, role, others, closeness: Closeness::Unlisted(earlier) } => {
+                write!(
+                    f,
+                    "{}{} cannot be compared with {earlier}, which the variant list no longer has, so the \
+                 results could expose the people in whom the two differ, if they are few. Have that variant \
+                 listed again, or {APPROVE}",
                     Check::Distance.heading(),
                     describe_all(column, *role, others),
                 )

@@ -211,9 +211,7 @@ fn a_trait_that_is_held_does_not_excuse_its_multiple() {
     assert_eq!(verdicts, ["admitted", "distance tripled", "distance doubled"]);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the two traits differ in six people")]
 fn a_rescaled_trait_is_compared_although_it_lacks_some_controls() {
     let mut network = six_sites(Standard);
     (0..6).for_each(|site| network.column(site, "y")[..9].fill(0.0));
@@ -221,4 +219,70 @@ fn a_rescaled_trait_is_compared_although_it_lacks_some_controls() {
     (0..6).for_each(|site| network.column(site, "tripled")[1..9].fill(f64::NAN));
     let verdicts = network.check_all(&["y", "tripled"].map(Model::of));
     assert_ne!(verdicts[1], "admitted", "the two traits differ in six people");
+}
+
+#[test]
+fn people_below_a_limit_of_detection_hide_nobody_who_is_left_out_with_them() {
+    for (people, scale, expected) in [
+        (0, 1.0, "admitted"),
+        (1, 1.0, "distance detected"),
+        (1, -2.0, "distance detected"),
+        (4, -2.0, "admitted"),
+    ] {
+        let mut network = with_lipids();
+        (0..6).for_each(|site| network.column(site, "total")[..people].fill(6.0));
+        derive(&mut network, "level", [0; 6], |it| it["total"].max(4.0));
+        derive(&mut network, "detected", [0; 6], |it| {
+            if it["level"] > 4.0 { scale * it["level"] } else { f64::NAN }
+        });
+        (0..6).for_each(|site| network.column(site, "detected")[..people].fill(f64::NAN));
+        assert_eq!(
+            ["level", "detected"].map(|it| network.check(&Model::of(it))),
+            ["admitted", expected]
+        );
+        if people == 1 {
+            assert_eq!(network.approve(&Model::of("detected")), "admitted");
+        }
+    }
+}
+
+#[test]
+fn other_units_and_logarithms_pass_in_other_people() {
+    let mut network = with_lipids();
+    derive(&mut network, "mg", [0; 6], |it| (38.67 * it["total"]).round());
+    derive(&mut network, "log", [0; 6], |it| (it["total"] + 1.0).ln());
+    network.add("rank", |_, _, person| person as f64);
+    let models = [
+        Model::of("total"),
+        Model::of("mg").and("height"),
+        Model::of("mg").of_sex(0),
+        Model::of("mg").keep("rank", 5.0..1e6),
+        Model::of("log").keep("rank", 15.0..1e6),
+    ];
+    assert_eq!(network.check_all(&models), ["admitted"; 5]);
+}
+
+#[test]
+fn a_tiny_difference_counts_if_everybody_else_cancels_exactly() {
+    let mut network = with_lipids();
+    derive(&mut network, "scaled", [0, 1, 0, 0, 0, 0], |it| 1000.0 * it["total"]);
+    assert_eq!(
+        network.check_all(&["total", "scaled"].map(Model::of)),
+        ["admitted", "distance scaled"]
+    );
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the three traits differ in six people")]
+fn a_sum_of_two_traits_is_compared_although_it_lacks_people_for_whom_both_are_zero() {
+    let mut network = six_sites(Standard);
+    for name in ["beer", "wine"] {
+        network.add(name, |r, _, person| if person % 10 == 9 { 0.0 } else { r.uniform() });
+    }
+    derive(&mut network, "both", [1; 6], |it| {
+        if it["beer"] > 0.0 { it["beer"] + it["wine"] } else { f64::NAN }
+    });
+    let verdicts = network.check_all(&["beer", "wine", "both"].map(Model::of));
+    assert_ne!(verdicts[2], "admitted", "the three traits differ in six people");
 }

@@ -3,7 +3,7 @@
 //! Scans can be scaled and added, so a column must not equal such a combination in all but a few people, nor
 //! a trait at all but one or two sites.
 //! Each site regresses it on the columns of the [same people](super::same_people), and a Cox model's
-//! hazards on their [risk sets](super::risk_sets).
+//! hazards on their [risk sets](super::risk_sets). A trait is also regressed on single ones of [other people](other_people).
 //!
 //! Each site has its own coefficients, so none is opened. The sites open how many of them find that most
 //! people cancel, and only then roughly how much remains, and of how many people.
@@ -16,7 +16,7 @@ use cofit_core::SecureSum;
 
 use super::remainder::Remainder;
 use super::same_people::Regressions;
-use super::{MIN_DIFFERING_PEOPLE, risk_sets};
+use super::{MIN_DIFFERING_PEOPLE, other_people, risk_sets};
 use crate::MIN_SITES;
 use crate::checks::column::{ColumnSpec, Role};
 use crate::checks::coverage::repeated_entries;
@@ -77,6 +77,7 @@ pub(crate) async fn isolating(
     );
     let regressions = Regressions { job, pairs, columns, evaluator, values };
     let mut found = Vec::from_iter(regressions.remainders(&plain)?);
+    found.extend(other_people::remainders(job, pairs, columns, &plain, evaluator, sum).await?);
 
     let [sets, hazards] = [is_set, ColumnSpec::is_hazard].map(|is_wanted| {
         Vec::from_iter(

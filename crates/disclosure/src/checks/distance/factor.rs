@@ -206,7 +206,7 @@ fn cross_products(left: &[Vector], right: &[Vector], people: usize) -> Array2<f6
 }
 
 /// Returns the inner product of two columns of zeros and ones, which have eight people to a byte.
-fn common_people(left: &[u8], right: &[u8]) -> u32 {
+pub(crate) fn common_people(left: &[u8], right: &[u8]) -> u32 {
     let ((left, left_rest), (right, right_rest)) = (left.as_chunks(), right.as_chunks());
     let words =
         left.iter().zip(right).map(|(&a, &b)| u64::from_le_bytes(a) & u64::from_le_bytes(b));

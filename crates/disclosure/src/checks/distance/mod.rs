@@ -13,12 +13,14 @@ mod ballot;
 mod called;
 pub(crate) mod combinations;
 mod factor;
+mod other_people;
 mod people;
 pub(crate) mod polygenic;
 mod remainder;
 mod risk_sets;
 mod same_people;
 mod span;
+pub(crate) mod unlisted;
 mod widened;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +29,7 @@ use cofit_core::{SecureSum, SiteSet};
 
 use self::ballot::{Combination, Voter};
 pub(crate) use self::called::Classes;
+pub(crate) use self::factor::common_people;
 use self::people::Comparison;
 pub(crate) use self::span::{KeptFactors, Scope, update_span};
 use super::column::Role;

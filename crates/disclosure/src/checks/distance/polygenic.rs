@@ -10,11 +10,11 @@ use cofit_core::SecureSum;
 use cofit_core::gram_schmidt::dot;
 use rayon::prelude::*;
 
+use super::other_people;
 use crate::checks::column::Role;
 use crate::checks::coverage::repeated_entries;
 use crate::checks::evaluate::Evaluator;
 use crate::checks::job::{CheckJob, Target};
-use crate::checks::outlier::Spread;
 use crate::checks::pair::{Comparer, Pairs};
 use crate::checks::versions::{self, Likeness, Pair};
 
@@ -68,11 +68,7 @@ fn correlation(job: &CheckJob, traits: [Target; 2], evaluator: &Evaluator) -> Op
     let read = |target| evaluator.stored(job.stored_digest(target)?);
     let [ours, theirs] = traits.map(|it| read(job.people_in(it)?));
     let both = Vec::from_iter(ours?.into_iter().zip(theirs?).map(|(a, b)| a * b));
-    let [one, other] = traits.map(|target| {
-        let values = read(target)?;
-        let Spread { mean, deviation, .. } = Spread::of(Role::Outcome, &values, &both);
-        Some(Vec::from_iter(values.iter().zip(&both).map(|(x, is)| is * (x - mean) / deviation)))
-    });
-    let people = Some(dot(&both, &both)).filter(|&it| it >= MIN_SHARED_PEOPLE)?;
-    Some(dot(&one?, &other?) / people)
+    let [one, other] = traits.map(read);
+    let correlation = other_people::correlation(&one?, &other?, &both);
+    (dot(&both, &both) >= MIN_SHARED_PEOPLE).then_some(correlation)
 }

@@ -11,6 +11,10 @@ use crate::checks::history::{HistoryError, Vector, pack};
 /// A residual of under this many units is taken for rounding. Close powers of one column leave nearly as
 /// much at its extremes.
 const MAX_ROUNDING_UNITS: f64 = 0.02;
+/// It counts all the same if leaving out a few people reduces it to this share, which rounding does not do.
+const MAX_SHARE_IF_SMALL: f64 = 1e-3;
+/// A residual of under this many units is taken for the error of the fit's arithmetic.
+const MAX_ERROR_UNITS: f64 = 1e-5;
 /// The pursuit is tried only if a few people have this share of the residual's squares. It saves work:
 /// a fit with a term for every second person still leaves them half on average.
 const MIN_SHARE_OF_FEW: f64 = 0.25;
@@ -52,11 +56,12 @@ pub(super) fn remainders_of(
 ) -> Result<Vec<Remainder>, HistoryError> {
     let residuals = factor.map_residuals(columns, people, read, Residual::of)?;
     let count = |(&column, residual): (&(usize, f64), Residual)| {
-        let few = match residual.squares_of_few > MIN_SHARE_OF_FEW * residual.squares {
-            _ if residual.largest < MAX_ROUNDING_UNITS => Some(0),
+        let is_concentrated = residual.squares_of_few > MIN_SHARE_OF_FEW * residual.squares;
+        let few = match is_concentrated && residual.largest >= MAX_ERROR_UNITS {
             true => pursue(factor, column, residual, people, read)?,
             false => None,
         };
+        let few = few.or((residual.largest < MAX_ROUNDING_UNITS).then_some(0));
         let (squares, largest_square) = (residual.squares, residual.largest.powi(2));
         let people = few.unwrap_or(MIN_DIFFERING_PEOPLE);
         Ok(Remainder { people, squares, largest_square, ..Remainder::default() })
@@ -73,6 +78,8 @@ fn pursue(
     read: &impl Reader,
 ) -> Result<Option<usize>, HistoryError> {
     let (mut factor, mut left_out) = (factor.clone(), vec![first.person]);
+    let is_small = first.largest < MAX_ROUNDING_UNITS;
+    let share = if is_small { MAX_SHARE_IF_SMALL } else { MIN_SHARE_OF_LARGEST };
     while left_out.len() < MIN_DIFFERING_PEOPLE {
         let last = position + left_out.len();
         let read = |at: usize| match at.checked_sub(position).and_then(|it| left_out.get(it)) {
@@ -82,7 +89,7 @@ fn pursue(
         factor.truncate(last - 1);
         factor.extend(last + 1, people, &read)?;
         let residual = factor.map_residuals(&[(last, unit)], people, &read, Residual::of)?[0];
-        if residual.largest <= MIN_SHARE_OF_LARGEST * first.largest {
+        if residual.largest <= share * first.largest {
             return Ok(Some(left_out.len()));
         }
         left_out.push(residual.person);

@@ -23,6 +23,7 @@ const PEOPLE_FILE: &str = "people";
 const PARTIAL_EXTENSION: &str = "partial";
 
 /// One column's values for all of a site's people.
+#[derive(Clone)]
 pub(crate) enum Vector {
     /// A column of zeros and ones, with eight people to a byte.
     Bits(Arc<[u8]>),

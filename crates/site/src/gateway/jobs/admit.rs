@@ -132,6 +132,8 @@ pub(super) async fn decide(
             Comparisons::count(run, &data, recorded, &requests, keeps_dry_runs, recipe, sum)
                 .await?;
     };
+    data.unlisted_neighbours =
+        comparisons.earlier.unlisted_neighbours(requests.iter().map(|it| it.1));
     // Who is analysed has not been checked yet, so the variants are first compared among everyone.
     let mut refusals = comparisons.refusals(site, Among::Everyone, |_| true, sum).await;
     submissions.retain(|place, _| !refusals.contains_key(place));

@@ -33,6 +33,8 @@ pub(super) struct SiteData {
     site_pcs: Option<SitePcs>,
     /// The patterns of missing calls, and the first variant after X.
     pub missing_calls: Option<(Arc<MissingCalls>, VariantIndex)>,
+    /// The result of [`ColumnSource::unlisted_neighbours`], which only an admission has.
+    pub unlisted_neighbours: Vec<[String; 2]>,
 }
 
 impl SiteData {
@@ -77,6 +79,7 @@ impl SiteData {
             dosages: BTreeMap::new(),
             site_pcs: None,
             missing_calls: None,
+            unlisted_neighbours: Vec::new(),
         }
     }
 
@@ -300,6 +303,10 @@ impl ColumnSource for SiteData {
 
     fn missing_calls(&self) -> Option<(&MissingCalls, VariantIndex)> {
         self.missing_calls.as_ref().map(|(missing, after_x)| (&**missing, *after_x))
+    }
+
+    fn unlisted_neighbours(&self) -> &[[String; 2]] {
+        &self.unlisted_neighbours
     }
 
     fn registered(&self, name: &str, role: Role) -> Result<Vec<f64>, String> {

@@ -11,11 +11,16 @@ use std::path::PathBuf;
 use cofit_core::format::Stored;
 use cofit_core::{Digest, NamedVariant, SecureSum, VariantIndex, durable};
 use cofit_disclosure::checks::History;
+use cofit_genotypes::{Variant, chromosome_key};
+use cofit_protocol::ScanRequest;
 use cofit_protocol::history::Recipe;
 
 use super::{DeclineReason, GatewayState, variant_list};
 use crate::gateway::worker_pool::SiteManifest;
 use crate::list_query::ListQuery;
+
+/// A variant may be linked to an unlisted one that is at most this many bases away.
+const MAX_LINKED_BASES: u32 = 6_000_000;
 
 /// The index in the present list of each variant of an earlier one, by its name.
 type MovedVariants = BTreeMap<String, VariantIndex>;
@@ -48,6 +53,8 @@ pub(super) struct EarlierVariants {
     /// The ids of the scans that do not count.
     refused: BTreeSet<String>,
     moved: MovedVariants,
+    /// The names of the variants that count, but that the present list lacks.
+    unlisted: BTreeSet<String>,
 }
 
 impl EarlierVariants {
@@ -67,14 +74,32 @@ impl EarlierVariants {
         let votes = scans.iter().zip(sum.sum_i64(scans.iter().map(counts).collect()).await);
         agreed.refused = votes.filter(|it| it.1 == 0).map(|it| it.0.id.clone()).collect();
         let of_other_lists = scans.iter().filter(|scan| scan.list != Some(manifest.list));
-        let names = of_other_lists.flat_map(|scan| &scan.variants).map(|it| it.name.clone());
+        let names =
+            of_other_lists.clone().flat_map(|scan| &scan.variants).map(|it| it.name.clone());
         let names = Vec::from_iter(BTreeSet::from_iter(names));
         if !names.is_empty() {
             agreed.moved =
                 variant_list::ask_once(site, manifest, ListQuery::Find(names), sum).await?;
             agreed.moved.retain(|_, variant| *variant < manifest.variants);
         }
+        let counted = of_other_lists.filter(|scan| !agreed.refused.contains(&scan.id));
+        let names = counted.flat_map(|scan| &scan.variants).map(|it| it.name.clone());
+        agreed.unlisted = names.filter(|name| !agreed.moved.contains_key(name)).collect();
         Ok(agreed)
+    }
+
+    /// Pairs the names of the conditioning variants of these `scans` with those of unlisted ones that may be linked.
+    pub(super) fn unlisted_neighbours<'a>(
+        &self,
+        scans: impl Iterator<Item = &'a ScanRequest>,
+    ) -> Vec<[String; 2]> {
+        let names =
+            BTreeSet::from_iter(scans.flat_map(|it| &it.analysis.conditioning).map(|it| &it.name));
+        let with_neighbour = |name: &String| {
+            let earlier = self.unlisted.iter().find(|earlier| may_be_linked(name, earlier))?;
+            Some([name.clone(), earlier.clone()])
+        };
+        names.into_iter().filter_map(with_neighbour).collect()
     }
 
     /// Lists the distinct variants of those `scans` that count, in order.
@@ -90,6 +115,13 @@ impl EarlierVariants {
         }
         variants
     }
+}
+
+fn may_be_linked(one: &str, other: &str) -> bool {
+    Variant::from_name(one).zip(Variant::from_name(other)).is_none_or(|(a, b)| {
+        chromosome_key(a.chromosome) == chromosome_key(b.chromosome)
+            && a.position.abs_diff(b.position) <= MAX_LINKED_BASES
+    })
 }
 
 /// Returns the folder that has an empty file for each refused scan on these conditioning `variants`.

@@ -124,7 +124,7 @@ struct PairCounts {
 pub(super) struct Comparisons {
     /// The history's scans with which the job's were compared, once that has been done.
     pub recorded: Option<Vec<ConditionalScan>>,
-    earlier: EarlierVariants,
+    pub earlier: EarlierVariants,
     pairs: Vec<VariantPair>,
     /// The counts of each pair among everyone, the analysed people, and their females and males.
     counts: Vec<[PairCounts; 4]>,
@@ -156,7 +156,7 @@ impl Comparisons {
         });
         let recorded = Some(recorded);
         if pairs.is_empty() {
-            return Ok(Self { recorded, ..Self::default() });
+            return Ok(Self { recorded, earlier, ..Self::default() });
         }
 
         let everyone = Vec::from_iter(data.withdrawn().iter().map(|has_withdrawn| !has_withdrawn));

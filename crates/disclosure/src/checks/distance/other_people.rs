@@ -1,0 +1,168 @@
+//! Regresses a trait on each earlier one of other people that it closely follows.
+//!
+//! A scan can be rescaled, and shifted by its own allele counts. So the people whom only one of two scans
+//! analyses hide nobody if they share one value, as the controls do, or all below a limit of detection.
+//!
+//! The traits are taken one at a time. With many terms, a site's own coefficients would cancel those people by chance.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cofit_core::SecureSum;
+use rayon::prelude::*;
+
+use super::MIN_DIFFERING_PEOPLE;
+use super::remainder::{Remainder, remainder_of_last};
+use crate::checks::column::Role;
+use crate::checks::column_difference::count_people;
+use crate::checks::evaluate::Evaluator;
+use crate::checks::history::{HistoryError, Vector};
+use crate::checks::job::{CheckJob, Target};
+use crate::checks::outlier::{MIN_LEVEL_PEOPLE, Spread};
+use crate::checks::pair::Pairs;
+use crate::checks::versions::{self, Likeness, Pair};
+
+/// Two traits are regressed if they have this correlation in a sample at some site. It only saves work.
+const MIN_CORRELATION: f64 = 0.7;
+/// The sample ends once each trait has shown this many values that are not zero.
+const SAMPLED_VALUES: usize = 128;
+/// A site needs this many people with both traits. Otherwise its fit could match by chance.
+const MIN_SHARED_PEOPLE: usize = 3 * MIN_DIFFERING_PEOPLE;
+
+/// Returns what is left of the `tested` columns after each such trait of the history, or among the job's
+/// `columns`. It takes up to two rounds.
+pub(super) async fn remainders(
+    job: &CheckJob<'_>,
+    pairs: &Pairs,
+    columns: &[usize],
+    tested: &[usize],
+    evaluator: &Evaluator<'_>,
+    sum: &mut impl SecureSum,
+) -> Result<Vec<(usize, Remainder)>, HistoryError> {
+    let is_trait = |target| job.spec_of(target).is_some_and(|it| it.role == Role::Outcome);
+    let tested = Vec::from_iter(tested.iter().copied().filter(|&it| is_trait(Target::Column(it))));
+    let mut candidates = Vec::new();
+    for target in job.entries_and(columns).filter(|&it| is_trait(it)) {
+        let Some(theirs) = job.people_in(target) else { continue };
+        let applies = |&pair: &Pair| {
+            let ours = job.people_of(pair.0);
+            theirs < Target::Column(ours)
+                && pairs.pair(ours, theirs).differs > 0
+                && versions::differs_only_in_job(pairs, pair)
+        };
+        candidates.extend(tested.iter().map(|&column| (column, target)).filter(applies));
+    }
+    let read = |target| Trait::read(job, target, evaluator);
+    let own = BTreeSet::from_iter(candidates.iter().map(|pair| pair.0));
+    let own = BTreeMap::from_iter(own.into_iter().map(|it| (it, read(Target::Column(it)))));
+    let compare_with_one = |pairs: &[Pair]| {
+        let theirs = read(pairs[0].1);
+        Vec::from_iter(pairs.iter().map(|pair| match own[&pair.0].as_ref().zip(theirs.as_ref()) {
+            Some((ours, theirs)) if ours.follows(theirs) => Likeness::Alike,
+            _ => Likeness::Unrelated,
+        }))
+    };
+    let compare = |all: &[Pair]| {
+        all.par_chunk_by(|a, b| a.1 == b.1).flat_map_iter(compare_with_one).collect()
+    };
+    let alike = versions::find_by(candidates, &BTreeSet::new(), compare, sum).await;
+    let regress = |(column, target): Pair| {
+        let (unit, people) = (job.columns[column].summary.scale.unit, evaluator.withdrawn().len());
+        let both = own[&column].as_ref().zip(read(target));
+        let left = both.map(|(ours, theirs)| ours.remainder_after(&theirs, unit, people));
+        Ok((column, left.transpose()?.unwrap_or_default()))
+    };
+    alike.into_iter().map(|it| regress(it.pair)).collect()
+}
+
+/// One site's part of a scanned trait.
+struct Trait {
+    values: Vector,
+    /// One bit for each person.
+    analysed: Arc<[u8]>,
+}
+
+impl Trait {
+    fn read(job: &CheckJob, target: Target, evaluator: &Evaluator) -> Option<Self> {
+        let stored = evaluator.values.as_ref()?;
+        let analysed = stored.read_bits(job.stored_digest(job.people_in(target)?)?)?;
+        Some(Self { values: stored.read(job.stored_digest(target)?).ok()?, analysed })
+    }
+
+    /// Counts the people whom only one of the two has, up to the number that is enough.
+    fn unshared_people(&self, other: &Self) -> usize {
+        count_people(self.analysed.iter().zip(&other.analysed[..]).map(|(a, b)| a ^ b))
+    }
+
+    /// Returns the values of both traits, for the first people who have both.
+    fn sample(&self, other: &Self) -> [Vec<f64>; 2] {
+        let (mut sample, mut nonzero) = ([Vec::new(), Vec::new()], [0, 0]);
+        let bytes = self.analysed.iter().zip(&other.analysed[..]).map(|(a, b)| a & b).enumerate();
+        for (at, shared) in bytes.filter(|it| it.1 != 0) {
+            for bit in (0..8).filter(|bit| shared >> bit & 1 == 1) {
+                for (side, values) in [&self.values, &other.values].into_iter().enumerate() {
+                    let value = match values {
+                        Vector::Reals(all) => all[8 * at + bit],
+                        Vector::Bits(all) => f64::from(all[at] >> bit & 1),
+                    };
+                    sample[side].push(value);
+                    nonzero[side] += usize::from(value != 0.0);
+                }
+            }
+            if nonzero[0].min(nonzero[1]) >= SAMPLED_VALUES {
+                break;
+            }
+        }
+        sample
+    }
+
+    /// Returns whether the two are correlated, unless the pair check suffices. It does for two binary traits,
+    /// and for equal values in nearly the same people.
+    fn follows(&self, other: &Self) -> bool {
+        if self.values.as_bits().and(other.values.as_bits()).is_some() {
+            return false;
+        }
+        let [ours, theirs] = self.sample(other);
+        ours.len() >= MIN_SHARED_PEOPLE
+            && (ours != theirs || self.unshared_people(other) == MIN_DIFFERING_PEOPLE)
+            && correlation(&ours, &theirs, &vec![1.0; ours.len()]).abs() > MIN_CORRELATION
+    }
+
+    /// Regresses this trait, whose `unit` is zero unless it varies here, on the `other`.
+    fn remainder_after(
+        &self,
+        other: &Self,
+        unit: f64,
+        people: usize,
+    ) -> Result<Remainder, HistoryError> {
+        let unshared = self.unshared_people(other);
+        if unit == 0.0 || self.sample(other)[0].len() < MIN_SHARED_PEOPLE {
+            let (squares, largest_square) = (unshared as f64, f64::from(unshared > 0));
+            return Ok(Remainder {
+                people: unshared,
+                squares,
+                largest_square,
+                ..Remainder::default()
+            });
+        }
+        let [ours, theirs] = [self, other].map(|it| Vector::Bits(it.analysed.clone()));
+        // A shift that this site chose for only a few people would always cancel one of them.
+        let shift = (unshared >= MIN_LEVEL_PEOPLE).then_some(&theirs);
+        let regress = |terms: Vec<&Vector>| {
+            let read = |at: usize| Ok(terms.get(at).copied().unwrap_or(&self.values).clone());
+            remainder_of_last(terms.len() + 1, unit, people, &read)
+        };
+        let left = regress([&ours, &other.values].into_iter().chain(shift).collect())?;
+        let cancels =
+            left.people < MIN_DIFFERING_PEOPLE && left.people < regress(vec![&ours])?.people;
+        Ok(Remainder { cancels, ..left })
+    }
+}
+
+/// Returns the correlation of two columns among the people who are one in `shared`.
+pub(super) fn correlation(one: &[f64], other: &[f64], shared: &[f64]) -> f64 {
+    let [a, b] = [one, other].map(|values| Spread::of(Role::Outcome, values, shared));
+    let products =
+        one.iter().zip(other).zip(shared).map(|((x, y), is)| is * (x - a.mean) * (y - b.mean));
+    products.sum::<f64>() / (a.people as f64 * a.deviation * b.deviation)
+}
