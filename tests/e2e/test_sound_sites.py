@@ -42,6 +42,16 @@ def test_the_column_that_names_the_males_is_checked_whatever_its_name(tmp_path):
     assert "p31" in notices(study, *words)
 
 
+def test_a_scan_fails_if_its_label_for_males_names_the_females(tmp_path):
+    study, is_male = with_chromosome_x(tmp_path)
+    study.table["sex"] = 1 - is_male
+    words = (*MODEL, "--x-males", "0/1", "--build", "b38", "--males")
+    with Cluster(study.write(), study.folder / "state", STANDARD) as cluster:
+        status = cluster.outcome(cluster.submit(*words, "sex=1"))
+        assert status["state"] == "failed" and "names the females" in status["reason"]
+        finish(cluster, *words, "sex=0")
+
+
 def test_a_covariate_that_only_mentions_sex_is_compared_between_sites(tmp_path):
     study, is_male = with_chromosome_x(tmp_path)
     study.table["sex_visit1"] = np.where(study.at("c"), 1 - is_male, is_male)

@@ -230,6 +230,18 @@ fn a_label_is_the_same_with_composed_and_decomposed_accents() {
 }
 
 #[test]
+fn a_number_for_na_must_say_what_empty_cells_are() {
+    let with = |rules| column(&["1", "NA", ""], &[("recode.txt", rules)]);
+    for rules in ["x NA=0\n", "x \"\"=0\n"] {
+        assert!(problem(&with(rules)).contains("empty cells"), "{rules}");
+    }
+    assert_eq!(people_with(&with("x NA=0 \"\"=0\n"), "0"), [1, 2]);
+    assert_eq!(people_with(&with("x NA=0 \"\"=NA\n"), "0"), [1]);
+    assert_eq!(people_with(&with("x \"\"=0 NA=\"\"\n"), "0"), [2]);
+    assert_eq!(people_with(&with("x NA=NAM\n"), "NAM"), [1]);
+}
+
+#[test]
 fn one_mistyped_number_does_not_hide_a_files_decimal_commas() {
     let table = read("IID\tx\tz\n0\t3.153\t24,5\n1\t2.981\t24,5,1\n", &[]).unwrap();
     assert!(problem(&table).contains("thousands"));

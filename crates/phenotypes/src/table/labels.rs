@@ -112,6 +112,16 @@ impl PhenotypeTable {
             return Some((sample, BrokenRule::UnknownEncoding));
         }
         let rules = &self.recodings.columns[name];
+        // R writes a missing value as one of these, and pandas as the other.
+        for (code, other) in [("NA", ""), ("", "NA")] {
+            let is_filled = rules
+                .get(code)
+                .and_then(Option::as_ref)
+                .is_some_and(|to| to.parse::<f64>().is_ok());
+            if let Some(&(sample, _)) = cells.get(other).filter(|_| is_filled && !has_rule(other)) {
+                return Some((sample, BrokenRule::HalfFilled));
+            }
+        }
         cells.retain(|cell, _| replacement(rules, cell.as_bytes()).is_some());
         let cell = respelt_numbers(cells.keys().copied()).find(|cell| !has_rule(cell))?;
         Some((cells[cell].0, BrokenRule::UnclearSpelling))

@@ -33,6 +33,8 @@ pub(super) enum BrokenRule {
     UnclearSpelling,
     /// The value is `NA`, which a declaration may or may not call a true label.
     DeclaredNa,
+    /// `recode.txt` gives a number to only one of `NA` and the empty cell, and this is the other.
+    HalfFilled,
     /// The label may be one that `recode.txt` names, in another code page.
     UnknownEncoding,
 }
@@ -122,6 +124,12 @@ impl std::fmt::Display for ValueProblem {
                  number. The organiser lists its LEVELS in dictionary.tsv, or the site gives each \
                  spelling its label in recode.txt, as in `{name} 2019.10=2019.10 2019.1=2019.1` or \
                  `{name} 0.50=0.5`"
+            ),
+            BrokenRule::HalfFilled => write!(
+                f,
+                "column {name} has NA or empty cells, and recode.txt gives a number only to the other \
+                 kind. The site declares both, as in `{name} NA=0 \"\"=0`, or keeps one missing with \
+                 `\"\"=NA` or `NA=\"\"`"
             ),
             BrokenRule::DeclaredNa => write!(
                 f,

@@ -206,6 +206,11 @@ async fn fit(
         }
         return Ok(Verdict::Admissible([checked.recipe.model.notices(), &notices].concat()));
     }
+    if *sites == scan.request.sites
+        && let Err(failure) = super::diploid::check_label_of_males(site, scan, data, sum).await
+    {
+        return Ok(Verdict::Failed(failure));
+    }
     let known_separations = checked.recipe.separations.len();
     loop {
         let (mut fitted, pin) = columns?;
