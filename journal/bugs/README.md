@@ -369,6 +369,7 @@ They also list some that have no page.
 - [A key in use was taken for an abandoned one](key-in-use-taken-for-abandoned.md)
 - [A key that was installed while its node was stopped was used at once](key-installed-while-stopped.md)
 - [A label that nobody has changed the model unnoticed](label-matches-nobody.md)
+- [`--males` with the females' label halves the women](label-of-males-names-females.md)
 - [The labels 2019.1 and 2019.10 become one level](labels-merged-as-numbers.md)
 - [A non-answer was taken for a sex, and -1 never was](labels-of-sex-misjudged.md)
 - [A large, sound ledger on a slow PostgreSQL server could fail to load](large-ledger-fails-to-load.md)
@@ -652,6 +653,7 @@ They also list some that have no page.
 - [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
 - [A site's weight ignored Cox events, and who has calls](row-weights-miss-events.md)
 - [Rows were published after a confirmed cancel](rows-after-cancel.md)
+- [`NA=0` leaves empty cells missing](rule-for-na-skips-empty-cells.md)
 - [A reordered `.sample` passes](sample-file-reordered.md)
 - [A declared scale is ignored near the ends of X](scale-ignored-near-ends-of-x.md)
 - [A scan moves between two coordinators for ever](scan-moves-for-ever.md)
