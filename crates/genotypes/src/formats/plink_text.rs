@@ -1,5 +1,7 @@
 //! Reads the sidecar files that list the variants and samples of a `.pgen`, `.bed` or `.bgen`.
 
+use cofit_core::unquoted;
+
 use super::{
     SampleIds, Sex, VariantVisitor, next_number, parse_position, text, visit_alleles,
     without_byte_order_mark,
@@ -95,21 +97,31 @@ fn is_sex_code(field: &str) -> bool {
 }
 
 /// Reads the IIDs of an Oxford `.sample`, from the column ID_2 if there is one, and otherwise from
-/// the first. The sexes come from its column `sex`.
+/// the first. The sexes come from its column `sex`. It fails if the second column may hold ids under
+/// another name.
 pub(super) fn read_sample(input: &InputFile) -> Result<SampleIds, InputError> {
     let (mut samples, mut column, mut lines) = (SampleIds::default(), 0, 0u64);
-    let mut sex_column = None;
+    let (mut sex_column, mut is_second_known) = (None, false);
     for_each_line(input, |line, number| {
         lines += 1;
+        let has_id_type = |column| field(line, column).is_ok_and(|it| unquoted(it) == "0");
         match lines {
             1 => {
-                sex_column =
-                    line.split_ascii_whitespace().position(|name| name.eq_ignore_ascii_case("sex"));
-                column = usize::from(
-                    field(line, 1).is_ok_and(|name| matches!(name, "ID_2" | "ID2" | "IID")),
-                )
+                let names = line.split_ascii_whitespace().map(|it| unquoted(it).to_lowercase());
+                let names = Vec::from_iter(names);
+                let second = names.get(1).map_or("", String::as_str);
+                sex_column = names.iter().position(|name| name == "sex");
+                column = usize::from(matches!(second, "id_2" | "id2" | "iid"));
+                is_second_known = column == 1 || matches!(second, "missing" | "sex");
             }
-            2 if field(line, 0)? == "0" => {}
+            2 if has_id_type(0) && has_id_type(1) && !is_second_known => {
+                return Err(ParseError(
+                    "the second column has the type of an id, so either may hold the IIDs; name it \
+                     ID_2 if it does, or else give it the type D"
+                        .into(),
+                ));
+            }
+            2 if has_id_type(0) => {}
             2 => {
                 return Err(ParseError(
                     "the line of column types (`0 0 0`) is missing; add it".into(),

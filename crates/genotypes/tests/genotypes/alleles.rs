@@ -153,6 +153,21 @@ fn a_fam_with_a_line_too_many_is_refused() {
 }
 
 #[test]
+fn a_sample_file_gives_its_iids_however_its_header_is_quoted() {
+    let folder = Folder::new();
+    folder.write("in.vcf", small_vcf("1_2 2_3 3_1", &["1 1 A C GT 0/0 0/1 1/1"]));
+    folder.plink2("--vcf in.vcf --id-delim --export bgen-1.2 --out in");
+    let ids = |header: &str| {
+        folder.write("in.sample", format!("{header}\n0 0\n1 2\n2 3\n3 1\n"));
+        GenotypeFile::open(&folder.path("in.bgen")).map(|file| file.sample_ids().to_vec())
+    };
+    for header in ["ID_1 ID_2", r#""ID_1" "ID_2""#, "fid iid"] {
+        assert_eq!(ids(header).unwrap(), ["2", "3", "1"], "{header}");
+    }
+    assert_says(ids("family person").unwrap_err(), &["either may hold the IIDs"]);
+}
+
+#[test]
 fn a_sample_file_is_compared_with_a_bgen_that_has_its_first_column() {
     let folder = Folder::new();
     folder.write("in.vcf", small_vcf("x_a y_b z_c", &["1 1 A C GT 0/0 0/1 1/1"]));

@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 use cofit_core::without_rounding_error;
 
 use super::cell::{code_of, is_fraction, label_of, lost_labels};
+use super::decimal_mark::with_point;
 use super::dictionary::{Entry, Levels};
 use super::problem::BrokenRule;
-use super::recode::replacement;
+use super::recode::{may_stand_for, replacement};
 use super::{PhenotypeTable, SampleMatches, TableError, TableFile};
 use crate::limits::MAX_LEVELS;
 
@@ -120,6 +121,21 @@ impl PhenotypeTable {
                 .is_some_and(|to| to.parse::<f64>().is_ok());
             if let Some(&(sample, _)) = cells.get(other).filter(|_| is_filled && !has_rule(other)) {
                 return Some((sample, BrokenRule::HalfFilled));
+            }
+        }
+        for code in codes?.iter().filter(|code| !cells.contains_key(&code[..])) {
+            let missed = cells.iter().find(|(cell, _)| {
+                may_stand_for(code, cell)
+                    && label_of(cell.as_bytes()).is_some()
+                    && replacement(rules, cell.as_bytes()).is_none()
+                    && !rules.values().flatten().any(|target| *target == code_of(cell.as_bytes()))
+            });
+            let plain =
+                |text: &str| code_of(with_point(text).as_deref().unwrap_or(text).as_bytes());
+            if let Some((_, &(sample, _))) = missed
+                && !self.written_cells(name).any(|cell| plain(cell) == plain(code))
+            {
+                return Some((sample, BrokenRule::MissedByCode));
             }
         }
         cells.retain(|cell, _| replacement(rules, cell.as_bytes()).is_some());

@@ -37,6 +37,8 @@ pub(super) enum BrokenRule {
     HalfFilled,
     /// The label may be one that `recode.txt` names, in another code page.
     UnknownEncoding,
+    /// A replacement that matches no cell may be meant for the value.
+    MissedByCode,
 }
 
 impl ValueProblem {
@@ -104,6 +106,12 @@ impl std::fmt::Display for ValueProblem {
                 "column {name} has what may be a code for a missing value, such as -9, NONE or #DIV/0!. The \
                  site adds the line `{name} CODE=NA` to recode.txt, beside its phenotype file, or \
                  `{name} CODE=CODE` if it is a true value"
+            ),
+            BrokenRule::MissedByCode => write!(
+                f,
+                "column {name} has a replacement in recode.txt that matches no cell, but may be meant \
+                 for some, as a list, a range or another spelling. The site writes one for each value \
+                 as the file spells it, like `{name} 6=NA 7=NA \"Not known\"=NA`, or removes it"
             ),
             BrokenRule::FilesDiffer => write!(
                 f,

@@ -6,11 +6,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use super::cell::{code_of, is_fraction, label_of, lost_labels};
+use super::cell::{code_of, is_fraction, label_of, lost_labels, number};
 use super::decimal_mark::with_point;
 use super::dictionary::Levels;
 use super::file::unquoted;
 use super::{TableError, TableErrorKind};
+
+/// The quotes and brackets that people put round a code.
+const ENCLOSING: &str = " '`‘’‚“”„«»()[]{}";
+/// What people write between the ends of a range.
+const RANGE_MARKS: [&str; 5] = ["-", "–", ":", "..", "/"];
 
 /// The label that replaces each declared one in a column. `None` is a missing value.
 pub(crate) type Replacements = BTreeMap<String, Option<String>>;
@@ -54,6 +59,26 @@ fn sides(rule: &str) -> Option<[&str; 2]> {
 /// Returns what replaces a `cell`. A rule in the cell's own spelling outranks one for the same number.
 pub(super) fn replacement<'a>(rules: &'a Replacements, cell: &[u8]) -> Option<&'a Option<String>> {
     str::from_utf8(cell).ok().and_then(|cell| rules.get(cell)).or_else(|| rules.get(&code_of(cell)))
+}
+
+/// Returns whether somebody who writes `code` may mean `cell`: in other quotes or another case, or as one
+/// of a list such as `6,7`, a range such as `97-99` or a bound such as `<0`. No replacement reads it so.
+pub(super) fn may_stand_for(code: &str, cell: &str) -> bool {
+    let value = number(cell.as_bytes());
+    let bound = |text: &str| text.trim().parse::<f64>().ok();
+    let parts = code.split([',', ';', '|']).map(|it| it.trim_matches(|c| ENCLOSING.contains(c)));
+    let ends = |part: &str| {
+        let below = || Some((f64::MIN, bound(part.strip_prefix('<')?)?.next_down()));
+        let above = || Some((bound(part.strip_prefix('>')?)?.next_up(), f64::MAX));
+        let mut marks = RANGE_MARKS.into_iter().flat_map(|mark| part.match_indices(mark));
+        let range =
+            marks.find_map(|(at, mark)| bound(&part[..at]).zip(bound(&part[at + mark.len()..])));
+        range.or_else(below).or_else(above).or_else(|| bound(part).zip(bound(part)))
+    };
+    parts.into_iter().any(|part| match ends(part).zip(value) {
+        Some(((one, other), value)) => one.min(other) <= value && value <= one.max(other),
+        None => part.eq_ignore_ascii_case(cell),
+    })
 }
 
 /// Makes one column's replacements from its `rules`, each with the number of its line. It fails with the
