@@ -49,6 +49,24 @@ fn people_with(table: &PhenotypeTable, label: &str) -> Vec<usize> {
 }
 
 #[test]
+fn a_replacement_that_misses_the_cells_that_it_is_meant_for_is_refused() {
+    let with = |cells: &[&str], code| {
+        problem(&column(cells, &[("recode.txt", &format!("x {code}=NA\n"))]))
+    };
+    let (numbers, words) = (["1", "2", "6", "7"], ["Y", "N", "Unknown"]);
+    for code in ["6,7", "6;7", "5-8", "6:7", ">5", "(6,7)"] {
+        assert!(with(&numbers, code).contains("matches no cell"), "{code}");
+    }
+    for code in ["'Unknown'", "“Unknown”", "unknown"] {
+        assert!(with(&words, code).contains("matches no cell"), "{code}");
+    }
+    for code in ["-9", "97-99", "<0", "6=NA 7=NA 6,7", "N/A", "Refused", "\"Unknown\""] {
+        assert_eq!(with(&numbers, code) + &with(&words, code), "", "{code}");
+    }
+    assert_eq!(with(&["1", "2", "1-2"], "1-2"), "");
+}
+
+#[test]
 fn row_names_beside_an_empty_column_never_shift_the_table() {
     for text in [
         "FID\tIID\tx\ty\n1\t0\t0\t5\t\n2\t1\t1\t6\t\n",

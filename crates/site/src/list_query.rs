@@ -1,6 +1,7 @@
 //! Questions about the consortium's variant list. A store knows only the list's digest, so they need its file.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use cofit_core::{Digest, VariantIndex};
 use cofit_genotypes::{AlleleKind, ChromosomeKey, VariantList, VariantNames, chromosome_key};
@@ -15,6 +16,8 @@ pub enum ListQuery {
     Chromosomes,
     /// Asks for a map from each of these names that the list has to its variant's index.
     Find(Vec<String>),
+    /// Asks for the build's name and X's variants between the pseudoautosomal regions, if those are known.
+    Hemizygous,
 }
 
 impl ListQuery {
@@ -35,6 +38,7 @@ impl ListQuery {
                     .map(|it| it.1),
             )),
             Self::Find(names) => postcard::to_stdvec(&find(list, names)),
+            Self::Hemizygous => postcard::to_stdvec(&hemizygous(list)),
         };
         Some(encoded.expect("our own types serialise"))
     }
@@ -47,6 +51,15 @@ fn palindromes(list: &VariantList) -> Vec<u8> {
         bits[index / 8] |= u8::from(is_palindromic) << (index % 8);
     }
     bits
+}
+
+fn hemizygous(list: &VariantList) -> Option<(&str, Range<VariantIndex>)> {
+    let anchor = list.anchor()?;
+    let [first, second] = &anchor.pseudoautosomal[..] else { return None };
+    let (_, x) =
+        list.chromosomes().into_iter().find(|it| chromosome_key(&it.0) == ChromosomeKey::X)?;
+    let start = list.partition_point(&x, |at| at <= *first.end());
+    Some((&anchor.build, start..list.partition_point(&x, |at| at < *second.start())))
 }
 
 fn find(list: &VariantList, names: &[String]) -> BTreeMap<String, VariantIndex> {

@@ -28,7 +28,10 @@ enum Column {
 pub(super) fn parse(text: &str) -> Result<Vec<Row>> {
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
     let has_cells = |(_, line): &(usize, &str)| {
-        !line.trim_start_matches('"').starts_with('#') && line.contains(char::is_alphanumeric)
+        let first = line.split(['\t', ';', ',', ' ']).next().unwrap_or_default().trim_matches('"');
+        // A spreadsheet's `#N/A` or `#REF!` starts no comment.
+        let is_error = first.contains(['/', '!', '?']) && !first.contains(char::is_lowercase);
+        (!first.starts_with('#') || is_error) && line.contains(char::is_alphanumeric)
     };
     let mut lines = (1..).zip(text.lines()).filter(has_cells);
     let (at, header) = lines.next().context("it is empty; start with the header `name pheno`")?;
@@ -113,6 +116,18 @@ fn row(line: usize, text: &str, separator: char, columns: &[Column]) -> Result<R
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_example_in_the_help_is_a_study() {
+        let lines = super::super::submit::EXAMPLE.lines().filter(|line| line.starts_with(' '));
+        assert_eq!(parse(&Vec::from_iter(lines).join("\n")).unwrap().len(), 2);
+    }
+
+    #[test]
+    fn a_spreadsheets_error_starts_no_comment() {
+        assert!(parse("name\tpheno\nfirst\tldl\n#N/A\thdl\n").is_err());
+        assert_eq!(parse("name\tpheno\nfirst\tldl\n#next\thdl\n").unwrap().len(), 1);
+    }
 
     #[test]
     fn cells_do_not_slip_into_an_empty_last_column() {

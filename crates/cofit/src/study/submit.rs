@@ -19,10 +19,10 @@ pub(super) const EXAMPLE: &str = "\
 FILE is a table with a header. Its columns are name, pheno, and any long option above:
 
   name        pheno      stratum       covar
-  ldl-afr     rint(ldl)  ancestry=AFR
+  ldl-afr     rint(ldl)  ancestry=AFR  NA
   ckd-women   ckd        sex=2         age,PC1-PC9
 
-An empty cell takes the command line's value, and a flag's cell is yes or no.";
+An empty cell or NA takes the command line's value, and a flag's cell is yes or no.";
 
 /// The options of `cofit study submit`.
 #[derive(clap::Args)]

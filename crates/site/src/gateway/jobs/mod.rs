@@ -16,6 +16,7 @@ mod earlier_plans;
 mod earlier_variants;
 mod first_choice;
 mod freeze;
+mod genome_build;
 mod heterogeneity;
 mod history;
 mod lost_values;

@@ -198,6 +198,9 @@ async fn fit(
             return Ok(Verdict::Failed(SourceInputs::CHANGED.into()));
         }
     }
+    if let Some(failure) = super::genome_build::contradiction(site, scan, manifest, sum).await? {
+        return Ok(Verdict::Failed(failure));
+    }
     // All that follows opens exact totals. A dry run is in no history, so nothing would keep two of them
     // from differing by one person.
     if scan.request.dry_run {
