@@ -38,3 +38,14 @@ The workers take 20% more, and uploads are 43% larger. The fixes were not timed 
 | CPU of admissions and null fits, s | 51.7 (49.1–51.9) | 65.0 (64.5–65.6) |
 
 The workers take 29% more, and uploads are 66% larger. The command and its limits are those above.
+
+## At the week's full size
+
+With `--people 620000`, and otherwise the same command:
+
+| median, and range | f9afd1f4 | ff9175c3 |
+|---|---|---|
+| CPU for each dosage, ns | 2.63 (2.44–2.72) | 3.71 (3.63–3.75) |
+| the workers' part, ns | 1.94 (1.83–2.02) | 2.94 (2.88–2.96) |
+| bytes up for each row and site | 41.3 | 69.1 |
+| CPU of admissions and null fits, s | 158 (141–160) | 182 (175–191) |

@@ -8,7 +8,6 @@
 
 - Each fuzzing target has had at most five minutes since 0.2.0.
 - The 100,000 simulated schedules were not run again after their fixes ([20,000 fresh ones were](../simulation-runs.md#after-the-shared-pass-saved-rounds-and-relays)), and one of them did not replay.
-- The planted bugs `slow-site-charged` and `stored-format-changes` no longer apply to the code.
 - The simulation's upgrades give up every scan of 0.1.0, so they cannot notice one that wrongly fails to enter the history. Only
   `test_nothing_is_admitted_until_a_rebuild_carries_the_history_over` checks that, and without faults.
 - The oracle does not know every rule that withholds a variant. It knows none that depends on an earlier scan.
@@ -47,8 +46,6 @@ A review of the tests that changed after 0.3.0 found three that cover less. The 
 
 Later reviews found these weaker than before:
 
-- No test reaches the search's rule that a lead must not stay associated given its substitute.
-- The test of `HET_Q` no longer has a filter that drops three sites, two of which abstain.
 - `same_bits.rs` compares real-valued sums only as a subset.
 - The simulated approver releases any pair hold against a scan with a site that has left.
 - `test_an_earlier_acceptance_does_not_give_up_a_later_history` passes over a brief first refusal that offers no `--keep`.
@@ -62,3 +59,6 @@ Later reviews found these weaker than before:
 - The frozen coordinator's test starts the other coordinator only after the freeze, and has no bound on time.
 - The test of Y with cohorts of one sex no longer has both traits in one history.
 - Three tests of changes that [no signature vouches for](../../docs/limits.md#changes-that-no-signature-vouches-for) check the advice, and no longer expect recovery without it.
+
+Three more gaps are closed. Seven planted bugs no longer applied, and were planted again; the tests then caught all 19.
+`a_lead_that_stays_associated_given_its_substitute_stops_the_search` and `test_two_tests_of_heterogeneity_do_not_differ_by_one_sites_term` reach two rules that had no test, and each failed without its rule.

@@ -9,8 +9,8 @@ GRCH38 = [(10_001, 2_781_479), (155_701_383, 156_030_895)]
 
 
 def on_grch38(tmp_path):
-    """Writes variants that are hemizygous on GRCh38 and pseudoautosomal on GRCh37."""
-    study = Study(tmp_path, snps(30, "X", 155_000_000))
+    """Writes variants of which the last are hemizygous on GRCh38 and pseudoautosomal on GRCh37."""
+    study = Study(tmp_path, snps(20, "X", 5_000_000) + snps(10, "X", 155_000_000))
     study.table["sex"] = 1 + study.table.index % 2
     for dosages in study.dosages.values():
         dosages[::2] = 2 * (study.random.random(len(dosages) // 2) < 0.3)
