@@ -18,6 +18,7 @@ They also list some that have no page.
 - [Two scans can still differ in a few people at variants that others lack](few-people-with-calls.md)
 - [Two holds give advice that does not apply](holds-with-wrong-advice.md)
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
+- [LDSC finds no rows in a quantitative trait's TSV](ldsc-drops-quantitative-rows.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
 - [A copied file blocks freezes at a site whose earlier store lacks another](new-date-blocks-freezes.md)
 - [Copies of old keys stay in a folder that the node cannot change](old-key-copies-stay.md)
@@ -36,6 +37,7 @@ They also list some that have no page.
 - [A run of refused variants stops a scan](run-of-refusals-stops-scan.md)
 - [A study can need a second approval](second-approval.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
+- [An analyst's genome build is obeyed against the variant list's](stated-build-obeyed.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
@@ -535,6 +537,7 @@ They also list some that have no page.
 - [Scans beyond the running slots wait several timeouts](queued-scans-have-no-timeout.md)
 - [PostgreSQL's exceeded quota counted as damage](quota-counts-as-damage.md)
 - [An `exclude` list from R excluded nothing](quoted-exclude-list.md)
+- [A `.sample` with a quoted header gave its FIDs as IIDs](quoted-sample-header.md)
 - [R's `<NA>` becomes a level](r-missing-level-is-a-level.md)
 - [With `--rint-residuals`, a further covariate gave one site's scan](ranked-residuals-give-one-sites-scan.md)
 - [With `rint()`, three corrections needed no consent](ranks-hide-few-corrections.md)
@@ -590,6 +593,7 @@ They also list some that have no page.
 - [A replaced coordinator showed a finished scan as waiting](replaced-coordinator-shows-old-state.md)
 - [A revocation through a link, or as root, had no effect](replaced-file-loses-link-and-owner.md)
 - [A key that had been replaced still approved scans](replaced-key-approves.md)
+- [`recode.txt` ignored lists, ranges and other quotes](replacement-misses-cells.md)
 - [Keeping links and owners locked nodes out, and gave records away](replacing-files-locked-nodes-out.md)
 - [The report named another allele than the lead's](report-cuts-alleles.md)
 - [An output replaced a report or a table that was the last copy of its rows](report-replaces-last-copy.md)
@@ -747,6 +751,7 @@ They also list some that have no page.
 - [A study's approval releases a difference of three people](study-approval-releases-distance.md)
 - [A study's cells slip into an empty last column](study-cells-slip.md)
 - [A study's dry run admits rows that are then held](study-dry-run-misses-holds.md)
+- [A study's row that began with `#N/A` vanished](study-row-taken-for-comment.md)
 - [An analyst remembers no position for a printed id](submit-keeps-no-position.md)
 - [A submission of several traits stopped halfway and named no scan](submit-stops-halfway.md)
 - [A coordinator could leave a lead untested for heterogeneity](substituted-lead.md)
