@@ -63,6 +63,14 @@ def test_array_sites_scan_beside_sites_that_import(tmp_path):
         pass
 
 
+def test_the_doctor_only_warns_of_an_array_that_was_removed_after_imputing(tmp_path):
+    data = synth_arrays(tmp_path / "data", sites=3, people=900, variants=1500)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        (data / "sites/site01/array.vcf.gz").unlink()
+        assert "cannot be repaired" in cofit("doctor", cluster.config("site01-gateway")).stdout
+        cluster.scan(*HEIGHT)
+
+
 def test_an_emptied_site_imputes_the_frozen_store_again_while_its_nodes_die(tmp_path):
     data = synth_arrays(tmp_path / "data", sites=3, people=3000, variants=60_000)
     gateway, first, second = "site01-gateway", "site01-worker-1", "site01-worker-2"

@@ -58,6 +58,7 @@ pub(crate) async fn worker(config: &Loaded<WorkerConfig>, findings: &mut Finding
     Some(())
 }
 
+const WITHOUT_FILES: &str = "scans run, but a damaged store cannot be repaired";
 const IMPUTE_REMEDY: &str = "start the gateway and its workers, and they will impute it";
 
 /// Checks a gateway's directories and input files. Returns the length of the site's variant list,
@@ -138,13 +139,9 @@ fn imported_store<T>(
     let store = Store::open(path).ok().filter(|_| is_kept);
     let source = import_inputs(config, genotypes, importer, store.is_some(), findings);
     if let Some(store) = store {
-        check_some_chunks(&store, path, findings);
-        if let Err(error) = importer.check_exclusions() {
-            findings.fail("store", error, "the node takes part in no scan until then");
-        }
+        let cohort = kept_store(&store, path, importer, findings);
         super::earlier_import::check(&store, importer, findings);
-        let Inventory { sample_ids, variants, .. } = store.inventory();
-        return Some((sample_ids.iter().cloned().collect(), *variants));
+        return Some(cohort);
     }
     let ImportInputs { sample_ids, list } = source?;
     let dosages = sample_ids.len() as f64 * f64::from(list.len());
@@ -153,6 +150,21 @@ fn imported_store<T>(
     files::writable("store", path, bytes as u64, findings);
     findings.warn("store", "it does not hold these files yet", "run `cofit import`");
     Some((sample_ids, list.len()))
+}
+
+/// Checks a store that its node keeps when it next starts.
+fn kept_store(
+    store: &Store,
+    path: &Path,
+    importer: &StoreImporter,
+    findings: &mut Findings,
+) -> CohortSummary {
+    check_some_chunks(store, path, findings);
+    if let Err(error) = importer.check_exclusions() {
+        findings.fail("store", error, "the node takes part in no scan until then");
+    }
+    let Inventory { sample_ids, variants, .. } = store.inventory();
+    (sample_ids.iter().cloned().collect(), *variants)
 }
 
 /// Reports a store that is out of date, and that its node does not replace by itself. Returns whether
@@ -194,9 +206,7 @@ fn import_inputs<T>(
             let (samples, variants) = (sample_ids.len(), list.len());
             findings.ok("genotypes", format!("{samples} people; {variants} variants are listed"))
         }
-        Err(error) if is_imported => {
-            findings.warn("genotypes", error, "scans run, but a damaged store cannot be repaired")
-        }
+        Err(error) if is_imported => findings.warn("genotypes", error, WITHOUT_FILES),
         Err(error) => findings.fail("genotypes", error, "fix `files` or `variants`"),
     }
     source.ok()
@@ -208,6 +218,15 @@ fn imputed_store(
     imputation: &ImputationConfig,
     findings: &mut Findings,
 ) -> Option<CohortSummary> {
+    let importer = config.array_importer(imputation);
+    if let Some(missing) = importer.missing_input()
+        && let Ok(store) = Store::open(&config.store())
+        && !store.inventory().is_unchecked()
+        && compare_with_inputs(&importer, findings)
+    {
+        findings.warn("imputation", format!("{} does not exist", missing.display()), WITHOUT_FILES);
+        return Some(kept_store(&store, &config.store(), &importer, findings));
+    }
     let array = HaplotypeFile::open(&config.path(&imputation.file));
     let array = findings.require("imputation", array, "fix `file`")?;
     let list = VariantList::read_tsv(&config.path(&imputation.variants));
@@ -215,7 +234,7 @@ fn imputed_store(
     match Store::open(&config.store()) {
         Ok(store) => {
             check_some_chunks(&store, &config.store(), findings);
-            if !compare_with_inputs(&config.array_importer(imputation), findings) {
+            if !compare_with_inputs(&importer, findings) {
                 let remedy = "restart the gateway, whose workers then impute it again";
                 findings.warn("store", "it does not hold these files yet", remedy);
             }
