@@ -208,6 +208,7 @@ They also list some that have no page.
 - [An approval of the distance check outlived its data](distance-approval-outlives-data.md)
 - [`doctor` wrongly said that a gateway and its workers hold different genotypes](doctor-compares-an-old-report.md)
 - [An analyst's `doctor` failed after a coordinator's key was rotated](doctor-fails-analyst-after-rotation.md)
+- [The doctor fails a working site that has removed its array](doctor-fails-removed-array.md)
 - [A coordinator's `doctor` hangs while the ledger's primary has a hung disk](doctor-hangs-with-primary.md)
 - [`doctor` passes PostgreSQL's settings when it cannot read them](doctor-ignores-unread-settings.md)
 - [`doctor` checks settings that the running node has not read](doctor-misses-edited-settings.md)
