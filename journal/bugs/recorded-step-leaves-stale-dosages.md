@@ -14,6 +14,8 @@
 
 **Fix.** The test also reads the header. After a forced REF, a record with dosages needs calls, and three that contradict them are enough. A split or a trim after a join fails outright if the file has one dosage for each record.
 
+An outside test found that plink2's VCFs, and the calls that it makes from dosages, still passed. No imputed file that PLINK wrote now counts as having calls of its own.
+
 **Cost.** A file in which such a step changed nothing stops too, and its earlier store is declined. The site imports the file from before the step, or waives the test. A file that has lost its header is [a fault without a trace](faults-without-trace.md).
 
-**Test.** The last three tests in `crates/genotypes/tests/genotypes/stale_dosages.rs`.
+**Test.** The last four tests in `crates/genotypes/tests/genotypes/stale_dosages.rs`.

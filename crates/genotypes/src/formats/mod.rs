@@ -288,8 +288,7 @@ impl GenotypeFile {
     /// Returns whether PLINK wrote the file, and nothing in it comes from an imputation or a variant
     /// caller. Its REF then shows no strand, since `--ref-from-fa` and `--ref-allele` leave no trace.
     pub(crate) fn may_be_array_from_plink(&self) -> bool {
-        (self.format == GenotypeFormat::Pgen || self.steps.is_from_plink)
-            && !(self.has_dosages || self.steps.has_original_info)
+        self.is_from_plink() && !(self.has_dosages || self.steps.has_original_info)
     }
 
     /// Returns whether the header records a step that exchanges alleles and calls, but no dosages.
@@ -298,15 +297,21 @@ impl GenotypeFile {
     }
 
     /// Returns whether the header records a step that can leave a record's dosages stale, in a way that
-    /// its `cells` would not show. A PGEN's calls are made from its dosages, and so show nothing.
+    /// its `cells` would not show. PLINK makes its calls from the dosages, so they may be stale too.
     pub(crate) fn hides_stale_dosages(&self, cells: &[Cell]) -> bool {
-        let may_be_stale = self.steps.may_have_copied_dosages()
-            || self.steps.has_forced_ref && cells.iter().all(|cell| cell.call.is_none());
+        let is_converted = self.is_from_plink();
+        let lacks_calls = || is_converted || cells.iter().all(|cell| cell.call.is_none());
+        let may_be_stale = self.steps.may_have_copied_dosages(is_converted)
+            || self.steps.has_forced_ref && lacks_calls();
         may_be_stale
-            && match self.format {
-                GenotypeFormat::Pgen => self.has_dosages,
-                _ => cells.iter().any(|cell| cell.field != DosageField::Other),
+            && match is_converted {
+                true => self.has_dosages || self.steps.is_imputed,
+                false => cells.iter().any(|cell| cell.field != DosageField::Other),
             }
+    }
+
+    fn is_from_plink(&self) -> bool {
+        self.format == GenotypeFormat::Pgen || self.steps.is_from_plink
     }
 
     /// Converts between the place of an allele as the file writes it, and as [`Self::list`] gives it.

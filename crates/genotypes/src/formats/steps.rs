@@ -15,14 +15,9 @@ const DERIVED_INFO: [&str; 12] = [
     "ExcHet",
     "F_MISSING",
 ];
-/// The starts of the lines which show that a record has the dosages of only one ALT allele. A `.pvar`
-/// keeps no FORMAT lines, but it keeps minimac's ER2.
-const SINGLE_DOSAGE_LINES: [&str; 4] = [
-    "##FORMAT=<ID=DS,Number=1,",
-    "##FORMAT=<ID=HDS,Number=2,",
-    "##FORMAT=<ID=GP,Number=3,",
-    "##INFO=<ID=ER2,",
-];
+/// The starts of the lines which show that a record has the dosages of only one ALT allele.
+const SINGLE_DOSAGE_LINES: [&str; 3] =
+    ["##FORMAT=<ID=DS,Number=1,", "##FORMAT=<ID=HDS,Number=2,", "##FORMAT=<ID=GP,Number=3,"];
 
 /// What the header of a VCF, a BCF or a `.pvar` records about how the file was made.
 #[derive(Clone, Copy, Default)]
@@ -40,6 +35,9 @@ pub(super) struct RecordedSteps {
     pub has_original_info: bool,
     /// Whether it declares DS, HDS or GP.
     pub declares_dosages: bool,
+    /// Whether it has the INFO field of an imputation's quality.
+    pub is_imputed: bool,
+    is_from_minimac: bool,
     has_single_dosage: bool,
     /// Whether a command may have joined the records of several ALT alleles.
     is_joined: bool,
@@ -54,6 +52,8 @@ impl RecordedSteps {
         self.is_from_plink |= line.starts_with("##source=PLINK");
         self.has_original_info |=
             id_after("##INFO=<ID=").is_some_and(|id| !DERIVED_INFO.contains(&id));
+        self.is_from_minimac |= matches!(id_after("##INFO=<ID="), Some("R2" | "ER2"));
+        self.is_imputed |= matches!(id_after("##INFO=<ID="), Some("R2" | "ER2" | "DR2" | "INFO"));
         self.declares_dosages |= matches!(id_after("##FORMAT=<ID="), Some("DS" | "HDS" | "GP"));
         self.has_single_dosage |= SINGLE_DOSAGE_LINES.iter().any(|start| line.starts_with(start));
         if let Some(command) = line.strip_prefix("##bcftools_") {
@@ -84,8 +84,10 @@ impl RecordedSteps {
 
     /// Returns whether a record may have the dosages of another ALT allele. No call rules that out,
     /// since a carrier's dosage below 1 is also what a sound `0/0` can have.
-    pub(super) fn may_have_copied_dosages(&self) -> bool {
-        self.has_single_dosage && self.is_split_again
+    ///
+    /// A file that `is_converted` by PLINK has lost its FORMAT lines, so only INFO shows its source.
+    pub(super) fn may_have_copied_dosages(&self, is_converted: bool) -> bool {
+        (self.has_single_dosage || is_converted && self.is_from_minimac) && self.is_split_again
     }
 }
 

@@ -225,3 +225,33 @@ fn a_small_batch_whose_alleles_were_exchanged_stops_the_import() {
     );
     check(&folder, "merged.vcf", &list, &[], "stopped: calls");
 }
+
+#[test]
+fn calls_that_plink_may_have_made_from_stale_dosages_are_no_check() {
+    let (folder, list) = (Folder::new(), list_of(&["1 1 v A C"]));
+    let quality = "##INFO=<ID=R2,Number=1,Type=Float,Description=\"\">\n#CHROM";
+    folder.write("genome.fa", ">1\nAAAA\n");
+    for (records, steps) in [
+        (&["1 1 C A GT:DS 0/0:0.05 1/1:2"][..], "norm -f genome.fa -c s in.vcf"),
+        (
+            &["1 1 A G GT:DS 0/0:0.05 0/0:0", "1 1 A C GT:DS 1/1:2 0/0:0"],
+            "norm -m+ in.vcf | bcftools view -a",
+        ),
+    ] {
+        folder.write("in.vcf", imputed("a b", records).replace("#CHROM", quality));
+        folder.run(&format!("bcftools {steps} >stale.vcf"));
+        for (output, name) in [
+            ("--make-pgen", "out.pgen"),
+            ("--make-pgen erase-dosage", "out.pgen"),
+            ("--export vcf vcf-dosage=DS-force", "out.vcf"),
+            ("--export vcf", "out.vcf"),
+        ] {
+            folder.plink2(&format!("--vcf stale.vcf dosage=DS {output} --out out"));
+            assert_eq!(
+                folder.verdict(&[name], "", &list, &[]),
+                "stopped: calls",
+                "{steps} {output}"
+            );
+        }
+    }
+}
