@@ -15,3 +15,6 @@
 
 **Test.** `tests/faults/test_true_causes.py::test_a_coordinators_wrong_clock_does_not_fail_a_scan`.
 `test_an_expired_request_fails_alone` covers a request that has really expired.
+
+**A later suspicion.** A load with many clock jumps was said to leave scans unfinished. We ran four loads on three sites, with one or two coordinators, 1,041 jumps and 74 restarts.
+None of the 264 scans was left queued or running. In the two loads whose clocks also jumped 400 days ahead, 27 failed as expired, which the rule above allows.

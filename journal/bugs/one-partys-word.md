@@ -19,3 +19,4 @@ Each row has five keepers for that reason, and the threat model assumes that sit
 **Cost.** The first polygenic scan of a list needs its file at one site. A substitution takes two more requests.
 
 **Test.** `a_first_polygenic_scan_cannot_fix_where_the_chromosomes_end` and `a_coordinator_cannot_choose_the_substitute_for_a_refused_variant` in `testing/attacks`.
+`a_keeper_that_only_claims_its_rows_is_not_counted` there is expected to fail.

@@ -1,6 +1,6 @@
 # A queued scan gave up over hung work that it did not need
 
-**Status.** Fixed.
+**Status.** Open for workers that need over ten seconds for their first answer.
 
 **Found by.** Reading the code.
 
@@ -13,4 +13,8 @@
 **Cost.** If the workers do hang, each further set of scans is planned and then waits ten seconds before it gives up, where it waited three in all.
 A scan still gives up if no worker answers anything within those ten seconds, as when the hung work takes all of their threads.
 
+**What failed.** We gave the workers as long as the plan. Overdue scans are tried four at a time, so a queue behind workers that really hang then drained too slowly.
+With a timeout of 300 s, the last of 12 scans ended after 908 s, where `a_queue_of_scans_waits_one_timeout_in_all` allows 375 s. We undid that.
+
 **Test.** `a_queued_scan_does_not_give_up_over_hung_work_that_it_does_not_need` in `testing/attacks`.
+`a_queued_scan_waits_for_workers_that_are_slow_to_start_it` in `crates/coordinator` is expected to fail.

@@ -8,7 +8,11 @@
 
 **Cause.** That site may be the only one that remembers the newest entries. This comes from reading the code.
 
-**Fix.** None is known that still notices every rollback.
+**Fix.** None can keep the tolerance of lost disks. Of six sites, three publish an entry. Two of them and the coordinator may return on old disks, while the third stays away.
+Every node that is present then has exactly the state that it would have if the entry had never been made. Of three sites, two publish, one is old and one is away, with the same result.
+
+So a rule that starts without the last site also starts after that rollback. We considered serving only complete scans then, since those cannot change. But the lost entry may be a revocation, and the
+coordinator's charter may be as old as its disk, so it would give them to a revoked analyst. This was ruled out on paper.
 
 **Cost.** None so far, since nothing has changed.
 

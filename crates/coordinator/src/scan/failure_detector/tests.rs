@@ -407,3 +407,20 @@ fn a_site_that_declines_again_is_asked_again_although_the_others_are_stalled() {
     fixture.wait(20);
     assert!(!fixture.detector.has_losses());
 }
+
+/// This is an open bug: see `journal/bugs/queued-scan-gives-up-untried.md`.
+#[test]
+#[should_panic(expected = "lost while it starts the scan")]
+fn a_queued_scan_waits_for_workers_that_are_slow_to_start_it() {
+    let hour = Duration::from_secs(3600);
+    let inherited = SiteWait { site: "a".into(), cause: WaitCause::NoReply, waited: hour };
+    let mut fixture = Fixture::new(&[]);
+    fixture.detector = FailureDetector::new(&Fixture::sites(), hour, &[inherited], 0);
+    (fixture.a.is_silent_from_before, fixture.a.needs_workers) = (true, true);
+    fixture.a.lasting_debt = Some(LastingDebt::Elsewhere);
+    fixture.ask_a();
+    fixture.wait(90);
+    assert_eq!(fixture.losses(), [0, 0]);
+    fixture.wait(160);
+    assert_eq!(fixture.losses(), [0, 0], "the site is lost while it starts the scan");
+}
