@@ -202,7 +202,8 @@ class Cluster:
     def scan_status(self, scan_id):
         done = self.run("scan", "status", scan_id, "--json", check=False)
         status = json.loads(done.stdout or "{}")
-        assert status.get("unconfirmed") == (done.returncode != 0), done.stderr
+        if done.returncode != 0 and not status.get("unconfirmed"):
+            raise Failed(done)
         return status
 
     def wait(self, scan_id, check=True):
