@@ -12,9 +12,9 @@ use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{Request, RequestError, ScanState};
 use cofit_replication::ReadRound;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{Replication, Replicator, WAITING};
+use super::{POLL_INTERVAL, Replication, Replicator, WAITING};
 use crate::ledger_view::{LedgerStatus, RegisteredScan};
 use crate::{Coordinator, lock};
 
@@ -48,7 +48,7 @@ impl Coordinator {
             matches!(request, Request::Status(_) | Request::Snapshot(_) | Request::Study(_));
         Ok(match self.replication.cut_off() {
             None if is_status && !self.is_about_complete_scans(request) => {
-                self.replication.read_round().await.err()
+                self.replication.lasting_obstacle().await
             }
             obstacle => obstacle,
         })
@@ -136,6 +136,18 @@ impl Replication {
         self.wake.notify_one();
         let outcome = timeout(MAX_READ_WAIT, outcome).await.ok().and_then(Result::ok);
         outcome.unwrap_or_else(|| Err(self.cut_off().unwrap_or_else(|| self.obstacle())))
+    }
+
+    /// Repeats rounds while the sites may only be reconnecting, and returns the obstacle if all fail.
+    async fn lasting_obstacle(&self) -> Option<String> {
+        let began = Instant::now();
+        loop {
+            let obstacle = self.read_round().await.err()?;
+            if self.cut_off().is_some() || began.elapsed() >= MAX_READ_WAIT {
+                return Some(obstacle);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Says why no answer has been possible for a while, in words that follow "the coordinator".

@@ -236,3 +236,23 @@ fn a_queued_scan_does_not_give_up_over_hung_work_that_it_does_not_need() {
         assert_eq!(consortium.analyst.status(&hung).await.unwrap().state, ScanState::Running);
     });
 }
+
+#[test]
+fn a_status_is_confirmed_although_the_sites_are_reconnecting() {
+    run(None, async {
+        let mut consortium = OneSlot::start().await;
+        restart_without_workers(&mut consortium.testbed);
+        let scan = consortium.submit(HOUR, OnSiteLoss::Refuse).await;
+        let (OneSlot { testbed, analyst, .. }, sites) = (&mut consortium, ["a", "b", "c"]);
+        sites.iter().for_each(|site| testbed.stop(site));
+        sleep(Duration::from_millis(3500)).await;
+        let returning = async {
+            sleep(Duration::from_secs(1)).await;
+            sites.iter().for_each(|site| testbed.start(site));
+        };
+        let (status, ()) = tokio::join!(analyst.status(&scan), returning);
+        assert!(!status.unwrap().unconfirmed);
+        sites.iter().for_each(|site| testbed.stop(site));
+        assert!(analyst.status(&scan).await.unwrap().unconfirmed);
+    });
+}
