@@ -422,8 +422,7 @@ impl RequestHandler<'_> {
         let status = self.status(scan, upto).await.map_err(request_error)?;
         if status.state.has_ended() && status.state != ScanState::Complete {
             // Only the claims would show that a damaged index hides this scan's last batches.
-            let claims = view.ledger.published(&id.0).await;
-            claims.map_err(|error| request_error(view.invalidate_if_corrupt(error)))?;
+            view.check_claims(&id.0).await.map_err(request_error)?;
         }
         let accepted_losses = view.registry.borrow().accepted_losses.clone();
         let head = self.signed_position(upto).await?;

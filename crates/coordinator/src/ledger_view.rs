@@ -224,6 +224,12 @@ impl LedgerView {
         lock(&self.published)
     }
 
+    /// Fails if a damaged index hides any batch of a scan, even the last. It reads the list of each.
+    pub(crate) async fn check_claims(&self, scan: &str) -> Result<(), LedgerError> {
+        let claims = self.ledger.published(scan).await;
+        claims.map(drop).map_err(|error| self.invalidate_if_corrupt(error))
+    }
+
     /// Reads how many rows a scan has up to entry `upto`.
     pub(crate) async fn progress(
         &self,

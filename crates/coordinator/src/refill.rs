@@ -59,9 +59,16 @@ impl Coordinator {
     ) -> Result<Vec<(u64, Vec<u8>)>, LedgerError> {
         let (view, mut batches) = (&self.view, Vec::new());
         while batches.is_empty() && after < upto {
-            let page =
-                view.ledger.records(RecordFilter::Batches(scan.into()), after, upto, max_bytes);
+            let page = view.ledger.next_batches(
+                RecordFilter::Batches(scan.into()),
+                after,
+                upto,
+                max_bytes,
+            );
             let page = page.await.map_err(|error| view.invalidate_if_corrupt(error))?;
+            if page.is_empty() {
+                view.check_claims(scan).await?;
+            }
             after = page.last().map_or(upto, |last| last.position.sequence.max(after + 1));
             batches = self.bodies_of(scan, page).await?;
         }
@@ -204,6 +211,7 @@ pub(crate) async fn scrub_regularly(coordinator: Arc<Coordinator>) {
     let (view, mut status) = (&coordinator.view, coordinator.view.status.subscribe());
     loop {
         drop(status.wait_for(|status| *status == LedgerStatus::Verified).await);
+        crate::pause::point("scrub", view.resets()).await;
         let resets = view.resets();
         let scrubbed = scrub(&*view.ledger).await;
         let awaits_rows = scrubbed == Ok(true);

@@ -214,6 +214,34 @@ pub trait Ledger: Send + Sync {
     /// Returns the newest term that has begun in this database.
     async fn term(&self) -> Result<u64>;
 
+    /// Does what [`Self::records`] does for a `filter` that selects all batches of a scan. If `after` is
+    /// zero or one of them, it also makes sure that no damaged index hides the next.
+    ///
+    /// Only [`Self::published`] shows whether the scan's last batches are hidden.
+    async fn next_batches(
+        &self,
+        filter: RecordFilter,
+        after: u64,
+        upto: u64,
+        max_bytes: usize,
+    ) -> Result<Vec<LedgerRecord>> {
+        let page = self.records(filter.clone(), after, upto, max_bytes).await?;
+        let (Some(first), (_, Some(scan))) = (page.first(), filter.filter()) else {
+            return Ok(page);
+        };
+        let count_before = match after {
+            0 => Some(0),
+            _ => {
+                let previous = self.records(RecordFilter::Everything, after - 1, after, 0).await?;
+                previous.first().filter(|it| filter.matches(it)).map(|it| it.published)
+            }
+        };
+        if count_before.is_some_and(|count| !first.follows_count(count)) {
+            return Err(claims::damaged_claims(scan));
+        }
+        Ok(page)
+    }
+
     /// Returns the position and the body's digest of a scan's first `limit` batches in a range.
     async fn batch_digests(
         &self,
@@ -226,7 +254,7 @@ pub trait Ledger: Send + Sync {
         while digests.len() < limit {
             let max_bytes = (limit - digests.len()).saturating_mul(record::MISSING_BODY_BYTES);
             let page = self
-                .records(RecordFilter::BatchDigests(scan.into()), after, upto, max_bytes)
+                .next_batches(RecordFilter::BatchDigests(scan.into()), after, upto, max_bytes)
                 .await?;
             let Some(last) = page.last() else { break };
             after = last.position.sequence;

@@ -81,9 +81,7 @@ impl RecordFilter {
         {
             return Err(LedgerError::damaged_entry(record.position.sequence));
         }
-        let follows = |pair: &[LedgerRecord]| {
-            pair[0].published + pair[1].content.variant_count() == pair[1].published
-        };
+        let follows = |pair: &[LedgerRecord]| pair[1].follows_count(pair[0].published);
         match self {
             Self::Batches(scan) | Self::BatchDigests(scan) if !records.windows(2).all(follows) => {
                 Err(damaged_claims(scan))
@@ -284,6 +282,11 @@ pub struct LedgerRecord {
 }
 
 impl LedgerRecord {
+    /// Returns whether this batch comes directly after so many of its scan's variants.
+    pub(crate) fn follows_count(&self, count: u64) -> bool {
+        count + self.content.variant_count() == self.published
+    }
+
     /// Makes a record from a row. Earlier releases wrote a key again while its first entry was
     /// damaged. The table has one of the two with `?` and its sequence number added.
     pub(crate) fn from_row(

@@ -95,6 +95,12 @@ impl Transfer<'_> {
         // A mark beyond the head may belong to entries that were lost before they were published.
         let is_valid = view.ledger.contains(mark).await?;
         let (mut after, mut is_whole) = (if is_valid { mark.sequence } else { 0 }, true);
+        // A mark is never checked again, so it must pass no batch that a damaged index hides. A site
+        // that has just been given all new batches is spared the long check.
+        let mut has_checked_claims = after == 0;
+        if has_checked_claims {
+            view.check_claims(&rows.set.scan).await?;
+        }
         loop {
             let page = view.ledger.batch_digests(&rows.set.scan, after, rows.upto, PAGE_BATCHES);
             let mut page = page.await?;
@@ -114,6 +120,9 @@ impl Transfer<'_> {
             let list = BatchList { set: rows.set.clone(), digests, mark, next_mark };
             let mut missing = self.check(rows, &list).await?;
             if !missing.is_empty() {
+                if !std::mem::replace(&mut has_checked_claims, true) {
+                    view.check_claims(&rows.set.scan).await?;
+                }
                 page.retain(|(_, digest)| missing.contains(digest));
                 self.send(rows, self.bodies(rows, &page, absent).await?).await?;
                 missing = self.check(rows, &list).await?;

@@ -88,3 +88,22 @@ async fn reading_writes_nothing() {
     ledger.witnessed().await.unwrap();
     assert!(log() == before);
 }
+
+#[tokio::test]
+async fn a_batch_that_is_hidden_between_two_pages_is_noticed() {
+    let (directory, [ledger, _]) = fresh().await;
+    ledger
+        .append(None, (0..3).map(|variant| batch("a", [variant], "rows")).collect())
+        .await
+        .unwrap();
+    assert_eq!(ledger.batch_digests("a", 1, ALL, 1).await.unwrap()[0].0.sequence, 2);
+    let db = rusqlite::Connection::open(directory.path().join("ledger.sqlite")).unwrap();
+    let index = "CREATE INDEX entries_by_name ON entries (kind, name)";
+    db.execute_batch(&format!(
+        "DROP INDEX entries_by_name; {index} WHERE sequence <> 2; PRAGMA writable_schema = ON;
+         UPDATE sqlite_schema SET sql = '{index}' WHERE name = 'entries_by_name'"
+    ))
+    .unwrap();
+    assert_eq!(batches(&*ledger, "a", 1, ALL, 0).await.unwrap()[0].0, 3);
+    assert!(matches!(ledger.batch_digests("a", 1, ALL, 1).await, Err(LedgerError::Corrupt(_))));
+}
