@@ -3,11 +3,12 @@
 import re
 import shutil
 import sqlite3
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from types import SimpleNamespace
 
 import pytest
-from e2e.cluster import NO_ADMISSION, SMALL_GROUPS, synth, until
+from e2e.cluster import NO_ADMISSION, SMALL_GROUPS, cofit, synth, until
 from e2e.settings import amend
 from operating.support import restart
 
@@ -41,6 +42,7 @@ def forked(tmp_path, rules, follows_loss=False, accept=Consortium.accept_loss, *
         if follows_loss:
             lose_a_scan(cluster, old, accept)
         first = cluster.finish(*DISEASE)
+        positions = {file: file.read_bytes() for file in cluster.state.glob("*.position")}
         rows, backup = {first: cluster.unseen_rows(first)}, cluster.backup("newer")
         wait_until_uploaded(cluster)
         cluster.stop(HUB, *GATEWAYS)
@@ -52,7 +54,13 @@ def forked(tmp_path, rules, follows_loss=False, accept=Consortium.accept_loss, *
         second = cluster.finish(*HEIGHT)
         rows[second] = cluster.results(second).read_bytes()
         yield SimpleNamespace(
-            cluster=cluster, first=first, second=second, rows=rows, backup=backup, disk=disk
+            cluster=cluster,
+            first=first,
+            second=second,
+            rows=rows,
+            backup=backup,
+            disk=disk,
+            positions=positions,
         )
 
 
@@ -220,3 +228,38 @@ def test_a_second_coordinator_follows_the_choice(tmp_path, options):
         wait_until_uploaded(cluster)
         cluster.kill(HUB)
         assert cluster.results(fork.first).read_bytes() == fork.rows[fork.first]
+
+
+def test_a_choice_that_arrives_during_an_election_keeps_its_history(tmp_path):
+    with forked(tmp_path, NO_ADMISSION) as fork, ThreadPoolExecutor() as pool:
+        restore_the_backup(fork)
+        cluster, points = fork.cluster, fork.cluster.state / "pause-points"
+        history = re.search(r"--keep (\w{16})", cluster.refusal())[1]
+        for name in "adoption", "decision":
+            (points / name).mkdir(parents=True)
+        until((points / "adoption.waiting").exists, "an election")
+        choice = pool.submit(keep, cluster, history)
+        until((points / "decision.waiting").exists, "the decision")
+        for name in "adoption", "decision":
+            (points / name).rmdir()
+        choice.result()
+        check_that_only(fork.first, fork)
+
+
+@pytest.mark.parametrize("choice", ["first", "second"])
+def test_either_history_can_be_kept_if_a_running_standby_has_one(tmp_path, choice):
+    with forked(tmp_path, NO_ADMISSION, coordinators=2) as fork:
+        cluster = fork.cluster
+        cofit("ledger", "restore", fork.backup, "--ledger", tmp_path / "standby")
+        amend(cluster.config(OTHER), ledger=str(tmp_path / "standby"))
+        cluster.start(OTHER)
+        for file, position in fork.positions.items():
+            file.write_bytes(position)
+        until(lambda: cluster.run("scan", "list", check=False).returncode, "the loss to show")
+        if choice == "first":
+            keep(cluster, re.search(r"--keep (\w{16})", cluster.refusal())[1])
+        else:
+            cluster.accept_loss()
+        kept = getattr(fork, choice)
+        until(lambda: kept in cluster.run("scan", "list", check=False).stdout, "the kept history")
+        assert cluster.results(kept).read_bytes() == fork.rows[kept]

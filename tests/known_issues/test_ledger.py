@@ -11,11 +11,11 @@ from faults.test_keepers import (
     keepers,
     wait_for_upload,
 )
-from faults.test_ledger_damage import damage
+from faults.test_ledger_damage import batch_of, damage
 from upgrade.consortia import ARCHIVES, stored_consortium
 
 from .marker import known_issue, require
-from .support import HEIGHT, finish, soon
+from .support import HEIGHT, backup, finish, ledger, soon
 from .test_serving import require_served
 
 
@@ -59,3 +59,16 @@ def test_a_keeper_that_returns_after_it_was_replaced_leaves_five_copies(start, t
     cluster.start(gateway)
     wait_for_upload(cluster)
     require(soon(lambda: len(keepers(cluster, scan)) == 5), "six sites keep the rows")
+
+
+@known_issue("a database is checked and refilled only while its coordinator serves")
+def test_a_standby_heals_its_damaged_database(start, tmp_path):
+    cluster, own = start(coordinators=2), tmp_path / "standby"
+    cluster.kill(standby := "coordinator-2")
+    scan = finish(cluster, *HEIGHT)
+    ledger(cluster, "restore", backup(cluster), at=own, check=True)
+    damage(own, batch_of(scan))
+    amend(cluster.config(standby), ledger=str(own))
+    cluster.start(standby)
+    is_healed = lambda: "damaged" not in ledger(cluster, "check", at=own).stderr
+    require(soon(is_healed), "the standby's database stays damaged")

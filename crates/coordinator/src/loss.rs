@@ -83,6 +83,7 @@ pub(crate) async fn accept(coordinator: &Coordinator, signed: Signed<LossDecisio
     let is_recorded = || view.registry.borrow().generation == generation;
     if !replication.renew_decision(generation)? && !is_recorded() {
         replication.propose(decision(coordinator, signed)?);
+        crate::pause::point("decision", generation.0).await;
     }
     while !is_recorded() || *view.status.borrow() != LedgerStatus::Verified {
         replication.renew_decision(generation)?;

@@ -2,7 +2,7 @@
 //!
 //! They are off unless the process starts with `COFIT_PAUSE_POINTS`, which names a folder. A point
 //! is closed while that folder has a subfolder of its name. A file `permit` in the subfolder lets
-//! one piece of work through.
+//! one piece of work through. The file `NAME.waiting` beside it shows that some has been held.
 
 use std::path::PathBuf;
 use std::sync::LazyLock;
@@ -19,6 +19,7 @@ pub(crate) async fn point(name: &str, work: impl ToString) {
         && !taken.exists()
         && std::fs::rename(point.join("permit"), &taken).is_err()
     {
+        std::fs::write(point.with_extension("waiting"), "").ok();
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }

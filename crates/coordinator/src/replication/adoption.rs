@@ -175,7 +175,13 @@ impl Replicator<'_> {
         let is_first =
             charter.coordinators.first().is_some_and(|it| it.name == self.coordinator.name);
         let last_led = self.links.states().map(|state| state.accepted).max().unwrap_or_default();
+        // No other can offer an approver a history that only this database has.
+        let has_lost_history = match self.links.shown_as_lost {
+            Some(lost) => view.has_position(lost).await?,
+            None => false,
+        };
         if (is_behind || (!is_first && view.head.borrow().sequence == 0))
+            && !has_lost_history
             && self.has_rivals()
             && self.yielded_after.replace(last_led) != Some(last_led)
         {
@@ -233,6 +239,7 @@ impl Replicator<'_> {
         holders: &SiteSet,
     ) -> Result<bool, LedgerError> {
         let (view, replication) = (&self.coordinator.view, &self.coordinator.replication);
+        crate::pause::point("adoption", self.elections).await;
         let own = self.own_publication().await?;
         let published =
             if self.may_be_given_up(own) { WitnessedPosition::default() } else { own.seen };

@@ -103,9 +103,13 @@ impl Replicator<'_> {
         }
     }
 
+    /// Returns the decision for which this election was started. One that has come since must wait for
+    /// its own, or only a part of it would be obeyed.
     pub(super) fn decision(&self) -> Option<Decision> {
         let slot = lock(&self.coordinator.replication.decision);
-        slot.as_ref().filter(|it| it.refusal.is_none()).map(|it| it.decision.clone())
+        slot.as_ref()
+            .filter(|it| it.has_election && it.refusal.is_none())
+            .map(|it| it.decision.clone())
     }
 
     pub(super) fn unrecorded_decision(&self) -> Option<Decision> {

@@ -105,6 +105,8 @@ pub(super) struct Links {
     edition: Option<Digest>,
     /// Whether a site has reported since this was last reset.
     pub has_news: bool,
+    /// The position that a site has last shown as lost.
+    pub shown_as_lost: Option<LedgerPosition>,
     /// When a refill first failed to reach each of these hashes, since this coordinator last led.
     pub failed_refills: BTreeMap<Digest, Instant>,
 }
@@ -283,12 +285,13 @@ impl Replicator<'_> {
         }
     }
 
-    fn hear_lost(&self, id: u64, position: &Signed<WitnessedPosition>, charter: &CharterChain) {
+    fn hear_lost(&mut self, id: u64, position: &Signed<WitnessedPosition>, charter: &CharterChain) {
         if let Some(link) = self.links.open.get(&id)
             && let Some(by) = self.coordinator.proof_of(position, charter)
         {
             let witness = format!("site {}", link.site);
             self.coordinator.replication.evidence.add_signed(position.body.into(), &witness, by);
+            self.links.shown_as_lost = Some(position.body.position).filter(|at| at.sequence > 0);
         }
     }
 
