@@ -8,6 +8,7 @@ They also list some that have no page.
 
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [The rules on conditioning ignore earlier lists](conditioning-rules-ignore-earlier-lists.md)
+- [A standby's damaged database is not refilled before it takes over](damaged-standby-waits.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
 - [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)
 - [A dry run admits a scan that is then refused](dry-run-admits-refused-scan.md)
@@ -29,6 +30,7 @@ They also list some that have no page.
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
 - [PLINK forces REF without a trace, and flipped A/T and C/G SNPs are used](plink-forces-ref-without-trace.md)
+- [A queued scan gave up over hung work that it did not need](queued-scan-gives-up-untried.md)
 - [A reader stays on a branch of the charter that the sites have left](reader-stays-on-abandoned-branch.md)
 - [A rebuild gives up what a site's disk and files have both lost](rebuild-gives-up-lost-values.md)
 - [A replaced coordinator serves an analyst who was revoked since](replaced-coordinator-serves-revoked-analyst.md)
@@ -361,6 +363,7 @@ They also list some that have no page.
 - [Some incomplete ledgers still passed for whole ones](incomplete-ledgers-called-sound.md)
 - [A file of indels alone has mirrored indels exchanged](indel-file-mirrored.md)
 - [A site can lose all its indels](indels-lost-unnoticed.md)
+- [A damaged index made a refilled keeper skip a batch](index-hides-batch-from-keeper.md)
 - [An interrupted backup could later set witnessed entries aside](interrupted-backup-sets-aside-witnessed.md)
 - [An interrupted repair left an empty ledger that checked as sound](interrupted-repair-says-sound.md)
 - [Repeating an interrupted `scan submit` can run the scan twice](interrupted-submit-runs-twice.md)
@@ -368,6 +371,7 @@ They also list some that have no page.
 - [After a site joined, every trait was held on the other group](joining-site-holds-group-scans.md)
 - [A site that joins a reduced scan skips the check of the trait's coding](joining-site-skips-coding-check.md)
 - [Sites that have yet to start block results](joining-sites-block-results.md)
+- [`accept-loss --keep` could set aside the history that it named](keep-sets-its-history-aside.md)
 - [A scan from before the upgrade cannot be reduced if it has the label `NONE`](kept-copy-lacks-declaration.md)
 - [A key in use was taken for an abandoned one](key-in-use-taken-for-abandoned.md)
 - [A key that was installed while its node was stopped was used at once](key-installed-while-stopped.md)
@@ -533,7 +537,6 @@ They also list some that have no page.
 - [Python reads no result while an event is damaged](python-needs-list-of-scans.md)
 - [Python showed a notice only for the first scan of a loop](python-warns-once.md)
 - [A lost query hung a polygenic scan](query-replaced-in-queue.md)
-- [A queued scan gave up over hung work that it did not need](queued-scan-gives-up-untried.md)
 - [A queued scan inherits an old loss, and loses a sound site early](queued-scan-inherits-old-loss.md)
 - [Scans beyond the running slots wait several timeouts](queued-scans-have-no-timeout.md)
 - [PostgreSQL's exceeded quota counted as damage](quota-counts-as-damage.md)
@@ -734,6 +737,7 @@ They also list some that have no page.
 - [A complete scan had no rows on the restored copy of a damaged ledger](stand-ins-count-as-no-rows.md)
 - [Backups of a former leader succeeded and gained nothing](standby-backup-is-stale.md)
 - [A standby does not learn of an edition that only the log has](standby-lacks-logged-edition.md)
+- [A history that only a running standby had could not be kept](standbys-history-cannot-be-kept.md)
 - [A start without `ledger.sqlite` deleted the ledger's log](start-deletes-ledger-log.md)
 - [After a cancel on a full disk, the status did not show it](status-lacks-recorded-cancel.md)
 - [A row's status could show one site's mean of the trait](status-shows-a-sites-mean.md)
