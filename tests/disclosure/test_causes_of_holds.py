@@ -66,3 +66,17 @@ def test_the_hold_of_a_new_trait_says_that_it_may_be_a_near_copy(tmp_path):
         first = run(cluster, "y")["id"]
         reason = run(cluster, "near")["reason"]
     assert "nearly equals a trait" in reason and f"scan {first} (y)" in reason
+
+
+def test_the_hold_of_a_subtype_says_that_a_site_may_have_no_case(tmp_path):
+    study = Study(tmp_path, sites=6, people=600)
+    row = study.table.index
+    study.table["stroke"] = 1 * (row % 4 == 0)
+    is_other_type = (row % 4 == 0) & ((row % 8 == 0) | study.at("f"))
+    study.table["subtype"] = study.table.stroke.where(~is_other_type)
+    with Cluster(study.write(), tmp_path / "state") as cluster:
+        cluster.scan("--pheno", "stroke", "--site-intercepts")
+        held = cluster.submit("--pheno", "subtype", "--site-intercepts")
+        reason = cluster.outcome(held)["reason"]
+        assert "a site has no case" in reason and "--sites" not in reason
+        runs_once_approved(cluster, held)

@@ -46,6 +46,8 @@ def test_only_a_later_rebuild_takes_a_new_tie_for_an_edit(is_first, sites, state
         repeat = cluster.submit(*words)
         assert cluster.outcome(repeat)["state"] == state
         if is_first:
+            reason = cluster.outcome(repeat)["reason"]
+            assert "ranks that have changed" in reason and "history rebuild" not in reason
             cluster.approve(repeat)
             cluster.wait(repeat)
             cluster.rebuild()

@@ -138,6 +138,8 @@ fn check_name(cause: &Cause) -> &'static str {
         Cause::TooFewPeople => "size",
         Cause::Pair { .. }
         | Cause::SiteSets { .. }
+        | Cause::Controls { .. }
+        | Cause::Reranked { .. }
         | Cause::RepeatedOption { .. }
         | Cause::Consent { .. } => "pair",
         Cause::Share { .. } => "share",

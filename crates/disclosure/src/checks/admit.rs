@@ -150,6 +150,7 @@ pub(super) async fn check_together(
     if isolating.clone().next().is_some() {
         pairs.note_isolating(isolating.copied());
         (pairs.close_versions, pairs.repeated_options) = (unequal.few_people, options);
+        pairs.close_controls = unequal.of_controls;
         listed_pairs = list_pairs(&job, &pairs, &evaluator, sum).await;
     }
     let evidence = CheckTotals {

@@ -7,7 +7,7 @@ use cofit_core::SecureSum;
 
 use super::column::Role;
 use super::digest::ColumnDigest;
-use super::history::Known;
+use super::history::{Edit, Known};
 use super::job::{CheckJob, Target};
 use super::pair::PairTotals;
 use crate::MIN_SITES;
@@ -17,6 +17,8 @@ use crate::counts::count_sites;
 pub(crate) struct Changes {
     /// For each entry, whether it says who is analysed, and a rebuild has changed that at some site.
     is_rebuilt: Vec<bool>,
+    /// For each entry, whether some site's last edit of it is [`Edit::Reranked`].
+    is_reranked: Vec<bool>,
     /// For each entry, whether it has the people of a site that has left.
     has_former_sites: Vec<bool>,
     /// For each entry, whether this release admitted it, and so weighed it in each privacy group.
@@ -53,11 +55,19 @@ impl Changes {
         let is_new = absent.is_empty() && entries.iter().any(lacks_me);
         let has_edited = entries.iter().any(|known| known.scanned != known.current);
         let has_extents = entries.iter().map(|known| known.extent.is_some());
-        let totals = count_sites(
-            entries.iter().map(is_rebuilt).chain([is_new, has_edited]).chain(has_extents).collect(),
+        let are_reranked = entries.iter().map(|known| known.last_edit == Some(Edit::Reranked));
+        let mut totals = count_sites(
+            entries
+                .iter()
+                .map(is_rebuilt)
+                .chain([is_new, has_edited])
+                .chain(has_extents)
+                .chain(are_reranked)
+                .collect(),
             sum,
         )
         .await;
+        let reranking = totals.split_off(totals.len() - entries.len());
         let is_few = |sites: usize| (1..MIN_SITES).contains(&sites);
         let has_former_sites = entries
             .iter()
@@ -76,6 +86,7 @@ impl Changes {
                 || entries.iter().any(is_former_group)
                 || entries.iter().zip(&has_former_sites).any(|(k, &has)| has && k.scan().is_none()),
             has_former_sites,
+            is_reranked: reranking.into_iter().map(|sites| sites > 0).collect(),
             is_weighed: totals[entries.len() + 2..].iter().map(|&sites| sites > 0).collect(),
             has_edited_sets: totals[entries.len() + 1] > 0,
         }
@@ -84,6 +95,11 @@ impl Changes {
     /// Returns whether a rebuild has changed who is analysed in `target` since that set was admitted.
     pub(crate) fn is_rebuilt(&self, target: Target) -> bool {
         matches!(target, Target::Entry(index) if self.is_rebuilt[index])
+    }
+
+    /// Returns whether `target` has ranks that changed at the first rebuild after an upgrade.
+    pub(crate) fn is_reranked(&self, target: Target) -> bool {
+        matches!(target, Target::Entry(index) if self.is_reranked[index])
     }
 
     /// Returns whether a combination with `term` that is exact at the job's sites shows nothing new.

@@ -65,7 +65,9 @@ pub(crate) async fn add_isolating(
     let mut results = results.await.into_iter();
     let among_everyone = results.next().expect("the first scope is everyone");
     found.few_people.extend(among_everyone.few_people);
-    found.few_sites.extend(among_everyone.few_sites);
+    found.of_controls =
+        among_everyone.few_sites.into_iter().filter(|it| !found.few_sites.contains(it)).collect();
+    found.few_sites.extend(&found.of_controls);
     let among_called = results.flat_map(|it| it.few_people.into_iter().chain(it.few_sites));
     found.among_called = among_called
         .filter(|pair| !found.few_people.contains(pair) && !found.few_sites.contains(pair))

@@ -187,6 +187,13 @@ impl Decider<'_> {
             few_people: listed[&(column, target)].then_some(true),
         }));
         let (name, role) = spec(column);
+        if pairs.changes.is_reranked(target)
+            && self.job.spec_of(target) == Some(&self.job.columns[column].spec)
+        {
+            return Err(Cause::Reranked { column: name, role, listed });
+        } else if pairs.close_controls.contains(&(column, target)) {
+            return Err(Cause::Controls { column: name, role, listed });
+        }
         let is_close_version = pairs.close_versions.contains(&(column, target));
         if !pairs.pair(column, target).is_near() && !is_close_version {
             return Err(match pairs.repeated_options.get(&(column, target)) {

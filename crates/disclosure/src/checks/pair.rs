@@ -59,6 +59,8 @@ pub(crate) struct Pairs {
     same_definition: Vec<Option<usize>>,
     /// The pairs of [versions](super::versions) that differ in too few people.
     pub(crate) close_versions: BTreeSet<(usize, Target)>,
+    /// The pairs whose [cases or controls](super::controls) differ at too few sites.
+    pub(crate) close_controls: BTreeSet<(usize, Target)>,
     /// The pairs of versions that [repeat an option](super::repeated_options), with its name.
     pub(crate) repeated_options: BTreeMap<(usize, Target), &'static str>,
     pub(crate) site_sets: SiteSets,
@@ -248,6 +250,7 @@ impl Pairs {
             has_all_sites,
             excuses_former_sites: vec![false; job.columns.len()],
             same_definition,
+            close_controls: BTreeSet::new(),
             close_versions: BTreeSet::new(),
             repeated_options: BTreeMap::new(),
             site_sets: SiteSets::default(),

@@ -142,6 +142,24 @@ pub enum Cause {
         /// The pairs that an approval would cover.
         listed: Vec<Finding>,
     },
+    /// A trait's cases or controls differ from another set of people at only one or two sites.
+    Controls {
+        /// The column's name.
+        column: String,
+        /// The column's role.
+        role: Role,
+        /// The pairs that an approval would cover.
+        listed: Vec<Finding>,
+    },
+    /// A column of ranks has changed since an earlier release scanned it, in people whom no site can count.
+    Reranked {
+        /// The column's name.
+        column: String,
+        /// The column's role.
+        role: Role,
+        /// The pairs that an approval would cover.
+        listed: Vec<Finding>,
+    },
     /// A trait has been scanned in partly the same people, with an option that publishes small counts.
     RepeatedOption {
         /// The column's name.
@@ -327,6 +345,25 @@ impl fmt::Display for Hold {
                  expose one or two sites, which supply nearly all of the difference or \
                  have changed groups. Use the same --sites and filters as before, or {APPROVE}, and \
                  the sites that differ must then consent",
+                Check::Pair.heading(),
+                describe(column, *role),
+                describe_pairs(listed),
+            ),
+            Cause::Controls { column, role, listed } => write!(
+                f,
+                "{}{} has the same cases or controls as another scan at all but one or two sites{}, so \
+                 the results could expose those sites. This happens if two traits share their controls and \
+                 a site has no case of one, since it is then left out. A rebuild does not change that, but \
+                 {APPROVE}, and the sites that differ must then consent",
+                Check::Pair.heading(),
+                describe(column, *role),
+                describe_pairs(listed),
+            ),
+            Cause::Reranked { column, role, listed } => write!(
+                f,
+                "{}{} rests on ranks that have changed since an earlier release of cofit scanned it{}, so \
+                 the results could expose the people whose ranks changed, if they are few. No site can count \
+                 them, and no rebuild accepts that change, but {APPROVE}, and the sites that differ must then consent",
                 Check::Pair.heading(),
                 describe(column, *role),
                 describe_pairs(listed),

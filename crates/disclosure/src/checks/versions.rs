@@ -34,6 +34,8 @@ pub(crate) type Pair = (usize, Target);
 pub(crate) struct IsolatingVersions {
     /// Those whose difference is nearly one or two sites' own.
     pub(crate) few_sites: Vec<Pair>,
+    /// Those of them that fail only by their cases or controls.
+    pub(crate) of_controls: BTreeSet<Pair>,
     /// Those that differ in too few people, for all that the sites can tell.
     pub(crate) few_people: BTreeSet<Pair>,
     /// Those that fail only among the people who have calls. The distance check holds these, so they need no consent.
