@@ -14,8 +14,10 @@ So did a scan without one person and a plate of 96 at each site of 5,000, at the
 Each site also joins variants whose gaps overlap far more than chance explains. That test alone would reduce two batches that share a plate to that plate, so it has a second list, which counts only for the variants that the first does not explain.
 A batch whose people are fewer than the scatter of the overlap by chance still goes unseen.
 
-Holding scans for whole sites' gaps was built and undone, since it held 4 and 9 of ten plain scans.
+Holding scans for whole sites' gaps was built and undone, since it held 4 and 9 of ten plain scans. The later scan now withholds those rows instead: the sites count the differing people for each of the census's sets of holders, and the plan lists the sets that fail.
+That covers pairs of analysed sets. It has not been tried for cases, controls or combinations.
 
 **Cost.** See [the measurements](../unknown-means-held.md#people-with-calls-and-rescaled-traits). A freeze compares each variant's gaps with up to 64 patterns instead of 32.
+If some site lacks a variant, an admission takes one more round, and three if it nearly repeats a set at three sites. The rule for holders holds no scan. How many rows it withholds in a real consortium was not measured.
 
-**Test.** `tests/known_issues/test_missing_calls.py`, and `controls_are_also_compared_among_the_people_who_have_calls` in `crates/disclosure`.
+**Test.** `test_only_the_rows_of_holders_that_differ_in_a_few_people_are_withheld`, `tests/known_issues/test_missing_calls.py`, and `controls_are_also_compared_among_the_people_who_have_calls` in `crates/disclosure`.

@@ -1,6 +1,7 @@
 """Two scans may not differ in a few people at the variants that only one batch has."""
 
 import numpy as np
+import pandas as pd
 import pytest
 from e2e.cluster import SMALL_GROUPS, Cluster
 from known_issues.study import Study, snps
@@ -63,3 +64,18 @@ def test_a_variant_of_three_small_sites_holds_no_scan(tmp_path):
     study.table.loc[::200, "y"] = np.nan
     with Cluster(study.write(), tmp_path / "state", SMALL_GROUPS) as cluster:
         assert cluster.outcome(cluster.submit("--pheno", "y"))["state"] == "complete"
+
+
+@pytest.mark.parametrize("first, second", [("age", "y"), ("y", "age")])
+def test_only_the_rows_of_holders_that_differ_in_a_few_people_are_withheld(first, second, tmp_path):
+    study = Study(tmp_path)
+    for dosages, lacking in zip(study.dosages.values(), ["ab", "a", "de"]):
+        dosages[study.at(lacking)] = np.nan
+    row = study.table.index
+    study.table.loc[(row < 20) | (row % 300 == 0), "y"] = np.nan
+    study.table["other"] = np.where(row % 75 == 74, np.nan, study.normal())
+    with Cluster(study.write(), tmp_path / "state", {"policy": "standard"}) as cluster:
+        for trait, withheld in 2 * [(first, []), (second, [0, 1]), ("other", [])]:
+            rows = pd.read_csv(cluster.scan("--pheno", trait), sep="\t")
+            fitted = set(rows.POS[rows.BETA.notna()])
+            assert [k for k, v in enumerate(study.dosages) if v.position not in fitted] == withheld

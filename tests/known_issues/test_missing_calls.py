@@ -42,12 +42,26 @@ def test_chance_does_not_hide_a_batch_of_four_at_each_site(start, tmp_path):
     require_plate_found(start, tmp_path, 4)
 
 
-@known_issue("three differing sites are enough where whole sites lack a variant")
 def test_two_rows_do_not_differ_in_three_people_where_two_sites_lack_the_variant(start, tmp_path):
     study = Study(tmp_path)
     next(iter(study.dosages.values()))[study.at("ab")] = np.nan
     row = study.table.index
     study.table.loc[(row < 20) | (row % 300 == 0), "y"] = np.nan
     cluster = start(study.write(), STANDARD)
-    age, y = (pd.read_csv(cluster.scan("--pheno", it), sep="\t") for it in ("age", "y"))
+    age, y = (
+        pd.read_csv(cluster.scan("--pheno", it), sep="\t", index_col="ID") for it in ("age", "y")
+    )
     require((age.N_CALLED - y.N_CALLED).min() >= 10, "two rows give three people's allele count")
+
+
+@known_issue("only pairs of analysed sets are compared where whole sites lack a variant")
+def test_a_row_does_not_lack_three_controls_where_two_sites_lack_the_variant(start, tmp_path):
+    study = Study(tmp_path, people=600)
+    next(iter(study.dosages.values()))[study.at("ab")] = np.nan
+    row = study.table.index
+    study.table["disease"] = 1 * (row % 5 == 1)
+    study.table.loc[(row < 20) | (row % 600 == 0), "y"] = np.nan
+    cluster = start(study.write(), STANDARD)
+    cluster.scan("--pheno", "disease")
+    rows = pd.read_csv(cluster.scan("--pheno", "y", "--keep-if", "disease=0"), sep="\t")
+    require(3 * 480 - 3 not in set(rows.N_CALLED), "a row has all controls but three")

@@ -41,6 +41,14 @@ pub struct VariantCounts {
     pub carriers: u32,
 }
 
+/// The sites whose files hold some of the variants.
+pub struct HolderSet {
+    /// The set's number in its census.
+    pub(crate) number: u16,
+    /// Whether it has each site of a job.
+    pub(crate) holds: Vec<bool>,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 struct Tables {
     sites: u32,
@@ -80,6 +88,23 @@ impl VariantEligibility {
     /// Returns whether a scan that has lost a group must leave the variant until the group is back.
     pub fn needs_every_group(&self, variant: VariantIndex) -> bool {
         self.carried_widely(variant) && !self.reducible(variant)
+    }
+
+    /// Returns the number of a variant's set of holders.
+    pub fn holder_set(&self, variant: VariantIndex) -> u16 {
+        self.code(variant) & !REDUCIBLE
+    }
+
+    /// Lists the sets of holders that lack some of these `sites`.
+    pub fn partial_holder_sets(&self, freeze_sites: &SiteSet, sites: &SiteSet) -> Vec<HolderSet> {
+        let indices =
+            Vec::from_iter(sites.iter().map(|site| freeze_sites.iter().position(|it| it == site)));
+        let sets = self.tables.holder_sets.chunks(self.tables.sites.div_ceil(8).max(1) as usize);
+        let sets = sets.zip(1..UNLISTED).map(|(bits, number)| {
+            let has = |at: usize| bits.get(at / 8).is_some_and(|byte| byte >> (at % 8) & 1 == 1);
+            HolderSet { number, holds: indices.iter().map(|at| at.is_some_and(has)).collect() }
+        });
+        sets.filter(|set| set.holds.contains(&false)).collect()
     }
 
     /// Returns at least how many of `sites` hold a widely carried variant in their files.

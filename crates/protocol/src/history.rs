@@ -196,6 +196,9 @@ pub struct Findings {
     /// The sites that have nearly all of an admitted scan's people or trait, and have consented to that.
     #[cbor(n(3), default)]
     pub dominant_sites: SiteSet,
+    /// The sorted numbers of the census's sets of holders among whom the scan differs from another in too few people.
+    #[cbor(n(4), default)]
+    pub withheld_holders: Vec<u16>,
 }
 
 impl CheckedScan {

@@ -122,6 +122,9 @@ pub struct PlanDetails {
     /// Each site's pin of who had withdrawn, in site order.
     #[cbor(n(4), default)]
     pub withdrawals: Vec<InputPin>,
+    /// The sorted numbers of the census's sets of holders among whom the scan differs from another in too few people.
+    #[cbor(n(5), default)]
+    pub withheld_holders: Vec<u16>,
 }
 
 /// The sites whose settings give up a protection for every scan.

@@ -18,6 +18,7 @@ use super::former_sites;
 use super::history::{
     Body, EntryRef, Event, History, HistoryEntry, HistoryError, HistoryRecord, PrivatePart, View,
 };
+use super::holders::withheld_holders;
 use super::job::{CheckJob, Submission, Target};
 use super::listed_pairs::list_pairs;
 use super::messages::{encode, gather_within};
@@ -167,6 +168,8 @@ pub(super) async fn check_together(
     };
     let mut outcome = decide(&job, evidence);
     add_voters(&job, &pairs, &mut outcome, sum).await?;
+    let withheld =
+        withheld_holders(&job, &pairs, &outcome, source.holder_sets(), &evaluator, sum).await?;
 
     let mut body = Body::new(consortium, history.next_number(), Event::Admission);
     let (mut part, max_consents) = enter_columns(&job, &pairs, &shares, &outcome, &mut body);
@@ -189,7 +192,7 @@ pub(super) async fn check_together(
     if reports.iter().any(|report| report.scans.len() != submissions.len()) {
         return Err(HistoryError::Peer);
     }
-    let decisions = decisions(&job, outcome, &reports);
+    let decisions = decisions(&job, outcome, &withheld, &reports);
     let parts = reports.into_iter().map(|report| report.part).collect();
     let record = has_record.then(|| history.commit(body, parts)).transpose()?;
     Ok(Admissions { decisions, record })
@@ -360,6 +363,7 @@ fn withholds_consent(job: &CheckJob, shares: &Shares, outcome: &JobVerdicts, sca
 fn decisions(
     job: &CheckJob,
     JobVerdicts { verdicts, covered, .. }: JobVerdicts,
+    withheld: &BTreeMap<usize, BTreeSet<u16>>,
     reports: &[ClosingStatement],
 ) -> Vec<CheckResult> {
     let decision = |(index, mut verdict): (usize, CheckVerdict)| {
@@ -377,6 +381,7 @@ fn decisions(
         CheckResult {
             verdict,
             dominant_sites,
+            withheld_holders: withheld.get(&index).into_iter().flatten().copied().collect(),
             covered: covered[index].clone(),
             fingerprints: in_scan.map(|(site, (digest, _))| (site, digest)).collect(),
         }

@@ -178,6 +178,11 @@ pub trait ColumnSource: Sync {
         None
     }
 
+    /// Returns the census's sets of holders that lack some of the job's sites.
+    fn holder_sets(&self) -> &[crate::HolderSet] {
+        &[]
+    }
+
     /// Pairs the names of the job's conditioning variants with those of earlier ones nearby that the variant list
     /// now lacks. It is the same at all sites.
     fn unlisted_neighbours(&self) -> &[[String; 2]] {

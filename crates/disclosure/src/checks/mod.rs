@@ -18,6 +18,7 @@ mod evaluate;
 mod former_sites;
 mod freeze;
 mod history;
+mod holders;
 mod job;
 mod leverage;
 mod listed_pairs;

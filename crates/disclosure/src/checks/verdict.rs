@@ -25,6 +25,8 @@ pub struct CheckResult {
     pub covered: Vec<CoveredColumn>,
     /// The sites that have nearly all of an admitted scan's people or trait, and have consented to that.
     pub dominant_sites: SiteSet,
+    /// The sorted numbers of the [sets of holders](crate::HolderSet) whose variants an admitted scan withholds.
+    pub withheld_holders: Vec<u16>,
 }
 
 /// A column that needed no approval of its outliers, because an earlier scan's covers them. It is

@@ -66,6 +66,8 @@ pub(super) async fn decide(
     let layout = &freeze.record.request.layout;
     let after_x = layout.autosomes.end.max(layout.x.end);
     data.missing_calls = Some((missing_calls::find(site, &data.manifest, &tested).await?, after_x));
+    data.holder_sets =
+        freeze.record.eligibility.partial_holder_sets(&freeze.record.sites, run.sites);
 
     let is_used = |name: &String| {
         scans.iter().any(|scan| registered::is_covariate_of(&scan.request.analysis, name))
@@ -334,7 +336,7 @@ fn ruling(
     run: &HistoryRun,
     applicant: &VerifiedCandidate,
     mut checked: CheckedScan,
-    checks::CheckResult { verdict, fingerprints, covered, dominant_sites }: checks::CheckResult,
+    checks::CheckResult { verdict, fingerprints, covered, dominant_sites, withheld_holders }: checks::CheckResult,
     warnings: &str,
 ) -> Result<Ruling, DeclineReason> {
     if applicant.is_approved && fingerprints != checked.fingerprints {
@@ -350,6 +352,7 @@ fn ruling(
                 checked.approvals.extend((!checked.approvals.contains(&notice)).then_some(notice));
             }
             checked.findings.0.dominant_sites = dominant_sites;
+            checked.findings.0.withheld_holders = withheld_holders;
             Ruling::Admitted(Box::new(CheckedScan { voters, ..checked }))
         }
         CheckVerdict::Deferred => Ruling::Deferred,

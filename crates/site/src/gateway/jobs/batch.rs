@@ -313,9 +313,11 @@ impl Member {
             return Err("a batch holds variants that must wait for the full site set".into());
         }
         let lacks_a_group = lacks_a_group(site, plan);
+        let withheld_holders = &plan.admitted.details.0.withheld_holders;
         let may_reveal = |&variant: &VariantIndex| {
             (is_eligible(site, &plan.scan, sites, variant)
                 && (!lacks_a_group || census.reducible(variant))
+                && withheld_holders.binary_search(&census.holder_set(variant)).is_err()
                 && plan.admitted.voters.allow(
                     site.charter().rules.policy,
                     census,

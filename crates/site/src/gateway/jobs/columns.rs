@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use cofit_core::format::Stored;
 use cofit_core::{Analysis, Columns, Covariate, Digest, Expression, NamedVariant, VariantIndex};
-use cofit_disclosure::MissingCalls;
 use cofit_disclosure::checks::{Column, ColumnSource, Role, checked_columns};
+use cofit_disclosure::{HolderSet, MissingCalls};
 use cofit_phenotypes::columns_with_site_pcs;
 use cofit_protocol::history::Recipe;
 use cofit_protocol::{OnSiteLoss, SeparatedFit};
@@ -35,6 +35,8 @@ pub(super) struct SiteData {
     pub missing_calls: Option<(Arc<MissingCalls>, VariantIndex)>,
     /// The result of [`ColumnSource::unlisted_neighbours`], which only an admission has.
     pub unlisted_neighbours: Vec<[String; 2]>,
+    /// The same for [`ColumnSource::holder_sets`].
+    pub holder_sets: Vec<HolderSet>,
 }
 
 impl SiteData {
@@ -79,6 +81,7 @@ impl SiteData {
             dosages: BTreeMap::new(),
             site_pcs: None,
             missing_calls: None,
+            holder_sets: Vec::new(),
             unlisted_neighbours: Vec::new(),
         }
     }
@@ -303,6 +306,10 @@ impl ColumnSource for SiteData {
 
     fn missing_calls(&self) -> Option<(&MissingCalls, VariantIndex)> {
         self.missing_calls.as_ref().map(|(missing, after_x)| (&**missing, *after_x))
+    }
+
+    fn holder_sets(&self) -> &[HolderSet] {
+        &self.holder_sets
     }
 
     fn unlisted_neighbours(&self) -> &[[String; 2]] {

@@ -339,6 +339,7 @@ async fn fit(
                 source_scan: None,
                 cox,
                 dominant_sites: findings.0.dominant_sites,
+                withheld_holders: findings.0.withheld_holders,
                 withdrawals,
             }),
             planes: cofit_core::Tagged(planes),
@@ -404,7 +405,10 @@ async fn pool_means(
         let sum = &mut sum;
         let (halved, rules) = (analysis.is_hemizygous(named.variant), &site.charter().rules);
         let mut mean = None;
-        if checked.voters.allow(rules.policy, &freeze.eligibility, &freeze.sites, named.variant) {
+        let holders = freeze.eligibility.holder_set(named.variant);
+        if !checked.findings.0.withheld_holders.contains(&holders)
+            && checked.voters.allow(rules.policy, &freeze.eligibility, &freeze.sites, named.variant)
+        {
             let dosages = (named.variant, data.dosages(named)?);
             mean = mean_if_enough_carriers(dosages, halved, share_rule, columns, rules, sum).await;
         }
