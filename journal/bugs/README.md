@@ -17,7 +17,6 @@ They also list some that have no page.
 - [A sound Cox scan can be held](early-leavers-hold-cox-scan.md)
 - [Under `standard`, some differences of scans still isolate a few people](few-people-in-other-differences.md)
 - [Two scans can still differ in a few people at variants that others lack](few-people-with-calls.md)
-- [Two holds give advice that does not apply](holds-with-wrong-advice.md)
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
 - [LDSC finds no rows in a quantitative trait's TSV](ldsc-drops-quantitative-rows.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
@@ -346,6 +345,7 @@ They also list some that have no page.
 - [A hold on `rint(PC1)` advises `rint()`](hold-advises-ranks-again.md)
 - [A hold hides that a site's ids match nobody](hold-hides-unmatched-ids.md)
 - [An approval can cover a difference of one person that its hold did not mark](hold-misses-few-people.md)
+- [Two holds gave advice that did not apply](holds-with-wrong-advice.md)
 - [The largest `--site-timeout` crashes the coordinator](huge-timeout-crashes-coordinator.md)
 - [A hung gateway was not charged, or another site was lost in its place](hung-gateway-outlasts-restarts.md)
 - [A coordinator whose ledger reads hang keeps its scans for two minutes](hung-reader-keeps-lease.md)
