@@ -8,15 +8,23 @@
 estimate. Meanwhile the status said that the scan was waiting for a site. The cohort had very few cases left after separation, and site covariates with
 codes for missing values. With codes of 999 it still ran for over 40 s when we repeated it, so large codes may not be needed. Between distant sites, so many rounds would take far longer.
 
-**Cause.** It was not traced. Probably Firth's climb was followed until `MAX_FLOW_ROUNDS`, which is 40,000 for each climb.
+**Cause.** Where Firth's objective may have several maxima, the climb from the null fit is followed in short steps, and again with finer ones until two ends agree. Each climb may take 40,000 rounds. We have not traced these cohorts' steps.
 
-**Fix.** Since 0.3.0 [the other rows and scans do not wait for it](../hard-rows.md), and only `--firth` takes that climb. Its own scan still ends late. A lower limit would take the estimate from every variant whose climb is long but does end.
-Since [no climb starts above a kurtosis of 1e6](nearly-separated-site-stalls.md), the test's one run has passed. We have not shown that this is why, and the limit on rounds is unchanged.
+**Fix.** Since 0.3.0 [the other rows and scans do not wait for it](../hard-rows.md), and only `--firth` takes that climb. Its own scan still ends late.
 
-We then looked for a lower limit. In the Rust tests' cohorts, the longest Firth fit took 2,141 rounds and had an estimate. We also ran 50 scans of four variants with `--firth all`, few cases and codes of up to 99999, on an overloaded machine.
-The two slowest took 48 s and 54 s, and all of their rows had estimates. No scan with a `NO_CONVERGENCE` row took over 3 s. So a lower limit would have cost estimates and shortened no failure, and we left it.
+The first cohort now ends after about 560 rounds, probably because [no climb starts above a kurtosis of 1e6](nearly-separated-site-stalls.md). So its test passed, although the bug is still there.
+We fitted 24 variants of that cohort with `--firth all`, and changed only the size of the codes:
+
+| codes | rounds of the longest job | rows with an estimate |
+|---|---|---|
+| 9 | 12,431 | 24 |
+| 99 | 16,704 | 24 |
+| 999 | 17,278 | 0 |
+| 9999 | 355 | 0 |
+
+The fits that succeed take about as long as those that fail. So a limit on rounds that shortened these failures would cost estimates, and we left it.
+In 96 scans of other cohorts with codes, no scan took over 2,700 rounds.
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** `tests/known_issues/test_codes.py::test_one_variant_does_not_keep_a_small_scan_running`, which is expected to fail. It is not strict, because
-rounding depends on the processor.
+**Test.** `tests/known_issues/test_codes.py::test_one_variant_does_not_keep_a_small_scan_running` is expected to fail. It now has codes of 999, counts rounds and not seconds, and is strict.

@@ -14,6 +14,9 @@ It was not tried with covariates or with more sites.
 the test for different case rates. Each site now rounds its part of those three.
 
 Scans with site intercepts and no such covariate remain. Rounding the plan's totals would pass the test and close nothing: each variant's score is the cases' alleles less every site's allele count times its case rate, and must be exact.
+The published rows can give the same counts. We scanned the test's six sites, each of which lacked 200 of 1,200 variants. A variant's `SE` then shows how much of the weight its absent site has.
+From `BETA`, `SE`, `ALT_FREQ`, the total of cases and which site lacks each variant, we got 21.0, 17.1, 23.9, 15.1, 19.1 and 21.9 cases. The true counts were 21, 17, 24, 15, 19 and 22. No change to the protocol can hide that while rows are exact.
+
 Holding those scans would close it, but they are the plainest that a charter allows, and each would need every site's consent. We did not build that.
 
 **Cost.** A null fit whose covariates have no effect at all takes one more round.

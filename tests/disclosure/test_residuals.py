@@ -53,3 +53,18 @@ def test_a_row_is_withheld_if_the_covariates_leave_the_trait_to_one_of_its_holde
         for site_intercepts in True, False:
             model = replace(MODEL, covar=["marker"], site_intercepts=site_intercepts)
             assert statuses(cluster, model) == ["WITHHELD"] * 10 + ["OK"] * 20
+
+
+@pytest.mark.parametrize("exceptions", [3, 12])
+def test_a_diagnosis_that_a_covariate_gives_for_all_but_a_few_people(tmp_path, exceptions):
+    study = Study(tmp_path, sites=6)
+    table = study.table
+    is_exception = table.index % (len(table) // exceptions) == 0
+    is_high = (study.normal() > 0.5) & ~is_exception
+    table["marker"] = (10 * is_high + study.normal() * ~is_exception).round(2)
+    table["y"] = 1 * (is_high | is_exception)
+    with Cluster(study.write(), tmp_path / "state") as cluster:
+        for more in [], ["--site-intercepts"]:
+            status = cluster.outcome(cluster.submit("--pheno", "y", "--covar", "marker", *more))
+            wanted = ("refused", 0) if exceptions == 3 else ("complete", 30)
+            assert (status["state"], status["estimates"]) == wanted, status["reason"]

@@ -1,5 +1,6 @@
-"""Scans with codes for missing values in covariates. No test of a logistic scan is strict, because
-the rounding errors that cause those bugs depend on the processor."""
+"""Scans with codes for missing values in covariates."""
+
+import re
 
 import numpy as np
 import pandas as pd
@@ -9,7 +10,10 @@ from e2e.separations import draw_with_codes
 from oracle import Model
 
 from .marker import known_issue, require
-from .support import completes_soon
+from .support import soon, state
+
+# At 50 ms a round, these take four minutes.
+MAX_ROUNDS = 5000
 
 
 def submit(start, folder, drawn, people, sites):
@@ -22,13 +26,27 @@ def submit(start, folder, drawn, people, sites):
     return cluster, cluster.submit(*model.arguments(), "--firth", "fallback")
 
 
-@known_issue("only a very high limit on its rounds ends a variant's fit", strict=False)
+def most_rounds(audit):
+    """The most rounds that any job has taken so far, by a site's audit log."""
+    logged = "".join(log.read_text() for log in audit.glob("*.log"))
+    return max(map(int, re.findall(r"round (\d+):", logged)))
+
+
+@known_issue("Firth's climb is followed in short steps, each of which takes several rounds")
 def test_one_variant_does_not_keep_a_small_scan_running(start, tmp_path):
-    """A fourth site repeats the first, so that enough sites remain for the variants to be fitted."""
+    """A fourth site repeats the first, so that enough sites remain for the variants to be fitted.
+    With larger codes, the climb would not be started."""
     drawn = draw_with_codes(10017)
+    for name, values in {**drawn.covar, **drawn.site_covar}.items():
+        if name.endswith("code"):
+            values.clip(-999, 999, out=values)
     people, sites = np.r_[:900, :450], np.r_[drawn.site, [3] * 450]
     cluster, scan = submit(start, tmp_path / "data", drawn, people, sites)
-    require(completes_soon(cluster, scan), "a scan of four variants is still running")
+    audit = cluster.state / cluster.nodes(role="gateway")[0]["state_dir"] / "audit"
+    while not soon(lambda: state(cluster, scan) == "complete", seconds=1):
+        if most_rounds(audit) > MAX_ROUNDS:
+            break
+    require(most_rounds(audit) <= MAX_ROUNDS, f"four variants take over {MAX_ROUNDS} rounds")
 
 
 def test_a_covariate_that_goes_with_a_coded_one_is_not_left_to_two_sites(start, tmp_path):

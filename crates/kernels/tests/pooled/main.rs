@@ -8,6 +8,7 @@ mod groups;
 mod offsets;
 mod oracle;
 mod rounds;
+mod series_errors;
 mod site_covariates;
 mod sites;
 mod uploads;

@@ -13,6 +13,7 @@ use super::null_columns::NullColumns;
 use super::sharing::MIN_VOTERS;
 use super::{AnalysedData, NullFitError, NullModel, add, concentration};
 use crate::linalg::{PackedTriangle, dot, total};
+use crate::logistic::LogisticTerms;
 
 /// The votes that every combination needs. Two sites cannot give more than 2.
 const MIN_VOTES: f64 = 2.4;
@@ -100,24 +101,28 @@ impl<'a> CountingShares<'a> {
         }
         let Some(counting) = self.by_trait else { return Ok(()) };
         let (share, residuals) = share_with_trait(null, columns);
-        match (unshared_direction(&share, counting, sum).await, residuals) {
-            (Some(_), _) => Err(NullFitError::TraitNotShared),
-            (None, Some(residuals)) => {
-                concentration::test(residuals, self.whole, self.within_sites, columns, sum).await
-            }
-            (None, None) => Ok(()),
+        if unshared_direction(&share, counting, sum).await.is_some() {
+            return Err(NullFitError::TraitNotShared);
         }
+        let residuals = match (null.family, residuals) {
+            (Family::Logistic, Some(all)) => concentration::scale_logistic(all, null, sum).await,
+            (_, scaled) => scaled,
+        };
+        let Some(residuals) = residuals else { return Ok(()) };
+        concentration::test(residuals, self.whole, self.within_sites, columns, sum).await
     }
 }
 
 /// Returns this site's share of what the offsets and its own columns leave of the trait. For a linear
 /// model that comes with the shared columns, and for a logistic model it is the share of the weights.
-/// Also returns a linear model's residuals.
+/// Also returns the residuals, unless the variants are fitted by Cox regression.
 fn share_with_trait(null: &NullModel, columns: &Columns) -> (PackedTriangle, Option<Vec<f64>>) {
-    let NullColumns { outcome, weights, columns: mut all, own, .. } =
+    let NullColumns { outcome, predictor, weights, columns: mut all, own } =
         NullColumns::new(null, &AnalysedData::of(columns, null.offset));
     if null.family == Family::Logistic {
-        return (PackedTriangle::from_fn(1, |_, _| total(&weights) / null.weight()), None);
+        let share = PackedTriangle::from_fn(1, |_, _| total(&weights) / null.weight());
+        let residuals = LogisticTerms::of_all(&predictor, &outcome).1;
+        return (share, (!columns.has_times()).then_some(residuals));
     }
     all.push(outcome);
     (PackedTriangle::gram(&all[own..], &weights), all.pop())

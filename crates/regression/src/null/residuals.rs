@@ -32,15 +32,22 @@ impl NullModel {
         SiteResiduals { residuals, covariates: columns, mean_weight }
     }
 
-    /// Returns the trait's pooled squares, in its own unit, for each square of the design's residuals.
-    pub(crate) fn trait_squares_per_residual(&self) -> f64 {
+    /// Returns the pooled squares of the standardised trait about its mean. Those of a quantitative trait are
+    /// taken after the sites' own columns.
+    pub(super) fn standardised_squares(&self) -> f64 {
         let ColumnScale { centre, spread } = self.outcome_scale;
         match self.family {
-            Family::Logistic => f64::from(self.samples) * centre * (1.0 - centre) / self.weight(),
-            Family::Linear => {
-                spread * spread * (self.loss + dot(&self.coefficients, &self.coefficients))
+            Family::Logistic => {
+                f64::from(self.samples) * centre * (1.0 - centre) / (spread * spread)
             }
+            Family::Linear => self.loss + dot(&self.coefficients, &self.coefficients),
         }
+    }
+
+    /// Returns the trait's pooled squares, in its own unit, for each square of the design's residuals.
+    pub(crate) fn trait_squares_per_residual(&self) -> f64 {
+        let (spread, is_linear) = (self.outcome_scale.spread, self.family == Family::Linear);
+        spread * spread * self.standardised_squares() / if is_linear { 1.0 } else { self.weight() }
     }
 
     /// Returns the product of a variant's dosages with all sites' residuals, from its row alone. That is
