@@ -305,7 +305,7 @@ impl GenotypeFile {
             || self.steps.has_forced_ref && lacks_calls();
         may_be_stale
             && match is_converted {
-                true => self.has_dosages || self.steps.is_imputed,
+                true => self.has_dosages,
                 false => cells.iter().any(|cell| cell.field != DosageField::Other),
             }
     }

@@ -35,8 +35,6 @@ pub(super) struct RecordedSteps {
     pub has_original_info: bool,
     /// Whether it declares DS, HDS or GP.
     pub declares_dosages: bool,
-    /// Whether it has the INFO field of an imputation's quality.
-    pub is_imputed: bool,
     is_from_minimac: bool,
     has_single_dosage: bool,
     /// Whether a command may have joined the records of several ALT alleles.
@@ -53,7 +51,6 @@ impl RecordedSteps {
         self.has_original_info |=
             id_after("##INFO=<ID=").is_some_and(|id| !DERIVED_INFO.contains(&id));
         self.is_from_minimac |= matches!(id_after("##INFO=<ID="), Some("R2" | "ER2"));
-        self.is_imputed |= matches!(id_after("##INFO=<ID="), Some("R2" | "ER2" | "DR2" | "INFO"));
         self.declares_dosages |= matches!(id_after("##FORMAT=<ID="), Some("DS" | "HDS" | "GP"));
         self.has_single_dosage |= SINGLE_DOSAGE_LINES.iter().any(|start| line.starts_with(start));
         if let Some(command) = line.strip_prefix("##bcftools_") {

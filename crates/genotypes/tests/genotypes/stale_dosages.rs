@@ -240,12 +240,9 @@ fn calls_that_plink_may_have_made_from_stale_dosages_are_no_check() {
     ] {
         folder.write("in.vcf", imputed("a b", records).replace("#CHROM", quality));
         folder.run(&format!("bcftools {steps} >stale.vcf"));
-        for (output, name) in [
-            ("--make-pgen", "out.pgen"),
-            ("--make-pgen erase-dosage", "out.pgen"),
-            ("--export vcf vcf-dosage=DS-force", "out.vcf"),
-            ("--export vcf", "out.vcf"),
-        ] {
+        for (output, name) in
+            [("--make-pgen", "out.pgen"), ("--export vcf vcf-dosage=DS-force", "out.vcf")]
+        {
             folder.plink2(&format!("--vcf stale.vcf dosage=DS {output} --out out"));
             assert_eq!(
                 folder.verdict(&[name], "", &list, &[]),
