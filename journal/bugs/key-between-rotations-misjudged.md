@@ -1,6 +1,6 @@
 # After a lost or revoked key, a second rotation can misjudge the key in between
 
-**Status.** Open for the sound key. The mistaken one is fixed, in a running coordinator's file.
+**Status.** Open for the sound key. The mistaken one is fixed, in the file of a coordinator that serves.
 
 **Found by.** Going through the variations of [two](revocation-revives-mistaken-key.md) [fixes](key-in-use-taken-for-abandoned.md).
 
@@ -12,6 +12,7 @@ or if the key before was revoked during that rotation. That ends when a connecte
 
 **Fix.** `charter rotate` revokes the key that it replaces, if that has endorsed nothing and its predecessor is revoked. It does so only in a file that a running coordinator follows,
 since only that has every endorsement. In any other copy a sound key looks the same, and revoking it would cut its site off and void the freeze. Judging the editions alone lost for the same reason.
+A first version trusted the coordinator from its start. An outside test restored one from a backup, rotated before any site had connected, and so revoked a key in use. The coordinator must now have read the sites' log.
 
 For the sound key, only the next key's holder could vouch. `key rotate` could have it sign its predecessor, but that needs a new kind of signature, which the node would have to find
 before the new key is installed and carry through every exchange. That was not tried.

@@ -3,9 +3,10 @@
 import shutil
 from pathlib import Path
 
+import pytest
 from e2e.cluster import until
 from e2e.settings import amend
-from known_issues.support import HEIGHT, finish, new_key, public_key
+from known_issues.support import HEIGHT, finish, kill, new_key, public_key, start_nodes
 
 from .support import restart
 from .test_charter import charter, is_accepted, new_analyst, rotate
@@ -82,7 +83,10 @@ def test_a_correction_ends_the_mistaken_replacement_of_a_revoked_key(tmp_path):
         assert not connects(holder, "coordinator")
 
 
-def test_a_revoked_keys_replacement_that_is_in_use_outlasts_the_next_rotation(tmp_path):
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_revoked_keys_replacement_that_is_in_use_outlasts_the_next_rotation(
+    tmp_path, is_restored
+):
     with consortium(tmp_path) as cluster:
         hub, gateway = separate_charters(cluster), cluster.config("site03-gateway")
         master = shutil.copy(hub, tmp_path / "master.toml")
@@ -93,7 +97,16 @@ def test_a_revoked_keys_replacement_that_is_in_use_outlasts_the_next_rotation(tm
         restart(cluster, "site03-gateway")
         latest, signed = Path(f"{hub}.latest"), f'key = "{sound}"\nsignature'
         until(lambda: latest.exists() and signed in latest.read_text(), "the endorsement")
+        stopped = [f"{site}-gateway" for site in SITES if is_restored]
+        if is_restored:
+            kill(cluster, COORDINATOR, *stopped)
+            shutil.rmtree(cluster.state / "ledger")
+            latest.unlink()
+            cluster.start(COORDINATOR)
+            until(latest.exists, "the coordinator to follow its file")
         later = next_key(cluster, "site03")
         made = [charter("rotate", file, f"--site=site03,{later}") for file in (hub, master)]
         assert made[0]["fingerprint"] == made[1]["fingerprint"] and not made[0]["needs_freeze"]
+        start_nodes(cluster, *stopped)
+        until(lambda: cluster.run("scan", "list", check=False).returncode == 0, "the ledger")
         assert connects(gateway, "coordinator")

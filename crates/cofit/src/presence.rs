@@ -40,9 +40,9 @@ pub(crate) fn listens(key: &Path, address: &str) -> bool {
     is_held(&("address", canonical(key), address))
 }
 
-/// Shows, for as long as this process runs, that it keeps every endorsement beside this charter file.
-pub(crate) fn announce_endorsements(charter: &Path) {
-    hold(&("endorsements", canonical(charter)));
+/// Shows, until the socket is dropped, that this process keeps every endorsement beside this charter file.
+pub(crate) fn announce_endorsements(charter: &Path) -> Option<UnixDatagram> {
+    bind(&("endorsements", canonical(charter))).ok()
 }
 
 /// Returns whether a running coordinator keeps every endorsement beside this charter file.
@@ -74,7 +74,11 @@ fn canonical(path: &Path) -> Vec<u8> {
 }
 
 fn hold(fact: &impl Serialize) -> bool {
-    socket_name(fact).and_then(|name| UnixDatagram::bind_addr(&name)).map(std::mem::forget).is_ok()
+    bind(fact).map(std::mem::forget).is_ok()
+}
+
+fn bind(fact: &impl Serialize) -> io::Result<UnixDatagram> {
+    UnixDatagram::bind_addr(&socket_name(fact)?)
 }
 
 fn is_held(fact: &impl Serialize) -> bool {

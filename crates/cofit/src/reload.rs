@@ -5,6 +5,7 @@
 //! coordinator still makes the revocations of such a file, and then sets it aside.
 
 use std::io;
+use std::os::unix::net::UnixDatagram;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -44,6 +45,8 @@ pub(crate) struct NodeFiles {
     coordinator: Option<Arc<Coordinator>>,
     /// The charter that a coordinator last kept beside its file, or a gateway in its `history_dir`.
     remembered: Option<Arc<CharterChain>>,
+    /// Exists while the charter that a coordinator has kept has every endorsement.
+    announcement: Option<UnixDatagram>,
 }
 
 /// What a gateway does with the editions that coordinators show it.
@@ -76,9 +79,6 @@ impl NodeFiles {
             files.charter.update(|own| own.with_endorsements_of(&kept));
         }
         let folder = durable::folder_of(&files.charter_path).to_owned();
-        if rustix::fs::access(&folder, rustix::fs::Access::WRITE_OK).is_ok() {
-            crate::presence::announce_endorsements(&files.charter_path);
-        }
         Ok(files.resuming_rotation(&folder))
     }
 
@@ -135,6 +135,7 @@ impl NodeFiles {
             proposals: None,
             coordinator: None,
             remembered: None,
+            announcement: None,
         }
     }
 
@@ -230,12 +231,23 @@ impl NodeFiles {
 
     /// Keeps a coordinator's charter beside its file, for the commands that amend that file.
     fn remember_charter(&mut self) -> Result<()> {
-        let known = self.charter.get();
-        let is_on_disk = self.on_disk.1.fingerprint() == known.fingerprint();
-        if self.coordinator.is_some() && is_on_disk && self.remembered.as_ref() != Some(&known) {
-            file::remember(&self.charter_path, &known)?;
-            self.remembered = Some(known);
+        let Some(coordinator) = &self.coordinator else { return Ok(()) };
+        let (has_read_log, known) = (coordinator.has_sites_log(), self.charter.get());
+        // A first edition has no endorsements. A write that fails withdraws the announcement too.
+        let is_complete = has_read_log || known.editions().len() == 1;
+        let mut announcement = self.announcement.take().filter(|_| is_complete);
+        if self.on_disk.1.fingerprint() == known.fingerprint() {
+            if self.remembered.as_ref() != Some(&known)
+                || !file::latest_path(&self.charter_path).exists()
+            {
+                file::remember(&self.charter_path, &known)?;
+                self.remembered = Some(known);
+            }
+            if is_complete && announcement.is_none() {
+                announcement = crate::presence::announce_endorsements(&self.charter_path);
+            }
         }
+        self.announcement = announcement;
         Ok(())
     }
 

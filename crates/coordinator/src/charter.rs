@@ -167,6 +167,11 @@ impl Coordinator {
         self.charter.get()
     }
 
+    /// Returns whether this coordinator has read the sites' log, and so every recorded endorsement.
+    pub fn has_sites_log(&self) -> bool {
+        *self.view.status.borrow() == LedgerStatus::Verified
+    }
+
     /// Returns the sites of the ledger's newest edition, or of the charter if the ledger has none.
     pub(crate) fn recorded_sites(&self) -> SiteSet {
         let newest = lock(&self.view.recorded_charter).editions.len().checked_sub(1);
