@@ -149,3 +149,15 @@ def test_a_member_of_an_earlier_releases_file_may_be_renamed_throughout(file, ne
     charter("rotate", file, "--site", f"north,{new_key('next')}")
     remove_comments(file)
     charter("amend", file, "--from", edited_copy(file, f'"{name}"', '"other"'))
+
+
+@pytest.mark.parametrize(
+    "edit, member",
+    [((':7400"', ':7500"'), "--coordinator=hub"), (('"north"', '"east"'), "--site=north")],
+)
+def test_a_rotation_in_an_old_copy_without_comments_hides_no_change(file, new_key, edit, member):
+    old = shutil.copy(file, file.with_name("old.toml"))
+    charter("amend", file, "--from", edited_copy(file, *edit))
+    charter("rotate", old, f"{member},{new_key('next')}")
+    remove_comments(old)
+    assert "a change that it would undo" in refusal(file, old)

@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Result, bail, ensure};
 use cofit_core::SiteSet;
 use cofit_masking::PublicKey;
-use cofit_protocol::{Charter, CharterChain, Member};
+use cofit_protocol::{Charter, CharterChain};
 
 use super::amend::KeyHolder;
 
@@ -108,7 +108,10 @@ fn undone_subject(
 ) -> Option<String> {
     let sites = charter.site_set().intersection(&copy.site_set()).cloned().collect();
     let history = |chain: &CharterChain| {
-        Vec::from_iter(chain.editions().iter().map(|it| by_subject(&it.charter, &sites)))
+        let first_keys = &mut BTreeMap::new();
+        Vec::from_iter(
+            chain.editions().iter().map(|it| by_subject(&it.charter, &sites, first_keys)),
+        )
     };
     let (ours, theirs) = (history(charter), history(copy));
     let shared = &ours[charter.common_editions(copy).saturating_sub(1)];
@@ -124,16 +127,20 @@ fn undone_subject(
     present.keys().chain(edited.keys()).find(is_undone).cloned()
 }
 
-/// Returns what `charter` says on each subject that can be amended by itself. Members go by their keys,
-/// and the groups hold only `sites`, so that a new name removes no subject.
-fn by_subject(charter: &Charter, sites: &SiteSet) -> BTreeMap<String, String> {
+/// Returns what `charter` says on each subject that can be amended by itself. Members go by their first keys,
+/// which it notes for the later editions, and the groups hold only `sites`. So a new name or key hides no subject.
+fn by_subject(
+    charter: &Charter,
+    sites: &SiteSet,
+    first_keys: &mut BTreeMap<PublicKey, PublicKey>,
+) -> BTreeMap<String, String> {
     let Charter {
         name,
         groups,
         registered,
         rules,
-        analysts,
-        coordinators,
+        analysts: _,
+        coordinators: _,
         custodian,
         approvers: _,
         sites: _,
@@ -151,18 +158,18 @@ fn by_subject(charter: &Charter, sites: &SiteSet) -> BTreeMap<String, String> {
     said.extend(
         fields.map(|(field, value)| (format!("the custodian's {field}"), value.to_string())),
     );
-    said.extend(
-        coordinators.iter().map(|it| (format!("the address of {}", it.key), it.address.clone())),
-    );
-    let is_approver = |it: &Member| charter.is_approver(&it.name).to_string();
-    said.extend(
-        analysts.iter().map(|it| (format!("whether {} may approve", it.key), is_approver(it))),
-    );
     for KeyHolder { role, name, key, former_keys } in super::amend::holders(&mut charter.clone()) {
+        let first = former_keys.first().map_or(*key, |key| *first_keys.get(key).unwrap_or(key));
+        let member =
+            format!("the {role} whose first key was {}", first_keys.entry(*key).or_insert(first));
+        said.insert(format!("the name of {member}"), name.into());
+        if let Some(coordinator) = charter.coordinator_with_key(key) {
+            said.insert(format!("the address of {member}"), coordinator.address.clone());
+        } else if role == "analyst" {
+            said.insert(format!("approvals by {member}"), charter.is_approver(name).to_string());
+        }
         let uses = former_keys.iter().map(|key| (key, "former")).chain([(&*key, "current")]);
-        said.extend(
-            uses.map(|(key, used)| (format!("{role} key {key}"), format!("{name}, {used}"))),
-        );
+        said.extend(uses.map(|(key, used)| (format!("{role} key {key}"), used.into())));
     }
     said
 }
