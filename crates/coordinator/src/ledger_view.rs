@@ -177,6 +177,8 @@ pub(crate) struct LedgerView {
     published: Mutex<Published>,
     charter: Live<CharterChain>,
     pub recorded_charter: Mutex<RecordedCharter>,
+    /// The withdrawals that were read before a [reset](Self::reset). They outlive a history that is given up.
+    pub earlier_withdrawals: Mutex<BTreeMap<SiteName, Vec<SealedWithdrawals>>>,
     /// The error that has shown the database to be old or damaged, until it is read afresh.
     fault: Mutex<Option<String>>,
     /// Whether a check of the whole database has found that fault, so that it will not pass.
@@ -199,6 +201,7 @@ impl LedgerView {
             ledger,
             charter,
             recorded_charter: Mutex::default(),
+            earlier_withdrawals: Mutex::default(),
             published: Mutex::default(),
             fault: Mutex::default(),
             is_fault_lasting: AtomicBool::default(),
@@ -447,7 +450,7 @@ impl LedgerView {
         self.ledger.forget_position();
         self.witnessed.send_replace(0);
         self.head.send_replace(LedgerPosition::default());
-        self.registry.send_replace(ScanRegistry::default());
+        self.remember_withdrawals(self.registry.send_replace(ScanRegistry::default()));
         *lock(&self.recorded_charter) = RecordedCharter::default();
         *self.published() = Published::default();
         lock(&self.final_progress).clear();

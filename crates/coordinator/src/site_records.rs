@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cofit_core::{Digest, SiteName, SiteSet};
-use cofit_ledger::LedgerError;
+use cofit_ledger::{Entry, LedgerError};
 use cofit_protocol::analyst::ScanState;
 use cofit_protocol::site::{SealedWithdrawals, StoppedScans, ToSite};
 use cofit_protocol::{Admitted, Certified, Freeze, Plan, ScanId, Verdict, keys};
@@ -15,8 +15,8 @@ use cofit_transport::Sender;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::Coordinator;
-use crate::ledger_view::{LedgerEvent, LedgerStatus, RegisteredScan, ScanRegistry};
+use crate::ledger_view::{LedgerEvent, LedgerStatus, LedgerView, RegisteredScan, ScanRegistry};
+use crate::{Coordinator, lock};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// The most bytes of one site's withdrawals, which allow 30,000 edits of its list.
@@ -248,6 +248,30 @@ impl Coordinator {
         let plan =
             Certified::<Plan>::from_bytes(&bytes).ok()?.verify_published(&self.charter()).ok()?;
         if let Verdict::Admitted(admitted) = plan.verdict { Some(admitted) } else { None }
+    }
+}
+
+impl LedgerView {
+    /// Keeps the withdrawals of a `registry` that is being dropped.
+    pub(crate) fn remember_withdrawals(&self, registry: ScanRegistry) {
+        let mut earlier = lock(&self.earlier_withdrawals);
+        for (site, mut parts) in registry.withdrawals {
+            let kept = earlier.entry(site).or_default();
+            parts.retain(|part| !kept.contains(part));
+            kept.append(&mut parts);
+        }
+    }
+
+    /// Returns an entry for each withdrawal that was once read from the database, and that it now lacks.
+    pub(crate) fn dropped_withdrawals(&self) -> Vec<Entry> {
+        let (registry, mut entries) = (self.registry.borrow(), Vec::new());
+        for (site, parts) in lock(&self.earlier_withdrawals).iter() {
+            let present = registry.withdrawals.get(site).map_or(&[][..], Vec::as_slice);
+            for part in parts.iter().filter(|part| !present.contains(part)) {
+                entries.push(LedgerEvent::Withdrawals(site.clone(), part.clone()).entry(None));
+            }
+        }
+        entries
     }
 }
 

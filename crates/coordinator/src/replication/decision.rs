@@ -289,7 +289,8 @@ impl Replicator<'_> {
 
     async fn append_loss(&self, entry: Entry) -> Result<(), LedgerError> {
         let view = &self.coordinator.view;
-        view.ledger.append(None, vec![entry]).await?;
+        let entries = std::iter::once(entry).chain(view.dropped_withdrawals()).collect();
+        view.ledger.append(None, entries).await?;
         view.catch_up().await?;
         view.registry.borrow().accepted_losses.last().inspect(|loss| tracing::error!("{loss}"));
         Ok(())
