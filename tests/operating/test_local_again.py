@@ -156,3 +156,14 @@ def test_genes_that_are_added_later_reach_the_page(cluster):
     address, token = sign_in(cluster)
     url = f"{address}/api/genes?chromosome=1&first=1&last=20"
     assert until(lambda: b"LATE" in fetch(url, token)[1], "the genes")
+
+
+def test_a_site_whose_folder_is_a_dangling_link_does_not_leave(tmp_path):
+    data = synth(tmp_path / "data", sites=4, people=1200, variants=100)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        folder, before = data / "sites/site04", (cluster.state / "charter.toml").read_text()
+        folder.rename(tmp_path / "unmounted")
+        folder.symlink_to(tmp_path / "mounted")
+        done = cluster.run("local", "up", data, "--state", cluster.state, check=False)
+        assert "is a link to a folder that is not there" in done.stderr
+        assert (cluster.state / "charter.toml").read_text() == before

@@ -41,6 +41,14 @@ impl LocalCluster {
         let sites = if present.is_subset(known) { Vec::new() } else { find_sites(&data)? };
         let model = self.panel_model()?;
         let leaving: SiteSet = known.difference(present).cloned().collect();
+        for folder in leaving.iter().map(|site| data.join("sites").join(site.as_str())) {
+            ensure!(
+                !folder.is_symlink(),
+                "{} is a link to a folder that is not there; bring that back, or delete the link if the \
+                 site is to leave",
+                folder.display()
+            );
+        }
         let new: Vec<_> =
             sites.iter().filter(|s| !known.contains(&s.name.as_str().into())).collect();
 
