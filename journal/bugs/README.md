@@ -201,6 +201,7 @@ They also list some that have no page.
 - [One bit stopped a PostgreSQL ledger with the encoding SQL_ASCII](damaged-text-stops-postgres.md)
 - [A damaged version kept a database from healing](damaged-version-is-refused.md)
 - [A damaged record of withdrawals stopped a site, although the ledger had a copy](damaged-withdrawal-record-stays.md)
+- [`local up` removed a site whose folder was a dangling link](dangling-link-removes-site.md)
 - [A keeper whose disk has died is never replaced while its gateway runs](dead-keeper-never-replaced.md)
 - [A declared label such as null is missing](declared-label-taken-for-missing.md)
 - [Declaring an unknown sex holds the scan that asked for it](declared-sex-holds-scan.md)
@@ -329,6 +330,7 @@ They also list some that have no page.
 - [A standby with a full disk took the lead and kept it](full-standby-keeps-lead.md)
 - [A merge or an array hides a lost stretch](gap-hidden-by-merge-or-array.md)
 - [Garbage in the log's first sector loses every commit in the log](garbage-in-first-sector-of-log.md)
+- [Giving up a history of the ledger dropped its withdrawals](given-up-history-drops-withdrawal.md)
 - [A group's withheld frequency was the difference of two published ones](group-frequency-by-subtraction.md)
 - [All sites less two groups can be one site](groups-leave-one-site.md)
 - [A gzipped `.bim` reverses `ref`](gzipped-bim-reverses-ref.md)
@@ -841,6 +843,7 @@ They also list some that have no page.
 - [`scan wait` gave up during a repair of the ledger](wait-ends-during-repair.md)
 - [`scan wait` gives up](wait-gives-up.md)
 - [Under `skip_witnesses`, one lagging site could elect a leader](waiver-elects-with-any-site.md)
+- [The way back from an upgrade left a site that declined everything](way-back-leaves-newer-records.md)
 - [The web page refuses a stopped scan after the ledger is repaired](web-page-misses-repair.md)
 - [The web page serves rows after their loss was accepted](web-serves-lost-rows.md)
 - [A whole VCF is stopped as cut short](whole-vcf-called-cut.md)
