@@ -260,6 +260,31 @@ fn a_number_for_na_must_say_what_empty_cells_are() {
 }
 
 #[test]
+fn a_code_in_another_spelling_is_not_ignored() {
+    for (code, cell) in [
+        ("Don't", "Don’t"),
+        ("övrigt", "Övrigt"),
+        (">=7", "7"),
+        ("<=-7", "-7"),
+        ("6+", "7"),
+        ("6/7/8", "7"),
+        ("Refused/Unknown", "Unknown"),
+        ("5", "#Н/Д"),
+        ("5", "Err:502"),
+    ] {
+        let table = |rule: &str| {
+            column(
+                &["8.5", "-8.5", cell],
+                &[("recode.txt", &format!("x 8.5=1 -8.5=2 \"{rule}\"=NA\n"))],
+            )
+        };
+        assert_ne!(problem(&table(code)), "", "{code}");
+        assert_eq!(problem(&table(cell)), "", "{cell}");
+    }
+    assert_eq!(problem(&column(&["Y", "N", "0"], &[("recode.txt", "x N/A=NA #DIV/0!=NA\n")])), "");
+}
+
+#[test]
 fn one_mistyped_number_does_not_hide_a_files_decimal_commas() {
     let table = read("IID\tx\tz\n0\t3.153\t24,5\n1\t2.981\t24,5,1\n", &[]).unwrap();
     assert!(problem(&table).contains("thousands"));

@@ -1,7 +1,9 @@
 //! Finds the commands in a file's header after which its records no longer mean what they state.
 
 /// The INFO fields that PLINK and bcftools compute from any genotypes, and that so show no origin.
-const DERIVED_INFO: [&str; 12] = [
+const DERIVED_INFO: [&str; 14] = [
+    "TYPE",
+    "END",
     "PR",
     "AC",
     "AN",
@@ -37,6 +39,8 @@ pub(super) struct RecordedSteps {
     pub declares_dosages: bool,
     is_from_minimac: bool,
     has_single_dosage: bool,
+    /// Whether it declares one DS for each ALT allele, so that a split gives each allele its own.
+    pub has_ds_per_allele: bool,
     /// Whether a command may have joined the records of several ALT alleles.
     is_joined: bool,
     /// Whether a later one may have left such a record with one ALT allele again.
@@ -51,6 +55,7 @@ impl RecordedSteps {
         self.has_original_info |=
             id_after("##INFO=<ID=").is_some_and(|id| !DERIVED_INFO.contains(&id));
         self.is_from_minimac |= matches!(id_after("##INFO=<ID="), Some("R2" | "ER2"));
+        self.has_ds_per_allele |= line.starts_with("##FORMAT=<ID=DS,Number=A,");
         self.declares_dosages |= matches!(id_after("##FORMAT=<ID="), Some("DS" | "HDS" | "GP"));
         self.has_single_dosage |= SINGLE_DOSAGE_LINES.iter().any(|start| line.starts_with(start));
         if let Some(command) = line.strip_prefix("##bcftools_") {
@@ -84,7 +89,8 @@ impl RecordedSteps {
     ///
     /// A file that `is_converted` by PLINK has lost its FORMAT lines, so only INFO shows its source.
     pub(super) fn may_have_copied_dosages(&self, is_converted: bool) -> bool {
-        (self.has_single_dosage || is_converted && self.is_from_minimac) && self.is_split_again
+        (self.has_single_dosage && !self.has_ds_per_allele || is_converted && self.is_from_minimac)
+            && self.is_split_again
     }
 }
 

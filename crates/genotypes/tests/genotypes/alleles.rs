@@ -243,7 +243,7 @@ fn a_ref_that_plink_may_have_forced_shows_no_strand() {
         folder.plink2("--vcf in.vcf --make-bed --out array");
         folder.plink2("--bfile array --fa genome.fa --ref-from-fa --make-pgen --out forced");
         folder.plink2("--pfile forced --export vcf --out forced");
-        folder.run("bcftools +fill-tags forced.vcf -Ob -o forced.bcf");
+        folder.run("bcftools +fill-tags forced.vcf -Ob -o forced.bcf -- -t all,TYPE,END");
         for name in ["forced.pgen", "forced.vcf", "forced.bcf"] {
             assert_eq!(verdict(name, declared), expected, "{name}");
         }

@@ -252,3 +252,12 @@ fn calls_that_plink_may_have_made_from_stale_dosages_are_no_check() {
         }
     }
 }
+
+#[test]
+fn a_dosage_for_each_allele_outlasts_a_join_and_a_split_beside_an_unused_field() {
+    let (folder, list) = (Folder::new(), list_of(&["1 1 v A C"]));
+    let text = imputed("a", &["1 1 A C GT:DS 0/1:0.75", "1 1 A G GT:DS 0/0:0.25"]);
+    folder.write("in.vcf", text.replace("DS,Number=1", "DS,Number=A"));
+    folder.run("bcftools norm -m+ in.vcf | bcftools norm -m- >out.vcf");
+    check(&folder, "out.vcf", &list, &rows(&["0.75"]), "right");
+}

@@ -4,11 +4,13 @@
 
 /// The labels that plink2 and Python write for a missing value, either of which may be a true label,
 /// and the errors of a spreadsheet's formulas that do not end in `!` or `?`.
-const CODE_WORDS: [&str; 6] = ["NONE", "None", "#NV", "#N/D", "#N/B", "#I/T"];
+const CODE_WORDS: [&str; 7] = ["NONE", "None", "#NV", "#N/D", "#N/B", "#I/T", "#Н/Д"];
 
 /// Returns whether a label may stand for a missing value, as `#DIV/0!` and `#NAME?` do in any language.
 pub(super) fn is_code_word(label: &str) -> bool {
-    CODE_WORDS.contains(&label) || label.starts_with('#') && label.ends_with(['!', '?'])
+    CODE_WORDS.contains(&label)
+        || label.starts_with("Err:5")
+        || label.starts_with('#') && label.ends_with(['!', '?'])
 }
 
 /// What PLINK 1 writes for a missing value, even in a column whose true values include it.

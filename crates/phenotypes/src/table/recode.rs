@@ -67,17 +67,28 @@ pub(super) fn may_stand_for(code: &str, cell: &str) -> bool {
     let value = number(cell.as_bytes());
     let bound = |text: &str| text.trim().parse::<f64>().ok();
     let parts = code.split([',', ';', '|']).map(|it| it.trim_matches(|c| ENCLOSING.contains(c)));
+    // The letters of `N/A` are no alternatives.
+    let alternatives = code.split('/').filter(|it| it.len() > 1 || bound(it).is_some());
+    let folded = |text: &str| text.to_lowercase().replace(['’', '‘', '´', '`'], "'");
     let ends = |part: &str| {
+        let at_most = || Some((f64::MIN, bound(part.strip_prefix("<=")?)?));
+        let at_least =
+            || Some((bound(part.strip_prefix(">=").or(part.strip_suffix('+'))?)?, f64::MAX));
         let below = || Some((f64::MIN, bound(part.strip_prefix('<')?)?.next_down()));
         let above = || Some((bound(part.strip_prefix('>')?)?.next_up(), f64::MAX));
         let mut marks = RANGE_MARKS.into_iter().flat_map(|mark| part.match_indices(mark));
         let range =
             marks.find_map(|(at, mark)| bound(&part[..at]).zip(bound(&part[at + mark.len()..])));
-        range.or_else(below).or_else(above).or_else(|| bound(part).zip(bound(part)))
+        range
+            .or_else(below)
+            .or_else(above)
+            .or_else(at_most)
+            .or_else(at_least)
+            .or_else(|| bound(part).zip(bound(part)))
     };
-    parts.into_iter().any(|part| match ends(part).zip(value) {
+    parts.chain(alternatives).any(|part| match ends(part).zip(value) {
         Some(((one, other), value)) => one.min(other) <= value && value <= one.max(other),
-        None => part.eq_ignore_ascii_case(cell),
+        None => folded(part) == folded(cell),
     })
 }
 

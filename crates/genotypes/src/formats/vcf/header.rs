@@ -14,8 +14,6 @@ const FIXED_COLUMNS: usize = 9;
 #[derive(Default)]
 pub(super) struct VcfHeader {
     pub is_binary: bool,
-    /// Whether it declares one DS for each ALT allele, so that a split gives each allele its own.
-    pub has_ds_per_allele: bool,
     pub steps: RecordedSteps,
     pub lines: u32,
     pub sample_count: usize,
@@ -61,7 +59,6 @@ impl VcfHeader {
     fn take_line(&mut self, line: &[u8]) -> Result<Option<SampleIds>, ParseError> {
         next_number(&mut self.lines)?;
         let line = without_byte_order_mark(line).trim_ascii_end();
-        self.has_ds_per_allele |= line.starts_with(b"##FORMAT=<ID=DS,Number=A,");
         self.steps.take_line(line);
         if line.starts_with(b"#CHROM") {
             let mut samples = SampleIds::default();

@@ -27,7 +27,7 @@ impl VcfReader<'_> {
             Ok(())
         })?;
         // A split does not copy a DS that has a value for each allele. Two such values may still be equal.
-        let is_own = field == Some(DosageField::Ds) && self.file.header.has_ds_per_allele;
+        let is_own = field == Some(DosageField::Ds) && self.file.header.steps.has_ds_per_allele;
         if is_own || !own.iter().any(|(dosage, _)| *dosage > Some(0.0)) {
             return Ok(Vec::new());
         }
