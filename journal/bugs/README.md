@@ -557,6 +557,7 @@ They also list some that have no page.
 - [After a rebuild, strata that leave one person pass as repeats](rebuild-skips-distance-check.md)
 - [The first rebuild takes the present files for those of 0.1.0](rebuild-trusts-present-files.md)
 - [A recoding to a listed level gives people another level, or none](recode-ignores-levels.md)
+- [A code in another spelling is still ignored](recode-misses-other-spellings.md)
 - [A line of `recode.txt` for an unknown column is ignored](recode-unknown-column.md)
 - [A cancel that was recorded was reported as rejected](recorded-cancel-called-failed.md)
 - [A submission that was rejected on a full disk ran all the same](recorded-request-called-rejected.md)
