@@ -6,7 +6,7 @@ from subprocess import PIPE, STDOUT
 from types import SimpleNamespace
 
 import pytest
-from e2e.cluster import COFIT, synth, until
+from e2e.cluster import COFIT, synth
 from e2e.settings import amend
 
 from .plain_postgres import Server
@@ -41,19 +41,3 @@ def test_a_former_primary_that_still_commits_denies_no_published_scan(tmp_path, 
                     print(listing.communicate(timeout=10))
             assert later in listing.communicate()[0]
         assert "rolled back" not in cluster.log(FORMER)
-
-
-def test_two_coordinators_serve_complete_scans_without_the_sites_while_they_hear_each_other(
-    tmp_path,
-):
-    data = synth(tmp_path / "data", sites=3, people=1500, variants=100)
-    with Rig(data, tmp_path / "rig", old_disks=False, coordinators=2) as rig:
-        cluster = rig.cluster
-        cluster.wait(scan := cluster.submit(*HEIGHT, "--name", "height"))
-        rows = cluster.results(scan).read_bytes()
-        cluster.kill("site01-gateway")
-        rig.restart("site02-gateway")
-        assert cluster.results("height").read_bytes() == rows
-        cluster.kill(PRESENT)
-        status = lambda: cluster.run("scan", "status", scan, check=False)
-        until(lambda: "waiting for the sites" in status().stderr, "the other to stop serving")

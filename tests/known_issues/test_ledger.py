@@ -9,6 +9,7 @@ from faults.test_keepers import (
     copy_of,
     fill,
     keepers,
+    lose_coordinators_disk,
     wait_for_upload,
 )
 from faults.test_ledger_damage import batch_of, damage
@@ -72,3 +73,16 @@ def test_a_standby_heals_its_damaged_database(start, tmp_path):
     cluster.start(standby)
     is_healed = lambda: "damaged" not in ledger(cluster, "check", at=own).stderr
     require(soon(is_healed), "the standby's database stays damaged")
+
+
+@known_issue("rows count as lost until the database has them")
+def test_a_report_can_be_replaced_during_a_long_refill(start, tmp_path):
+    cluster = start()
+    scan, _ = (finish(cluster, "--pheno", trait) for trait in ("height", "disease"))
+    cluster.run(*(report := ("scan", "report", scan, "--out", tmp_path / "a.html")))
+    wait_for_upload(cluster)
+    (cluster.state / "pause-points/refill").mkdir(parents=True)
+    lose_coordinators_disk(cluster)
+    wait_for_upload(cluster)
+    done = cluster.run(*report, check=False)
+    require(done.returncode == 0, done.stderr)

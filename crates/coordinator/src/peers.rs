@@ -88,12 +88,6 @@ impl Coordinator {
             }
         }
     }
-
-    /// Returns whether a revocation at any other coordinator would reach this one at once.
-    pub(crate) fn hears_every_rival(&self) -> bool {
-        let (charter, heard) = (self.charter(), self.relays.connected());
-        charter.coordinators.iter().all(|it| it.name == self.name || heard.contains(&it.name))
-    }
 }
 
 /// Returns `own` with the later editions of `shown` or, if the two diverge, with its revocations.

@@ -104,16 +104,14 @@ impl Coordinator {
         Ok(batches)
     }
 
-    /// Returns whether any body may be lost. None is if the database has them all, or the connected
-    /// sites do. It waits briefly for either.
+    /// Returns whether the database lacks any body, even after a short wait for the refill.
     pub(crate) async fn lacks_rows(&self) -> Result<bool, LedgerError> {
         let deadline = Instant::now() + MAX_REFILL_WAIT;
         loop {
             let missing = self.view.ledger.missing_bodies(0, 1).await;
             let missing = missing.map_err(|error| self.view.invalidate_if_corrupt(error))?;
-            let has_all = missing.is_empty() || self.keepers.have_all_rows();
-            if has_all || Instant::now() >= deadline {
-                return Ok(!has_all);
+            if missing.is_empty() || Instant::now() >= deadline {
+                return Ok(!missing.is_empty());
             }
             sleep(MAX_REFILL_WAIT / 10).await;
         }

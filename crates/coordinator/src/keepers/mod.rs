@@ -107,8 +107,6 @@ struct Progress {
     members: SiteSet,
     /// The number of scans that have fewer whole copies than they should.
     short_scans: u64,
-    /// Whether every row set is whole at some connected site.
-    has_all_rows: bool,
     /// Whether no row set is at risk, and every copy that can be made now has been made.
     is_settled: bool,
     /// The sites that did not answer when a missing batch was last sought.
@@ -177,11 +175,6 @@ impl Keepers {
     /// Returns the space that `site` last reported.
     pub(crate) fn space(&self, site: &SiteName) -> Option<Space> {
         lock(&self.sites).get(site).filter(|keeper| keeper.has_reported).map(|keeper| keeper.space)
-    }
-
-    /// Returns whether every row set is known to be whole at some connected site.
-    pub(crate) fn have_all_rows(&self) -> bool {
-        self.progress.borrow().as_ref().is_some_and(|progress| progress.has_all_rows)
     }
 
     /// Returns how many scans have fewer copies at the sites than they should, once that is known.

@@ -134,8 +134,6 @@ struct Survey {
     awaiting_reports: BTreeSet<SiteName>,
     /// Whether a row set would not survive the loss of as many disks as the log does.
     is_at_risk: bool,
-    /// Whether a row set is not known to be whole at any connected site.
-    lacks_rows: bool,
     silent: BTreeSet<SiteName>,
     is_awaiting: bool,
 }
@@ -151,7 +149,6 @@ impl Survey {
         Progress {
             members: charter.site_set(),
             short_scans: self.short_scans.len() as u64,
-            has_all_rows: !self.lacks_rows,
             is_settled: !self.is_copying && !self.is_at_risk && self.awaiting_reports.is_empty(),
             silent: self.silent.iter().cloned().collect(),
             is_awaiting: self.is_awaiting,
@@ -315,7 +312,7 @@ impl Reconciler {
                 && eligible
                     .iter()
                     .any(|site| sites.get(&site.name).is_none_or(|it| !it.has_reported));
-            let (mut copies, mut best_possible_copies, mut is_at_hand) = (0, 0, false);
+            let (mut copies, mut best_possible_copies) = (0, 0);
             for Candidate { site, .. } in rank(rows.submitted, candidates).take(KEEPERS) {
                 let keeper = &sites[&site.name];
                 let holding = keeper.holdings.get(set);
@@ -324,7 +321,6 @@ impl Reconciler {
                 let is_failing = keeper.has_failed;
                 copies += usize::from(!is_behind && !is_failing);
                 let is_available = keeper.has_reported && keeper.link.is_reachable();
-                is_at_hand |= !is_behind && is_available;
                 best_possible_copies += usize::from((!is_behind || retry.is_some()) && !is_failing);
                 if let Some(holding) = holding.filter(|_| is_behind) {
                     survey.add_incomplete(holding, keeper.silent_sources.get(set));
@@ -340,7 +336,6 @@ impl Reconciler {
                     survey.work.entry(site.name.clone()).or_default().push(rows.clone());
                 }
             }
-            survey.lacks_rows |= !is_at_hand;
             let wanted = eligible.len().min(KEEPERS);
             survey.is_at_risk |= best_possible_copies < fewest_safe_copies(eligible.len());
             if copies < wanted {

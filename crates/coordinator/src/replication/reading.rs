@@ -74,8 +74,7 @@ impl Coordinator {
     ///
     /// A charter's only coordinator waits only before it says that something does not exist, that a list
     /// is whole, or that a scan has stopped short. So while most sites are away, it still gives a
-    /// complete scan's rows, and says what an unfinished one is waiting for. One of several then gives
-    /// only complete scans, and only while it would hear of a revocation from each of the others.
+    /// complete scan's rows, and says what an unfinished one is waiting for.
     fn needs_confirmation(&self, request: &Request) -> bool {
         let is_absent_or_stopped = |id: &ScanId| {
             let registry = self.view.registry.borrow();
@@ -88,11 +87,7 @@ impl Coordinator {
         match request {
             // These name what they want by its digest or position, so no later entry changes the answer.
             Request::Batches { .. } | Request::Document(_) | Request::Variants(..) => false,
-            _ if self.has_rivals() => {
-                let is_for_export = matches!(request, Request::KnownScans | Request::Position)
-                    || self.is_about_complete_scans(request);
-                !(is_for_export && self.replication.cut_off().is_some() && self.hears_every_rival())
-            }
+            _ if self.has_rivals() => true,
             Request::List => true,
             Request::Study(name) | Request::StudyProgress(name) => {
                 let scans = self.view.registry.borrow().study(name);
