@@ -54,6 +54,8 @@ def test_a_replaced_sole_coordinator_does_not_deny_a_published_scan(tmp_path):
             assert answer.returncode and "waiting for the sites to confirm" in answer.stderr
         assert "earlier" in answers[-1].stdout
         assert cluster.results("earlier").read_bytes() == rows
+        # Each try at a confirmed list can take seconds, so several names share one.
+        assert cluster.run("scan", "wait", *["earlier"] * 3).stderr.count("a newer scan") == 1
         (bare := tmp_path / "bare.tsv").write_bytes(rows)
         cluster.run("verify", bare)
 

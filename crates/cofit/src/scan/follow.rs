@@ -9,7 +9,7 @@ use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
 use indicatif::{ProgressBar, ProgressStyle};
 
-use super::full_id;
+use super::full_ids;
 use super::status::time_left;
 
 /// How long no coordinator may answer before the analyst is told.
@@ -21,22 +21,17 @@ pub(super) async fn wait_for_ids(
     prefixes: &[String],
 ) -> Result<Vec<ScanId>> {
     let retry_timeout = std::mem::replace(&mut analyst.retry_timeout, MAX_UNREPORTED_OUTAGE);
-    let ids = async {
-        let (mut ids, mut printed) = (Vec::new(), BTreeSet::new());
-        while let Some(prefix) = prefixes.get(ids.len()) {
-            match full_id(analyst, prefix).await {
-                Ok(id) => ids.push(id),
-                Err(error) if matches!(error.downcast_ref(), Some(Error::Unavailable(_))) => {
-                    if printed.insert(error.to_string()) {
-                        eprintln!("notice: still trying: {error}");
-                    }
+    let mut printed = BTreeSet::new();
+    let ids = loop {
+        match full_ids(analyst, prefixes).await {
+            Err(error) if matches!(error.downcast_ref(), Some(Error::Unavailable(_))) => {
+                if printed.insert(error.to_string()) {
+                    eprintln!("notice: still trying: {error}");
                 }
-                Err(error) => return Err(error),
             }
+            ids => break ids,
         }
-        Ok(ids)
     };
-    let ids = ids.await;
     analyst.retry_timeout = retry_timeout;
     ids
 }

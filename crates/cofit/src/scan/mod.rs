@@ -158,21 +158,33 @@ async fn wait(analyst: &mut Analyst, scans: &[String], output: &Printer) -> Resu
 /// Expands a unique prefix or name to a scan's id. A whole id is returned without asking a
 /// coordinator, so that `scan wait` can start while none is reachable.
 pub(crate) async fn full_id(analyst: &mut Analyst, start: &str) -> Result<ScanId> {
-    if start.is_empty() {
+    Ok(full_ids(analyst, &[start.into()]).await?.remove(0))
+}
+
+/// Does what [`full_id`] does for each of `starts`, with one list of the scans.
+async fn full_ids(analyst: &mut Analyst, starts: &[String]) -> Result<Vec<ScanId>> {
+    if starts.iter().any(String::is_empty) {
         bail!("the scan's id is empty; see `cofit scan list`");
     }
-    if start.len() >= ScanId::DIGITS && start.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+    let names = Vec::from_iter(starts.iter().filter(|start| !is_whole_id(start)));
+    let scans = if names.is_empty() { Vec::new() } else { list_for(analyst, &names).await? };
+    starts.iter().map(|start| find_id(&scans, start)).collect()
+}
+
+fn is_whole_id(start: &str) -> bool {
+    start.len() >= ScanId::DIGITS && start.bytes().all(|byte| byte.is_ascii_hexdigit())
+}
+
+/// A dry run has no variants, and has the name of the scan that it tried out.
+fn is_meant(scan: &ScanStatus, start: &str) -> bool {
+    scan.id.has_prefix(start) || (scan.name.as_deref() == Some(start) && scan.variants > 0)
+}
+
+fn find_id(scans: &[ScanStatus], start: &str) -> Result<ScanId> {
+    if is_whole_id(start) {
         return Ok(ScanId(start.into()));
     }
-    // A dry run has no variants, and has the name of the scan that it tried out.
-    let is_meant = |scan: &ScanStatus| {
-        scan.id.has_prefix(start) || (scan.name.as_deref() == Some(start) && scan.variants > 0)
-    };
-    let mut scans = match list_at_once(analyst).await {
-        Err(Error::Unavailable(_)) => list_despite_outage(analyst, is_meant).await?,
-        scans => scans?,
-    };
-    scans.retain(is_meant);
+    let scans = Vec::from_iter(scans.iter().filter(|scan| is_meant(scan, start)));
     match &scans[..] {
         [scan] => Ok(scan.id.clone()),
         [] => bail!(
@@ -187,30 +199,19 @@ pub(crate) async fn full_id(analyst: &mut Analyst, start: &str) -> Result<ScanId
     }
 }
 
-/// Asks each coordinator once for the confirmed list of scans.
-async fn list_at_once(analyst: &mut Analyst) -> Result<Vec<ScanStatus>, Error> {
+/// Returns the list of scans in which to look for `names`. If the sites cannot confirm it at once, it
+/// waits for them only if one of the names is unknown.
+async fn list_for(analyst: &mut Analyst, names: &[&String]) -> Result<Vec<ScanStatus>, Error> {
     let retry_timeout = std::mem::take(&mut analyst.retry_timeout);
-    let scans = analyst.list().await;
+    let confirmed = analyst.list().await;
     analyst.retry_timeout = retry_timeout;
-    scans
-}
-
-/// Waits for a coordinator. It waits for the sites too, unless a known scan `is_meant`.
-async fn list_despite_outage(
-    analyst: &mut Analyst,
-    is_meant: impl Fn(&ScanStatus) -> bool,
-) -> Result<Vec<ScanStatus>, Error> {
+    let Err(Error::Unavailable(why)) = confirmed else { return confirmed };
     let known = analyst.known_scans().await?;
-    if !known.iter().any(is_meant) {
+    if !names.iter().all(|name| known.iter().any(|scan| is_meant(scan, name))) {
         return analyst.list().await;
     }
-    match list_at_once(analyst).await {
-        Err(Error::Unavailable(why)) => {
-            eprintln!("notice: a newer scan may have the same name or prefix, since {why}");
-            Ok(known)
-        }
-        scans => scans,
-    }
+    eprintln!("notice: a newer scan may have the same name or prefix, since {why}");
+    Ok(known)
 }
 
 /// Lists every scan. If the sites cannot confirm the list, it shows the known ones and fails.
