@@ -25,13 +25,14 @@ They also list some that have no page.
 - [One party's word was taken in three places](one-partys-word.md)
 - [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)
 - [Two strata could differ by one carrier among cases, or by one site's term of heterogeneity](options-in-overlapping-strata.md)
-- [Several coordinators served nothing while too few sites counted](outage-blocks-complete-scans.md)
+- [Several coordinators serve nothing while too few sites count](outage-blocks-complete-scans.md)
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
 - [PLINK forces REF without a trace, and flipped A/T and C/G SNPs are used](plink-forces-ref-without-trace.md)
 - [A queued scan gave up over hung work that it did not need](queued-scan-gives-up-untried.md)
 - [A reader stays on a branch of the charter that the sites have left](reader-stays-on-abandoned-branch.md)
 - [A rebuild gives up what a site's disk and files have both lost](rebuild-gives-up-lost-values.md)
+- [No report can be replaced during a long refill](refill-refuses-overwrites.md)
 - [A replaced coordinator serves an analyst who was revoked since](replaced-coordinator-serves-revoked-analyst.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
@@ -567,7 +568,6 @@ They also list some that have no page.
 - [A scan that was reduced to under half of the sites never ended](reduced-scan-never-ends.md)
 - [A reduced scan's metadata gave a sample that no row has](reduced-scan-states-full-size.md)
 - [A reduced scan did not say that it was reduced, or why it refused rows](reduction-not-shown.md)
-- [No report could be replaced during a long refill](refill-refuses-overwrites.md)
 - [A replicated ledger that is made afresh never gets a replica](refounded-ledger-keeps-term.md)
 - [After a refresh and a rebuild, no set was compared with the people who had been scanned](refresh-forgets-scanned-people.md)
 - [The approval of a refused covariate released it as the trait](refused-covariate-released-as-trait.md)
