@@ -21,4 +21,4 @@ A near copy of an earlier trait with an outlier is held for the outlier first, a
 
 **Cost.** No further round.
 
-**Test.** `test_one_hold_names_a_lacking_site_and_an_outlier_in_a_site_covariate` passes. `test_a_scan_is_held_again_when_its_approver_is_revoked` shows what remains.
+**Test.** `test_one_hold_names_a_lacking_site_and_an_outlier_in_a_site_covariate` passes. `test_one_hold_names_a_lacking_site_and_an_outlier_in_the_trait` is expected to fail.

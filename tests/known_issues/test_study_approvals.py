@@ -4,7 +4,7 @@ import pytest
 from disclosure.test_studies import approve, outcome, submit
 from e2e.cluster import SMALL_GROUPS, Failed
 
-from .marker import require
+from .marker import known_issue, require
 from .study import Study, variant_id
 
 PLAN = "name pheno\nfirst y\n"
@@ -56,3 +56,13 @@ def test_a_look_up_is_not_widened_by_the_approval_of_a_later_scan(start, tmp_pat
     cluster.wait(whole)
     widened = cluster.outcome(cluster.submit("--pheno", "less"))
     require(widened["state"] != "complete", "two scans of every variant differ in one person")
+
+
+@known_issue("a held trait's moments are not pooled, so its outliers are not known")
+def test_one_hold_names_a_lacking_site_and_an_outlier_in_the_trait(start, tmp_path):
+    study = lacking(tmp_path, "e")
+    study.table.loc[11, "y"] = 40
+    cluster = start(study.write(), SMALL_GROUPS)
+    assert "pair check" in cluster.outcome(held := cluster.submit("--pheno", "y"))["reason"]
+    cluster.approve(held)
+    require("held by the outlier" not in (cluster.outcome(held)["reason"] or ""), "held again")
