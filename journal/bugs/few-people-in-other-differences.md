@@ -24,6 +24,7 @@ At first each site judged by its own scale. An outside test found that this held
 
 A difference of under 0.02 standard deviations passed as rounding, since a limit of 0.001 held a scan with many close powers of age. It now counts down to 0.00001, if leaving out a few people makes it a thousand times smaller.
 A trait is also regressed on each single trait of other people with which it is closely correlated, and on both sets of people. Those whom it leaves out then hide nobody if they have one value, as controls do.
+A site that leaves out under five people measures them from the median. At first it measured from zero, which held 14 of 20 sound scans of a trait with a large mean that lacked 30 people. Now none of them is held.
 
 Two gaps remain, beside the combinations of sets above. A site with under two people for each term can fit anything, so it counts nobody.
 And several columns of other people are never terms together. On paper, taking them would hold sound scans: if two filters differ in 40 people, ten traits scanned under both let each site's own coefficients cancel ten of them.

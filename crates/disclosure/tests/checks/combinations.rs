@@ -263,6 +263,15 @@ fn other_units_and_logarithms_pass_in_other_people() {
 }
 
 #[test]
+fn a_large_mean_does_not_single_out_the_few_people_whom_a_small_site_leaves_out() {
+    let mut network = six_sites(Standard);
+    network.add("level", |r, _, _| 30.0 + r.normal());
+    derive(&mut network, "lacks", [12, 8, 6, 2, 1, 1], |_| 0.0);
+    let models = [Model::of("level"), Model::of("level").keep("lacks", 0.0..1.0)];
+    assert_eq!(network.check_all(&models), ["admitted"; 2]);
+}
+
+#[test]
 fn a_tiny_difference_counts_if_everybody_else_cancels_exactly() {
     let mut network = with_lipids();
     derive(&mut network, "scaled", [0, 1, 0, 0, 0, 0], |it| 1000.0 * it["total"]);

@@ -128,6 +128,16 @@ impl Trait {
             && correlation(&ours, &theirs, &vec![1.0; ours.len()]).abs() > MIN_CORRELATION
     }
 
+    /// Returns the values less their median, which is the shift of a site that fits none. Some must be analysed.
+    fn centred(&self, people: usize) -> Vector {
+        let analysed = Vector::Bits(self.analysed.clone()).to_vec(people);
+        let all = Vec::from_iter(self.values.to_vec(people).into_iter().zip(analysed));
+        let mut own = Vec::from_iter(all.iter().filter(|it| it.1 != 0.0).map(|it| it.0));
+        let middle = own.len() / 2;
+        let median = *own.select_nth_unstable_by(middle, f64::total_cmp).1;
+        Vector::Reals(all.into_iter().map(|(x, is)| x - median * is).collect())
+    }
+
     /// Regresses this trait, whose `unit` is zero unless it varies here, on the `other`.
     fn remainder_after(
         &self,
@@ -152,7 +162,7 @@ impl Trait {
             let read = |at: usize| Ok(terms.get(at).copied().unwrap_or(&self.values).clone());
             remainder_of_last(terms.len() + 1, unit, people, &read)
         };
-        let left = regress([&ours, &other.values].into_iter().chain(shift).collect())?;
+        let left = regress([&ours, &other.centred(people)].into_iter().chain(shift).collect())?;
         let cancels =
             left.people < MIN_DIFFERING_PEOPLE && left.people < regress(vec![&ours])?.people;
         Ok(Remainder { cancels, ..left })
