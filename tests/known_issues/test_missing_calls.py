@@ -2,6 +2,7 @@
 
 import numpy as np
 import pandas as pd
+import pytest
 
 from .marker import known_issue, require
 from .study import Study
@@ -65,3 +66,19 @@ def test_a_row_does_not_lack_three_controls_where_two_sites_lack_the_variant(sta
     cluster.scan("--pheno", "disease")
     rows = pd.read_csv(cluster.scan("--pheno", "y", "--keep-if", "disease=0"), sep="\t")
     require(3 * 480 - 3 not in set(rows.N_CALLED), "a row has all controls but three")
+
+
+@pytest.mark.parametrize("lacking", ["a batch", "whole sites"])
+@known_issue("a trait's values are compared among everyone only")
+def test_two_traits_do_not_differ_in_three_of_the_people_who_have_calls(lacking, start, tmp_path):
+    study = Study(tmp_path, sites=6, people=600)
+    row, (variant, dosages) = study.table.index, next(iter(study.dosages.items()))
+    lacks = row % 3 == 1 if lacking == "a batch" else study.at("abf")
+    dosages[lacks] = np.nan
+    is_corrected = study.at("cde") & (row % 600 == 0)
+    study.table["again"] = np.where(lacks, study.normal(), study.table.y + is_corrected)
+    cluster = start(study.write(), STANDARD)
+    cluster.scan("--pheno", "y")
+    if cluster.outcome(scan := cluster.submit("--pheno", "again"))["state"] != "held":
+        rows = pd.read_csv(cluster.results(scan), sep="\t")
+        require(variant.position not in set(rows.POS[rows.BETA.notna()]), "its row is published")
