@@ -25,3 +25,4 @@ Three later failures:
   A restart in a job's last step repeats that whole job: the other sites have by then stored its record or its null fit, so their early rounds differ and must not be replayed.
   Pauses of 1.2 and 1.4 s meet that once and take 15 s, against 9 to 11 s beside them. At 0.8 s every repeat meets it, since the test's restarts are exactly periodic. Any change in a job's length moves those pauses. The old commits were not traced.
 - A test of rotations locked a site out 15 ms after all had restarted, and so met [a known issue](restart-needs-every-site.md). `separate_charters` now waits until the sites count.
+- `in_the_bodies_of_a_postgres_without_data_checksums` once could not start its server, whose log was not kept. The likely cause is that its port was chosen before `initdb`, from a range that the Python tests use too. The ranges no longer overlap.

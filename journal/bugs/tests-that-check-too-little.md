@@ -62,3 +62,10 @@ Later reviews found these weaker than before:
 
 Three more gaps are closed. Seven planted bugs no longer applied, and were planted again; the tests then caught all 19.
 `a_lead_that_stays_associated_given_its_substitute_stops_the_search` and `test_two_tests_of_heterogeneity_do_not_differ_by_one_sites_term` reach two rules that had no test, and each failed without its rule.
+
+A reading of every changed test found these weaker too:
+
+- `separate_charters` waits for an election, so its callers no longer amend a charter just after all nodes restart.
+- `a_falsified_copy_of_the_withdrawals_neither_adds_nor_removes_one` does not show that a site sends its withdrawals beside an unreadable part.
+- The test of a paused coordinator in `witnesses.rs` no longer gives it an unpublished entry.
+- `test_a_scan_can_be_cancelled_while_a_removal_waits` can pass before the coordinator has read the removal.

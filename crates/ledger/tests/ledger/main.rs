@@ -18,11 +18,11 @@ fn shell(script: &str, arguments: &[&dyn AsRef<std::ffi::OsStr>]) -> String {
     String::from_utf8(output.stdout).unwrap().trim().into()
 }
 
-/// The first of `count` free ports, below the range that the kernel hands out by itself.
+/// The first of `count` free ports, below those of the Python tests, which run at the same time.
 fn free_ports(count: u16) -> u16 {
     use std::sync::atomic::{AtomicU16, Ordering};
     static TAKEN: AtomicU16 = AtomicU16::new(0);
-    let start = 10_000 + (std::process::id() % 100) as u16 * 200;
+    let start = 2_000 + (std::process::id() % 16) as u16 * 200;
     let free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
     let mut firsts = std::iter::repeat_with(|| start + TAKEN.fetch_add(count, Ordering::Relaxed));
     firsts.find(|&first| (first..first + count).all(free)).unwrap()
