@@ -200,11 +200,16 @@ class Cluster:
         return json.loads(self.run("scan", "submit", *arguments, "--json").stdout)["id"]
 
     def scan_status(self, scan_id):
-        done = self.run("scan", "status", scan_id, "--json", check=False)
-        status = json.loads(done.stdout or "{}")
-        if done.returncode != 0 and not status.get("unconfirmed"):
-            raise Failed(done)
-        return status
+        """The confirmed status, or else one that names the sites which are away."""
+
+        def ask():
+            done = self.run("scan", "status", scan_id, "--json", check=False)
+            status = json.loads(done.stdout or "{}")
+            if status.get("unconfirmed", False) != (done.returncode != 0):
+                raise Failed(done)
+            return (done.returncode == 0 or "; not ready: " in done.stderr) and status
+
+        return until(ask, "the sites to confirm the status")
 
     def wait(self, scan_id, check=True):
         return self.run("scan", "wait", scan_id, check=check)
