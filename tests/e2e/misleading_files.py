@@ -126,7 +126,8 @@ def uncalled_males(site, people, fault):
     dosages = people.uncertain_dosages() if fault else people.dosages()
     through_plink2(site, people, dosages, "--export", "vcf-4.2", "vcf-dosage=DS")
     assert ("\t.:0.8" in (site / "genotypes.vcf").read_text()) == fault
-    declare(site, haploid_ds="0-1")
+    # plink2 writes no DS if all dosages are whole, and its bare calls show no strand.
+    declare(site, haploid_ds="0-1", strand=None if fault else "forward")
     return dosages
 
 
@@ -187,7 +188,7 @@ def heterozygous_males_in_a_pgen(site, people, fault):
     with_males_written(site, people, "0|{0}" if fault else "{0}")
     source = (site / "genotypes.vcf").rename(site / "source.vcf")
     plink2("--vcf", source, "--make-pgen", "--out", site / "genotypes")
-    declare(site, sex=sexes_of(site, people))
+    declare(site, sex=sexes_of(site, people), strand="forward")
     return without_x(people, fault)
 
 

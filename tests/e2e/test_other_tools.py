@@ -18,10 +18,11 @@ from .cluster import NO_ADMISSION, Cluster, cofit
 from .cohorts import plink2, tool, write_sexes
 
 
-def plink2_form(*output, dosages=True):
+def plink2_form(*output, dosages=True, info=""):
     def write(people, work, out):
         records = people.records_of(people.uncertain_dosages()) if dosages else people.calls()
         source = write_records(work / "in.vcf", people.ids, records)
+        source.write_text(source.read_text().replace("#CHROM", f"{info}#CHROM"))
         write_sexes(work / "in.psam", people.ids, people.is_male)
         reading = ["--vcf", source, *["dosage=DS"] * dosages, "--psam", work / "in.psam"]
         plink2(*reading, "--make-pgen", "--out", work / "in")
@@ -107,6 +108,9 @@ FORMS = {
     "minimac4_gp": minimac4_form(".bcf", "-f", "GT,GP"),
     "beagle_default": beagle_form(),
     "beagle_gp": beagle_form("gp=true"),
+    "plink2_called": plink2_form(
+        "--make-pgen", dosages=False, info='##INFO=<ID=MQ,Number=1,Type=Float,Description="">\n'
+    ),
 }
 
 

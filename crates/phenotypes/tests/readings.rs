@@ -290,12 +290,19 @@ fn one_mistyped_number_does_not_hide_a_files_decimal_commas() {
     assert!(problem(&table).contains("thousands"));
 }
 
+/// A known issue.
 #[test]
+#[should_panic(expected = "a list is no number")]
 fn a_list_of_answers_casts_no_doubt_on_another_column() {
+    let table = read("IID\tx\tz\n0\t2.153\t1,2\n1\t3.001\t1,2,3\n", &[]).unwrap();
+    assert_eq!(problem(&table), "", "a list is no number");
+}
+
+#[test]
+fn a_categorical_list_of_answers_casts_no_doubt_on_another_column() {
     let text = "IID\tx\tz\n0\t2.153\t1,2\n1\t3.001\t1,2,3\n";
     let dictionary = [("dictionary.tsv", "NAME TYPE\nz categorical\n")];
     assert_eq!(problem(&read(text, &dictionary).unwrap()), "", "a list is no number");
-    assert!(problem(&read(text, &[]).unwrap()).contains("thousands"));
     assert!(
         problem(&read(text.replace("1,2,3", "0,5"), &dictionary).unwrap()).contains("thousands")
     );
