@@ -19,6 +19,7 @@ They also list some that have no page.
 - [Two scans can still differ in a few people at variants that others lack](few-people-with-calls.md)
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
 - [LDSC finds no rows in a quantitative trait's TSV](ldsc-drops-quantitative-rows.md)
+- [A list of answers has a sound column with three decimals refused](list-of-answers-doubts-column.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
 - [A copied file blocks freezes at a site whose earlier store lacks another](new-date-blocks-freezes.md)
 - [Copies of old keys stay in a folder that the node cannot change](old-key-copies-stay.md)
@@ -411,7 +412,6 @@ They also list some that have no page.
 - [An indel that was said to be left out was filled with zeros](left-out-indel-filled.md)
 - [The variant list dropped a whole file's variants](list-drops-a-file.md)
 - [One site's file of XY renamed all of X](list-names-x-as-xy.md)
-- [A list of answers has a sound column with three decimals refused](list-of-answers-doubts-column.md)
 - [A SNP in both orders became two rows](list-splits-swapped-snp.md)
 - [A SNP that a hand-written list has in both orders gives two rows](list-with-both-orders.md)
 - [A test failed by chance while it listed processes](listing-processes-failed-by-chance.md)
