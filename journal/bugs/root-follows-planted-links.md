@@ -14,8 +14,8 @@ imputed file or a model.
 folders behind links. Records, charters and stores are then written through the last folder's descriptor, which a later swap cannot move.
 Exports, keys, models, imputed files and the folders of ledgers, studies and synthetic data get the same check, also for devices, but are then opened by their paths. The `.partial` files are made afresh.
 
-A node and SQLite open many files by their paths, so their folders are checked as a whole. The ledger's commands check every link in a folder that they write. A node, `local up` and `local start` do too,
-and also refuse a folder that is another user's or holds one, since that user could plant a link at any later time.
+A node and SQLite open many files by their paths, so their folders are checked as a whole. The ledger's commands check the links in a folder that they write. A node, `local up` and `local start` check every link below theirs,
+and also refuse a folder that is another user's or holds one, since that user could plant a link at any later time. Root's `doctor` warns of such a folder.
 
 What remains is a link that is planted after the check: by the owner of a folder that a command writes, or of one above a node's. Two rules would close it for nodes, and lost.
 Refusing every folder below another user's would stop root in a container whose working directory is mounted from the host. Becoming that user would shut the node out of the key and the state that root has made there.

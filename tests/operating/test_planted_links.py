@@ -109,6 +109,12 @@ def test_a_gateway_that_runs_as_root_follows_no_planted_link(config, tmp_path, e
     assert "belongs to user 1234" in cofit("gateway", "--config", config, check=False).stderr
 
 
+def test_the_doctor_says_that_root_cannot_start_a_node(config, tmp_path):
+    (tmp_path / "state").mkdir()
+    give_away(tmp_path / "state")
+    assert "root cannot start this node" in cofit("doctor", config, check=False).stdout
+
+
 def test_root_starts_no_cluster_in_another_users_folder(cluster, tmp_path, elsewhere):
     plant(tmp_path / "trial/run", elsewhere)
     data, state = cluster.state.with_name("data"), ("--state", tmp_path / "trial")
@@ -123,4 +129,5 @@ def test_a_backup_by_root_follows_no_link_inside_its_folder(cluster, tmp_path, e
     assert "another user's link" in cofit(*words, check=False).stderr
     assert not any(elsewhere.iterdir())
     link.unlink()
+    plant(tmp_path / "backup/unrelated/link", elsewhere)
     cofit(*words)

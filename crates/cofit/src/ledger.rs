@@ -119,7 +119,16 @@ impl LedgerCommand {
             }
             Self::Check(_) | Self::AcceptLoss { .. } => &[],
         };
-        folders.iter().try_for_each(|folder| cofit_core::own_folders::check_links(folder))
+        for folder in folders {
+            cofit_core::durable::follow_links(&folder.join("ledger.sqlite"))?;
+            // Deeper links are not the ledger's, since the commands write only in the folder itself.
+            for entry in folder.read_dir().into_iter().flatten().map_while(Result::ok) {
+                if entry.path().is_symlink() {
+                    cofit_core::own_folders::check_links(&entry.path())?;
+                }
+            }
+        }
+        Ok(())
     }
 }
 

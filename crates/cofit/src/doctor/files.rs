@@ -48,6 +48,14 @@ pub(crate) fn key(path: &Path, findings: &mut Findings) -> Option<Identity> {
     Some(identity)
 }
 
+/// Warns root of a folder in which it may not run the node. The node may well run as that folder's owner.
+pub(crate) fn owned(folders: &[std::path::PathBuf], findings: &mut Findings) {
+    if let Err(error) = folders.iter().try_for_each(|it| cofit_core::own_folders::require(it)) {
+        let remedy = "if the node runs as another user, run `cofit doctor` as that user too";
+        findings.warn("user", format!("root cannot start this node: {error}"), remedy);
+    }
+}
+
 /// Checks that the path in a setting can be opened.
 pub(crate) fn readable(setting: &'static str, path: &Path, findings: &mut Findings) {
     let opened = File::open(path).map_err(|e| format!("cannot read {}: {e}", path.display()));

@@ -149,7 +149,8 @@ async fn analyst(config: &Loaded<AnalystConfig>, findings: &mut Findings) -> Opt
 }
 
 async fn gateway(config: &Loaded<GatewayConfig>, findings: &mut Findings) -> Option<()> {
-    let GatewayConfig { charter, key, listen, .. } = &config.settings;
+    let GatewayConfig { charter, key, listen, state_dir, history_dir, .. } = &config.settings;
+    files::owned(&[state_dir, history_dir].map(|it| config.path(it)), findings);
     let member = membership("site", &config.path(charter), &config.path(key), findings);
     let member = member.map(|site| site.with_proxy(config.settings.proxy.as_deref()));
     let proposed = crate::config::read_charter(&crate::reload::proposal_path(config));
@@ -213,6 +214,7 @@ async fn coordinator(config: &Loaded<CoordinatorConfig>, findings: &mut Findings
              charter, make those changes again, and delete it",
         );
     }
+    files::owned(&[config.ledger_url().into(), crate::web::files(config).index], findings);
     files::ledger(&config.ledger_url(), findings).await;
     let node = Node { role: "coordinator", key: config.path(key), member: member.as_ref() };
     node.check("listen", listen, findings).await;
@@ -231,6 +233,7 @@ async fn custodian(config: &Loaded<CustodianConfig>, findings: &mut Findings) ->
     for (setting, path) in [("panel", panel), ("map", map), ("release_log", release_log)] {
         files::readable(setting, &config.path(path), findings);
     }
+    files::owned(&[state_dir, release_log].map(|it| config.path(it)), findings);
     files::writable("state_dir", &config.path(state_dir), 0, findings);
     let node = Node { role: "custodian", key: config.path(key), member: member.as_ref() };
     node.check("listen", listen, findings).await;
