@@ -102,11 +102,13 @@ def test_root_makes_no_folder_through_a_planted_link(cluster, tmp_path, elsewher
 
 def test_a_gateway_that_runs_as_root_follows_no_planted_link(config, tmp_path, elsewhere):
     plant(link := tmp_path / "state/audit", elsewhere)
-    assert "another user's link" in cofit("gateway", "--config", config, check=False).stderr
+    done = cofit("gateway", "--config", config, check=False)
+    assert done.returncode and "another user's link" in done.stderr
     assert not any(elsewhere.iterdir())
     # That user could plant the link while the gateway runs.
     link.unlink()
-    assert "belongs to user 1234" in cofit("gateway", "--config", config, check=False).stderr
+    done = cofit("gateway", "--config", config, check=False)
+    assert done.returncode and "belongs to user 1234" in done.stderr
 
 
 def test_the_doctor_says_that_root_cannot_start_a_node(config, tmp_path):
