@@ -14,6 +14,9 @@ use crate::{DosageCounts, ExactCentre, ExactCoding, SiteModel, Workers};
 /// A sum of dosages has this many bits after the point, and the second of its two words has the last so many.
 const FRACTION_BITS: u32 = 72;
 const LOW_BITS: u32 = 42;
+/// The most that rounding moves the mean of a conditioning variant. Halving one code among a hundred million
+/// people moves it further.
+const MAX_ROUNDING_OF_FILL: f64 = 1e-13;
 
 /// One site's dosages of a variant, as whole codes.
 #[derive(Clone, Copy)]
@@ -79,7 +82,8 @@ pub(super) async fn pool(
         let coding = |centre| Box::new(ExactCoding { centre, conditioning: Vec::new() });
         column.genotype.exact = centre.map(coding);
     }
-    Ok(centres.collect())
+    // A fill that is not its column's mean, as after males were halved, has no exact form here.
+    Ok(centres.map(|centre| centre.filter(|it| it.rest.abs() <= MAX_ROUNDING_OF_FILL)).collect())
 }
 
 async fn find_centres(
