@@ -338,6 +338,7 @@ They also list some that have no page.
 - [All sites less two groups can be one site](groups-leave-one-site.md)
 - [A gzipped `.bim` reverses `ref`](gzipped-bim-reverses-ref.md)
 - [A half-submitted study is stuck after a freeze](half-submitted-study-stuck.md)
+- [Close proxies were wrong beside a halved conditioning variant](halved-condition-centred-wrongly.md)
 - [Males' dosages on X can be halved once a file's calls are overwritten or removed](halved-males-after-calls-are-lost.md)
 - [Halved males were imputed from an array that has the major allele first](halved-males-in-major-first-array.md)
 - [Halved males are missed where the major allele is first](halved-males-major-first.md)
