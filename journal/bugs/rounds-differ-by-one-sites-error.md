@@ -8,7 +8,7 @@
 
 **Cause.** A polynomial is exact only at its own point, and one site's carriers can have most of the terms that it leaves out.
 
-**Fix.** None.
+**Fix.** None has been tried. Rare variants could skip the shared pass, or each site could add noise that grows with its error bound. The first would cost CPU, and the second rounds.
 
 **Cost.** None so far, since nothing has changed.
 

@@ -61,14 +61,14 @@ async fn errors(cohort: &PooledCohort, mut sum: LocalSum) -> Vec<f64> {
 #[should_panic(expected = "one site's error")]
 fn two_rounds_do_not_differ_by_one_sites_error() {
     let (rng, sizes) = (&mut fastrand::Rng::with_seed(1), &[3000, 1000, 1000, 500, 500]);
-    let shape = CohortShape { sizes, covariates: 0, case_rate: Some(0.02), site_intercepts: true };
+    let shape = CohortShape { sizes, covariates: 0, case_rate: Some(0.01), site_intercepts: true };
     let mut cohort = PooledCohort::new(shape, rng);
     for _ in 0..VARIANTS {
-        let dosage = |y: &f64| f64::from(rng.f64() < 0.01 + 0.03 * y);
+        let dosage = |y: &f64| f64::from(rng.f64() < 0.01 + 0.2 * y);
         cohort.variants.push(cohort.outcome.iter().map(dosage).collect());
     }
     let sites = block_on(join_all(local_sums(5).into_iter().map(|sum| errors(&cohort, sum))));
-    // The totals' own rounding is below 1e-5.
+    // This allows 1e-5 for the rounding of the totals.
     let is_one_sites = |&variant: &usize| {
         let squares = || sites.iter().map(|errors| errors[variant].powi(2));
         squares().any(|own| own > 0.9 * (squares().sum::<f64>() + 1e-10))
