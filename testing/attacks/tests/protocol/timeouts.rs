@@ -243,7 +243,7 @@ fn a_status_is_confirmed_although_the_sites_are_reconnecting() {
         let mut consortium = OneSlot::start().await;
         restart_without_workers(&mut consortium.testbed);
         let scan = consortium.submit(HOUR, OnSiteLoss::Refuse).await;
-        let (OneSlot { testbed, analyst, .. }, sites) = (&mut consortium, ["a", "b", "c"]);
+        let (OneSlot { testbed, analyst, .. }, sites) = (&mut consortium, ["a", "b", "c", "e"]);
         sites.iter().for_each(|site| testbed.stop(site));
         sleep(Duration::from_millis(3500)).await;
         let returning = async {
