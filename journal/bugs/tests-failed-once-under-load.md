@@ -26,3 +26,4 @@ Three later failures:
   Pauses of 1.2 and 1.4 s meet that once and take 15 s, against 9 to 11 s beside them. At 0.8 s every repeat meets it, since the test's restarts are exactly periodic. Any change in a job's length moves those pauses. The old commits were not traced.
 - A test of rotations locked a site out 15 ms after all had restarted, and so met [a known issue](restart-needs-every-site.md). `separate_charters` now waits until the sites count.
 - `in_the_bodies_of_a_postgres_without_data_checksums` once could not start its server, whose log was not kept. The likely cause is that its port was chosen before `initdb`, from a range that the Python tests use too. The ranges no longer overlap.
+- `test_exports_are_unchanged_and_verify` once asked for the status of 0.2.0's held scan while the sites were checking it again. It now waits for that scan's outcome.

@@ -13,3 +13,5 @@
 **Cost.** Such rows of floats are `NO_CONVERGENCE`.
 
 **Test.** `test_a_tiny_mean_that_fills_dosages_gives_no_wrong_row` in `tests/e2e/test_uncounted_rounding.py`.
+
+The first fix added the sums' error to allowances that count a rounding several times, which cost two sound rows of `nearly_collinear_site_covariates_keep_their_span` their estimates. It is a bound, and is now counted once.

@@ -49,7 +49,9 @@ def check_derived_columns(row):
 
 def check_stopped_scans(cluster, release, scans):
     for name, scan in scans["stopped"].items():
-        status = cluster.scan_status(scan["id"])
+        # The sites check a held scan again after a restart.
+        is_held = scan["status"]["state"] == "held"
+        status = (cluster.outcome if is_held else cluster.scan_status)(scan["id"])
         assert scan["status"].items() <= status.items(), name
         if status["published"] or status["refused"]:
             export = cluster.results(scan["id"])

@@ -38,9 +38,9 @@ pub(crate) struct GenotypeColumn {
 }
 
 impl GenotypeColumn {
-    /// Returns the size of a number whose roundings in float64 would move the estimate as the mean's do.
+    /// Returns the mean, or zero if its roundings in float64 cannot move the estimate.
     pub(super) fn rounded_mean(&self) -> f64 {
-        if self.is_exact { 0.0 } else { self.genotype.mean + self.fill_error / f64::EPSILON }
+        if self.is_exact { 0.0 } else { self.genotype.mean }
     }
 
     /// Returns the mean dosage of the minor allele.

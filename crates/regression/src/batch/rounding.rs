@@ -55,9 +55,11 @@ impl Candidate {
         // The fill also changes the information, by at most this share.
         let weight = null.weight() / samples * missing * (1.0 - missing / samples);
         let in_information = f64::EPSILON * mean * (weight / information).sqrt();
-        let room = MAX_PUBLISHED_ERROR - error - in_information * estimate.beta.abs();
+        let shift = if column.is_exact { 0.0 } else { column.fill_error };
+        let of_shift = shift * (weight / information).sqrt() * estimate.beta.abs().max(estimate.se);
+        let room = MAX_PUBLISHED_ERROR - error - in_information * estimate.beta.abs() - of_shift;
         // Each of the two means is rounded when it is added up, divided and centred.
-        let in_fill = f64::EPSILON * (2.0 * mean + cancelled);
+        let in_fill = f64::EPSILON * (2.0 * mean + cancelled) + shift;
         Self {
             variant: column.variant,
             calls: column.calls,
