@@ -1,0 +1,15 @@
+# A cancel that the ledger has lost strands its scan
+
+**Status.** Open.
+
+**Found by.** An outside test of the ledger.
+
+**How it showed.** A scan was cancelled while two of three sites were away, so the cancel was not confirmed. The coordinator and the third site then lost their copies of the ledger. The scan was running again, but that site declined it as cancelled. The status advised `cofit scan resume`, which succeeded and did nothing.
+
+After a second cancel, a resume completed the scan. If the site's phenotypes had been edited, the scan failed instead, since the site had deleted its columns. Nothing confirmed is lost.
+
+**Cause.** `send_controls` and `show_withdrawals_and_ends` show a site a cancel as soon as it is in the coordinator's database. The site remembers it apart from its copy of the ledger. The coordinator records no resume of a scan that it takes to be running.
+
+**Fix.** None was tried. Showing a cancel only once it is published would delay it while sites are away. A resume could instead overrule the cancel that a site reports.
+
+**Test.** `test_a_scan_can_be_resumed_after_its_unconfirmed_cancel_was_lost` is expected to fail.
