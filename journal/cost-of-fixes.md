@@ -49,3 +49,14 @@ With `--people 620000`, and otherwise the same command:
 | the workers' part, ns | 1.94 (1.83–2.02) | 2.94 (2.88–2.96) |
 | bytes up for each row and site | 41.3 | 69.1 |
 | CPU of admissions and null fits, s | 158 (141–160) | 182 (175–191) |
+
+And after the last fixes to the fit and to the disclosure checks:
+
+| median, and range | f9afd1f4 | 76d771e5 |
+|---|---|---|
+| CPU for each dosage, ns | 2.59 (2.49–2.69) | 3.66 (3.56–3.66) |
+| the workers' part, ns | 1.91 (1.87–1.98) | 2.90 (2.84–2.90) |
+| bytes up for each row and site | 41.1 | 73.8 |
+| CPU of admissions and null fits, s | 143 (140–161) | 180 (175–181) |
+
+The whole genome was not run again. If its 105 minutes grow by the largest of these ratios, 1.8, they become 190. That leaves out the latency of the added rounds.

@@ -21,3 +21,5 @@ That covers pairs of analysed sets. It has not been tried for cases, controls or
 If some site lacks a variant, an admission takes one more round, and three if it nearly repeats a set at three sites. The rule for holders holds no scan. How many rows it withholds in a real consortium was not measured.
 
 **Test.** `test_only_the_rows_of_holders_that_differ_in_a_few_people_are_withheld`, `tests/known_issues/test_missing_calls.py`, and `controls_are_also_compared_among_the_people_who_have_calls` in `crates/disclosure`.
+
+The refusal to condition on a variant that is withheld for this reason used to name only too few carriers. It now names both causes.

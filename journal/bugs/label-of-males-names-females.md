@@ -10,6 +10,7 @@
 
 **Fix.** Before the null fit, each site votes on whether the people with that label are heterozygous on X far more often than the others. The scan fails if more sites find that than the opposite.
 A minority of reversed sites still gets a notice. A site abstains with under 30 people of either sex, or too few common variants on X.
+The first fix read all of X, and an outside test passed it with a list that was mostly pseudoautosomal. Only the halved part is read now.
 
 **Cost.** Such a plan reads up to 64 variants, and opens the difference of the votes in one more round. A dry run does not make this check.
 

@@ -22,3 +22,5 @@ A near copy of an earlier trait with an outlier is held for the outlier first, a
 **Cost.** No further round.
 
 **Test.** `test_one_hold_names_a_lacking_site_and_an_outlier_in_a_site_covariate` passes. `test_one_hold_names_a_lacking_site_and_an_outlier_in_the_trait` is expected to fail.
+
+Comparing traits of unlike people probably added a case, which an outside test found. After a logistic scan of 50 events, a Cox scan that lacks one of them needs two approvals where it needed one.

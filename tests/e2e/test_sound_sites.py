@@ -1,6 +1,7 @@
 """Quality control names the sites whose files are wrong, and no others."""
 
 import numpy as np
+import pytest
 from known_issues.study import Study, snps
 from known_issues.support import finish
 from known_issues.test_disclosure import MODEL, STANDARD
@@ -9,9 +10,9 @@ from .cluster import Cluster
 from .cohorts import declare, write_sexes
 
 
-def with_chromosome_x(folder):
+def with_chromosome_x(folder, pseudoautosomal=0):
     on_x = [it._replace(position=3_000_000 + 60_000 * k) for k, it in enumerate(snps(150, "X"))]
-    study = Study(folder, snps(150) + on_x, people=500)
+    study = Study(folder, snps(150) + snps(pseudoautosomal, "X") + on_x, people=500)
     is_male = np.arange(2500) % 2
     for variant in on_x:
         haploid = 2 * study.random.binomial(1, 0.3, 2500)
@@ -42,8 +43,9 @@ def test_the_column_that_names_the_males_is_checked_whatever_its_name(tmp_path):
     assert "p31" in notices(study, *words)
 
 
-def test_a_scan_fails_if_its_label_for_males_names_the_females(tmp_path):
-    study, is_male = with_chromosome_x(tmp_path)
+@pytest.mark.parametrize("pseudoautosomal", [0, 900])
+def test_a_scan_fails_if_its_label_for_males_names_the_females(tmp_path, pseudoautosomal):
+    study, is_male = with_chromosome_x(tmp_path, pseudoautosomal)
     study.table["sex"] = 1 - is_male
     words = (*MODEL, "--x-males", "0/1", "--build", "b38", "--males")
     with Cluster(study.write(), study.folder / "state", STANDARD) as cluster:

@@ -64,6 +64,7 @@ fn a_replacement_that_misses_the_cells_that_it_is_meant_for_is_refused() {
         assert_eq!(with(&numbers, code) + &with(&words, code), "", "{code}");
     }
     assert_eq!(with(&["1", "2", "1-2"], "1-2"), "");
+    assert_eq!(with(&numbers, "1/4=0.25 -9"), "");
 }
 
 #[test]

@@ -123,7 +123,12 @@ impl PhenotypeTable {
                 return Some((sample, BrokenRule::HalfFilled));
             }
         }
-        for code in codes?.iter().filter(|code| !cells.contains_key(&code[..])) {
+        // The slash of `1/4=0.25` parts no alternatives.
+        let is_quotient = |code: &str| {
+            code.contains('/')
+                && rules.get(code).and_then(Option::as_deref).is_some_and(is_fraction)
+        };
+        for code in codes?.iter().filter(|it| !cells.contains_key(&it[..]) && !is_quotient(it)) {
             let missed = cells.iter().find(|(cell, _)| {
                 may_stand_for(code, cell)
                     && label_of(cell.as_bytes()).is_some()

@@ -39,8 +39,10 @@ pub(super) async fn check_label_of_males(
     sum: &mut impl SecureSum,
 ) -> Result<(), String> {
     let Some(males) = &scan.request.analysis.males else { return Ok(()) };
+    let halved = scan.request.analysis.segments.iter().find(|it| it.hemizygous);
+    let halved = halved.map_or(0..0, |it| it.variants.clone());
     // A site that cannot read either abstains.
-    let diploid = diploid_people(site, &data.manifest, &scan.layout().x).await.unwrap_or_default();
+    let diploid = diploid_people(site, &data.manifest, &halved).await.unwrap_or_default();
     let labelled = has_level(&data.inputs.table, data.people(), &males.column, &males.label)
         .unwrap_or_default();
     let share = |wanted: f64| {

@@ -178,7 +178,8 @@ pub(super) fn unusable_for_conditioning(NamedVariant { name, .. }: &NamedVariant
     format!(
         "variant {name} has too few carriers, or has them at too few sites, to be a covariate; \
          condition on a linked one that is common at more sites. If one site has nearly all the \
-         information on it, that site can consent with `allow_founder_variants`"
+         information on it, that site can consent with `allow_founder_variants`. A variant that some \
+         sites lack is also refused if the others' people differ from an earlier scan's in only a few"
     )
 }
 
