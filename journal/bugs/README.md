@@ -21,6 +21,9 @@ They also list some that have no page.
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
 - [LDSC finds no rows in a quantitative trait's TSV](ldsc-drops-quantitative-rows.md)
 - [A list of answers has a sound column with three decimals refused](list-of-answers-doubts-column.md)
+- [`cofit local up` has two dead ends](local-up-dead-ends.md)
+- [A cancel that the ledger has lost strands its scan](lost-cancel-strands-scan.md)
+- [Rows that nobody has any more cannot be given up](lost-rows-cannot-be-given-up.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
 - [A copied file blocks freezes at a site whose earlier store lacks another](new-date-blocks-freezes.md)
 - [Copies of old keys stay in a folder that the node cannot change](old-key-copies-stay.md)
