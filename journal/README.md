@@ -142,6 +142,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | **Measuring** | |
 | [baseline](baseline.md) | What did the first complete version cost? |
 | [cost-of-fixes](cost-of-fixes.md) | What do the fixes since 0.3.0 cost the week? |
+| [recorded-load](recorded-load.md) | Do the promises hold under a load with faults? |
 | [week-rehearsals](week-rehearsals.md) | What limits a week of 30 scans on separate machines? |
 | [the-whole-week](the-whole-week.md) | What limits the week at full size, and how wide should the window be? |
 | [earlier-scale](earlier-scale.md) | What did releases 0.1.0 and 0.2.0 do on separate machines? |
