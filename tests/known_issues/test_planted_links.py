@@ -1,13 +1,13 @@
 """A node that runs as root writes nothing where another user's link leads it."""
 
-from e2e.cluster import until
+from e2e.cluster import paused
 from e2e.settings import amend
 from operating.support import restart
 from operating.test_file_access import give_away
 from operating.test_planted_links import plant
 
 from .marker import known_issue, require
-from .support import HEIGHT, soon
+from .support import DISEASE, HEIGHT, finish, soon
 
 
 @known_issue("a node checks its folders when it starts, and then opens most files by their paths")
@@ -18,9 +18,11 @@ def test_root_follows_no_link_that_replaces_a_running_gateways_folder(start, tmp
     give_away(state.parent)
     amend(cluster.config("site01-gateway"), state_dir=state)
     restart(cluster, "site01-gateway")
-    until((state / "audit").exists, "the audit log")
-    state.rename(state.with_name("aside"))
-    plant(state, elsewhere)
+    finish(cluster, *DISEASE)
+    # A running gateway could make its folder again between the two steps.
+    with paused(cluster.node(name="site01-gateway")["pid"]):
+        state.rename(state.with_name("aside"))
+        plant(state, elsewhere)
     cluster.submit(*HEIGHT)
     is_misled = soon(lambda: any(elsewhere.iterdir()), seconds=120)
     require(not is_misled, "root has written in a folder that the link chose")
