@@ -2,7 +2,6 @@
 
 import pandas as pd
 
-from .marker import known_issue, require
 from .study import Study, snps
 
 GRCH38 = [(10_001, 2_781_479), (155_701_383, 156_030_895)]
@@ -32,11 +31,34 @@ def test_a_build_that_contradicts_the_list_fails_the_scan(start, tmp_path):
     assert (pd.read_csv(cluster.scan(*model, "b38"), sep="\t").STATUS == "OK").all()
 
 
-@known_issue("the frozen variant list does not say to which build it is anchored")
+def export(cluster, out, build):
+    words = ("scan", "results", "x", "--format", "ssf", "--out", out, "--assembly", build)
+    return cluster.run(*words, check=False)
+
+
 def test_an_export_is_not_labelled_with_another_build_than_the_lists(start, tmp_path):
-    cluster = start(on_grch38(tmp_path))
+    cluster, out = start(on_grch38(tmp_path)), tmp_path / "x.tsv.gz"
     cluster.scan("--pheno", "y", "--name", "x")
-    export = ("scan", "results", "x", "--format", "ssf", "--out", tmp_path / "x.tsv.gz")
-    cluster.run(*export, "--assembly", "GRCh38")
-    done = cluster.run(*export, "--assembly", "GRCh37", check=False)
-    require(done.returncode, "the metadata say GRCh37")
+    for build in ["GRCh37", "hg19", "NCBI35"]:
+        done = export(cluster, out, build)
+        assert done.returncode and "anchored to GRCh38" in done.stderr
+    assert not list(tmp_path.glob("x.*"))
+    for build in ["GRCh38", "hg38", "GRCh38.p14"]:
+        done = export(cluster, out, build)
+        assert not done.returncode and "not checked" not in done.stderr
+
+
+def test_a_later_freeze_of_the_same_list_gives_an_earlier_scan_its_build(start, tmp_path):
+    listed, out = on_grch38(tmp_path) / "variants.tsv", tmp_path / "x.tsv.gz"
+    anchored = listed.read_text()
+    listed.write_text(anchored.replace("GRCh38", "genome.fa"))
+    cluster = start(listed.parent)
+    cluster.scan("--pheno", "y", "--name", "x")
+    done = export(cluster, out, "GRCh37")
+    assert not done.returncode and "--assembly was not checked" in done.stderr
+    cluster.down()
+    listed.write_text(anchored)
+    cluster.up()
+    cluster.run("freeze", "--variants", listed)
+    done = export(cluster, out, "GRCh37")
+    assert done.returncode and "anchored to GRCh38" in done.stderr

@@ -258,7 +258,7 @@ impl Analyst {
             layout: list.layout(),
             parts,
         };
-        self.ask_for_done(Request::Freeze(self.sign(request), list.annotated_digest())).await?;
+        self.ask_for_done(Request::Freeze(self.sign(request), list.into())).await?;
         self.current_freeze().await
     }
 

@@ -45,6 +45,24 @@ impl Analyst {
         freeze(self, digest).await
     }
 
+    /// Returns the genome build of a freeze's list, if that is known. The newest freeze of that list
+    /// decides, since an earlier release did not record the build, and a list's may have been corrected.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`Error::Untrusted`] if one of those freezes does not verify.
+    pub async fn genome_build(&mut self, digest: Digest) -> Result<Option<String>, Error> {
+        let own = freeze(self, digest).await?;
+        let freezes = ask!(self, Request::Freezes, Freezes);
+        for later in freezes.into_iter().rev().take_while(|other| *other != digest) {
+            let later = freeze(self, later).await?;
+            if later.list == own.list {
+                return Ok(later.build);
+            }
+        }
+        Ok(own.build)
+    }
+
     /// Fetches and verifies the variants of a freeze that `query` asks for, with some others. Without
     /// a query, or for a large one, that is the whole list.
     ///

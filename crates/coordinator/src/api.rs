@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cofit_core::{Analysis, Digest, SiteName, SiteSet};
+use cofit_core::{Analysis, SiteName, SiteSet};
 use cofit_ledger::{Entry, LedgerError, PublishedCount};
 use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{
@@ -15,7 +15,8 @@ use cofit_protocol::analyst::{
 };
 use cofit_protocol::site::Job;
 use cofit_protocol::{
-    DatedPosition, Freeze, FreezeRequest, ScanId, Signable, Signed, TraitsRequest, keys,
+    AnnotatedList, DatedPosition, Freeze, FreezeRequest, ScanId, Signable, Signed, TraitsRequest,
+    keys,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -305,7 +306,7 @@ impl RequestHandler<'_> {
             .collect()
     }
 
-    async fn freeze(&self, request: Signed<FreezeRequest>, annotated_list: Digest) -> Response {
+    async fn freeze(&self, request: Signed<FreezeRequest>, list: AnnotatedList) -> Response {
         self.coordinator.check_room()?;
         let charter = self.coordinator.charter();
         let behind = charter.sites_behind(|edition| {
@@ -338,12 +339,8 @@ impl RequestHandler<'_> {
         let (event_key, uploaded) =
             (format!("frozen/{}", request.body.digest()), UploadedBytes::default());
         let purpose = (SiteRequest::Freeze, request.digest());
-        let mut attempts = JobAttempts::new(
-            &sites,
-            Job::Freeze(Box::new(request), annotated_list),
-            None,
-            &uploaded,
-        );
+        let mut attempts =
+            JobAttempts::new(&sites, Job::Freeze(Box::new(request), list), None, &uploaded);
         let attempt = self.coordinator.epochs.attempt(&mut attempts);
         let finished =
             self.coordinator.while_answering(purpose, &sites, attempt).await?.map_err(rejected)?;

@@ -68,4 +68,5 @@ pub use variants::{
     GenomePosition, HAPLOID_X, IdentityProof, ListUnion, Locus, MAX_EXCERPT_VARIANTS,
     MAX_LOCUS_GAP_BASES, OfferedExcerpt, Variant, VariantList, VariantListBuilder, VariantNames,
     VariantQuery, chromosome_covers, chromosome_key, is_pseudoautosomal, symbolic,
+    usual_build_name,
 };

@@ -11,7 +11,8 @@ use serde_bytes::ByteBuf;
 
 use crate::history::{Approval, RebuildReport, RebuildRequest};
 use crate::{
-    CharterChain, ControlRequest, FreezeRequest, LossDecision, ScanId, ScanRequest, Signed,
+    AnnotatedList, CharterChain, ControlRequest, FreezeRequest, LossDecision, ScanId, ScanRequest,
+    Signed,
 };
 
 /// The most scans in one [`Request::Submit`]. It bounds the work of comparing their request keys.
@@ -24,9 +25,8 @@ pub enum Request {
     Overview,
     /// Stores one part of a variant list in the ledger, ahead of a freeze.
     PutListPart(ByteBuf),
-    /// Asks the sites to freeze the variant list and their genotypes. The digest is the list's with its
-    /// anchor and frequencies, against which every site must have imported.
-    Freeze(Signed<FreezeRequest>, Digest),
+    /// Asks the sites to freeze the variant list and their genotypes.
+    Freeze(Signed<FreezeRequest>, AnnotatedList),
     /// Submits up to [`MAX_SUBMISSIONS`] scans. If one of them is rejected, none is submitted.
     Submit(Vec<Signed<ScanRequest>>),
     /// Asks for one scan's status.

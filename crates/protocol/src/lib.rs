@@ -78,9 +78,10 @@ pub use pins::{Disagreement, InputPin, PlanPins, PlanePins, ScanPins, SourceInpu
 pub use polygenic::{PooledScore, SourceScan};
 pub use quality::QualityVerdicts;
 pub use records::{
-    Admitted, Freeze, Plan, PlanDetails, SeparatedFit, StandingConsents, Verdict, keys,
+    Admitted, Freeze, FreezeDetails, Plan, PlanDetails, SeparatedFit, StandingConsents, Verdict,
+    keys,
 };
-pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};
+pub use request::{AnnotatedList, FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};
 pub use signed::{
     Certified, Deadline, DetachedSignature, JobRecord, REQUEST_EXPIRED, Signable, Signed,
     VerificationError,

@@ -29,6 +29,8 @@ pub struct FreezeOutline {
     /// The digest of the model with which sites imputed their genotypes, if there is one. Several
     /// digests are separated by commas.
     pub model: Option<String>,
+    /// The list's [genome build](crate::FreezeDetails::build), which no freeze up to release 0.3.0 has.
+    pub build: Option<String>,
 }
 
 /// What a reader needs of a [`Plan`].
@@ -147,7 +149,7 @@ fn read_freeze(format: u8, body: &[u8]) -> Result<FreezeOutline, FormatError> {
     if format == 1 {
         return format1::freeze(body);
     }
-    let Freeze { request, sites, models_in_use, eligibility, .. } =
+    let Freeze { request, sites, models_in_use, eligibility, details, .. } =
         Freeze::from_format(format, body)?;
     let model = (!models_in_use.is_empty()).then(|| models_in_use.join(","));
     let variants = eligibility.variants();
@@ -159,6 +161,7 @@ fn read_freeze(format: u8, body: &[u8]) -> Result<FreezeOutline, FormatError> {
         parts: request.parts,
         variants,
         model,
+        build: details.0.build,
     })
 }
 

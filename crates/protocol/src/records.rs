@@ -31,6 +31,16 @@ pub struct Freeze {
     pub models_in_use: Vec<String>,
     /// Which variants the disclosure rules allow scans to report on.
     pub eligibility: VariantEligibility,
+    /// The fields that later releases added.
+    pub details: Tagged<FreezeDetails>,
+}
+
+/// The numbered fields of a [`Freeze`].
+#[derive(Default, minicbor::Encode, minicbor::Decode)]
+pub struct FreezeDetails {
+    /// The usual name of the genome build to which the list is anchored, if that is known.
+    #[n(0)]
+    pub build: Option<String>,
 }
 
 /// The sites' decision on one scan request for one site set.
@@ -171,7 +181,15 @@ record!(Plan, "cofit plan");
 
 impl Stored for Freeze {
     const NAME: &'static str = "a freeze";
-    const FORMAT: u8 = 2;
+    const FORMAT: u8 = 3;
+
+    fn from_earlier(format: u8, body: &[u8]) -> Result<Self, FormatError> {
+        match format {
+            // It lacks the details at the end, for which a zero is the default.
+            2 => decode(Self::NAME, &[body, &[0]].concat()),
+            _ => Err(FormatError::Retired(Self::NAME, format)),
+        }
+    }
 }
 
 impl Stored for Plan {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use cofit_core::decode::decode_first;
 use cofit_core::format::{FormatError, Stored};
 use cofit_core::{Analysis, Digest, SiteSet, VariantIndex};
+use cofit_genotypes::VariantList;
 use serde::{Deserialize, Serialize};
 
 use crate::{ScanLabels, Signable, Signed, format1};
@@ -37,6 +38,21 @@ impl Stored for FreezeRequest {
 
 impl Signable for FreezeRequest {
     const DOMAIN: &'static str = "cofit freeze request";
+}
+
+/// What the file of a list that is to be frozen says beyond the variants.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnnotatedList {
+    /// The digest of the list with its anchor and frequencies, against which every site must have imported.
+    pub digest: Digest,
+    /// The usual name of the genome build to which it is anchored, if that is known.
+    pub build: Option<String>,
+}
+
+impl From<&VariantList> for AnnotatedList {
+    fn from(list: &VariantList) -> Self {
+        Self { digest: list.annotated_digest(), build: list.build().map(String::from) }
+    }
 }
 
 /// Asks the sites to test variants for association with a phenotype.

@@ -16,8 +16,8 @@ use crate::history::{Approval, HistoryJob, HistoryUpdate};
 use crate::keeping::{FromKeeper, KeeperRequest};
 use crate::log::{FromFollower, ToFollower};
 use crate::{
-    Certified, CharterChain, ControlRequest, DetachedSignature, Freeze, FreezeRequest, Plan,
-    ScanId, ScanRequest, Selection, Signed,
+    AnnotatedList, Certified, CharterChain, ControlRequest, DetachedSignature, Freeze,
+    FreezeRequest, Plan, ScanId, ScanRequest, Selection, Signed,
 };
 
 /// A message from a coordinator to a gateway.
@@ -115,9 +115,8 @@ pub enum JobContext {
 /// A computation that takes some rounds of secure sums and ends in a signed record.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Job {
-    /// Produces a [`Freeze`] for this request, if every site has imported against the annotated variant
-    /// list that has this digest.
-    Freeze(Box<Signed<FreezeRequest>>, Digest),
+    /// Produces a [`Freeze`] for this request, if every site has imported against this list.
+    Freeze(Box<Signed<FreezeRequest>>, AnnotatedList),
     /// Fits a scan's null model, and produces a [`Plan`].
     Plan {
         /// The context that holds the scan's request.

@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use cofit_client::{Analyst, snapshot};
-use cofit_core::RowCounts;
+use cofit_core::{Digest, RowCounts};
+use cofit_genotypes::usual_build_name;
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanState, Snapshot};
 use cofit_report::{Format, Report, Results, safe_destination, write_export};
@@ -34,7 +35,8 @@ pub(crate) struct FormatArgs {
     /// By default tsv, or parquet for a file that ends in .parquet
     #[arg(long, value_enum)]
     pub format: Option<ExportFormat>,
-    /// The genome build of the consortium's positions, such as GRCh38, for the metadata
+    /// The genome build of the consortium's positions, such as GRCh38, for the metadata. It must be
+    /// the one to which the variant list is anchored
     #[arg(long, value_name = "BUILD")]
     assembly: Option<String>,
 }
@@ -118,6 +120,19 @@ pub(crate) struct Exported {
     pub problem: Option<String>,
 }
 
+/// Fails unless `stated` names the build to which the list of this freeze is anchored, if that is known.
+async fn check_assembly(analyst: &mut Analyst, freeze: Digest, stated: &str) -> Result<()> {
+    match analyst.genome_build(freeze).await? {
+        Some(build) if usual_build_name(stated) != Some(&build) => bail!(
+            "--assembly is {stated}, but the scan's variant list is anchored to {build}; pass \
+             `--assembly {build}`"
+        ),
+        Some(_) => {}
+        None => eprintln!("notice: --assembly was not checked, as no freeze records the build"),
+    }
+    Ok(())
+}
+
 /// Writes a scan's published rows to `asked`, or beside it if that file may have more.
 pub(crate) async fn export(
     analyst: &mut Analyst,
@@ -126,6 +141,9 @@ pub(crate) async fn export(
     FormatArgs { format, assembly }: &FormatArgs,
 ) -> Result<Exported> {
     let id = &snapshot.request.id();
+    if let Some(stated) = assembly {
+        check_assembly(analyst, snapshot.request.body.freeze, stated).await?;
+    }
     let (mut results, evidence, missing) = analyst.results_as_of(snapshot).await?;
     print_notices(&results, id);
     results.provenance.fields.extend(assembly.clone().map(|build| ("assembly".into(), build)));

@@ -1,7 +1,7 @@
 //! What a variant list's file says beyond the variants themselves.
 //!
-//! None of it is in the list's digest, and none is sent between machines. Each site reads it from
-//! its own copy of the file when it imports.
+//! None of it is in the list's digest, and a freeze records only the build's name. Each site reads the
+//! rest from its own copy of the file when it imports.
 
 use std::ops::RangeInclusive;
 

@@ -2,6 +2,7 @@
 
 mod anchor;
 mod annotation;
+mod build_names;
 mod builder;
 mod builds;
 mod chromosome;
@@ -23,6 +24,7 @@ use cofit_core::{CHUNK_VARIANTS, Digest, VariantIndex};
 pub use anchor::AnchorReport;
 pub use annotation::Anchor;
 use annotation::{Annotation, Annotations};
+pub use build_names::usual_build_name;
 pub use builder::VariantListBuilder;
 pub use chromosome::{
     ChromosomeKey, HAPLOID_X, chromosome_covers, chromosome_key, is_pseudoautosomal,

@@ -30,6 +30,7 @@ pub(crate) fn freeze(body: &[u8]) -> Result<FreezeOutline, FormatError> {
         parts: old.parts.into_iter().map(Digest).collect(),
         variants: (tables.codes.len() / 2) as u32,
         model: old.model,
+        build: None,
     })
 }
 

@@ -24,7 +24,7 @@ fn a_freeze_must_name_the_parts_of_its_list() {
             (vec![other], list.identities()),
             (vec![own], list.digest()),
         ] {
-            let (list, annotated, layout) = (list.digest(), list.annotated_digest(), list.layout());
+            let (list, annotated, layout) = (list.digest(), list.into(), list.layout());
             let request = FreezeRequest { nonce: [1; 16], list, identities, layout, parts };
             let answer = analyst
                 .ask(Request::Freeze(Signed::new(request, &identity("analyst")), annotated))

@@ -147,10 +147,8 @@ fn a_site_that_answers_every_job_with_a_huge_upload() {
                 parts: vec![keys::list_part_digest(&list.to_bytes())],
             };
             let link = dial(&testbed, "analyst").await;
-            link.sender.send(&Request::Freeze(
-                Signed::new(request, &identity("analyst")),
-                list.annotated_digest(),
-            ));
+            link.sender
+                .send(&Request::Freeze(Signed::new(request, &identity("analyst")), list.into()));
             links.push(link);
             sleep(Duration::from_millis(10)).await;
         }

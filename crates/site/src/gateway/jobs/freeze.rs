@@ -1,12 +1,12 @@
 //! The freeze job, which pins the genotypes on which later scans run.
 
 use cofit_core::defence::Defence;
-use cofit_core::{Digest, SecureSum, SiteSet};
+use cofit_core::{Digest, SecureSum, SiteSet, Tagged};
 use cofit_disclosure::checks::{FreezeVerdict, accept_freeze};
 use cofit_disclosure::{VariantCounts, dominates, take_census};
-use cofit_genotypes::VariantSummary;
+use cofit_genotypes::{VariantSummary, usual_build_name};
 use cofit_protocol::history::HistoryOutcome;
-use cofit_protocol::{Freeze, FreezeRequest, Signed};
+use cofit_protocol::{AnnotatedList, Freeze, FreezeDetails, FreezeRequest, Signed};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -81,9 +81,9 @@ use crate::gateway::rounds::RemoteSum;
 /// Pins every site's genotypes, and finds which variants are eligible.
 pub(super) struct FreezeJob {
     pub request: Signed<FreezeRequest>,
-    /// The digest of the analyst's list with its anchor and frequencies. It is not signed, so a
-    /// dishonest coordinator could name an earlier version, but only one that all sites have.
-    pub annotated_list: Digest,
+    /// The analyst's list with its anchor and frequencies. It is not signed, so a dishonest
+    /// coordinator could name an earlier version, but only one that all sites have.
+    pub annotated_list: AnnotatedList,
 }
 
 impl SiteJob for FreezeJob {
@@ -129,11 +129,12 @@ async fn take(
     sum: &mut impl SecureSum,
 ) -> Result<Freeze, DeclineReason> {
     let manifest = requested_genotypes(site, request, &sites).await?;
-    check_identities(site, &request.body).await?;
+    let build = annotated_list.build.as_deref().and_then(usual_build_name);
+    check_description(site, &request.body, annotated_list.digest, build).await?;
     let own =
         (manifest.fingerprints(site.identity()).current, manifest.origin.list.unwrap_or_default());
     let (genotypes, lists): (_, Vec<_>) = gather(own, sum).await.into_iter().unzip();
-    check_annotations(&sites, &lists, *annotated_list)?;
+    check_annotations(&sites, &lists, annotated_list.digest)?;
     if site.charter().rules.policy.has_checks() && Defence::ChangedStores.is_enabled() {
         let consortium = site.consortium(&sites);
         let mut history = site.history.lock(&consortium, job, sum).await;
@@ -187,6 +188,7 @@ async fn take(
         model,
         models_in_use,
         eligibility,
+        details: Tagged(FreezeDetails { build: build.map(String::from) }),
     })
 }
 
@@ -225,25 +227,28 @@ async fn models_in_use(
     all.split_whitespace().collect::<BTreeSet<_>>().into_iter().map(String::from).collect()
 }
 
-/// Declines if the request's identities or layout are not those of its list.
+/// Declines if the request's identities or layout are not those of its list, or if `build` is not that
+/// of the list with the `annotated` digest.
 ///
-/// A store knows only the list's digest, so this takes a gateway that has the list's file. One such
+/// A store knows only the list's digests, so this takes a gateway that has the list's file. One such
 /// site is enough to stop the freeze.
-async fn check_identities(
+async fn check_description(
     site: &GatewayState,
     request: &FreezeRequest,
+    annotated: Digest,
+    build: Option<&'static str>,
 ) -> Result<(), DeclineReason> {
     let Some(importer) = site.settings.importer.clone() else { return Ok(()) };
     let FreezeRequest { list: digest, identities, layout, .. } = request.clone();
-    let is_false = move || {
-        importer.list().is_ok_and(|list| {
-            list.digest() == digest && (list.identities(), list.layout()) != (identities, layout)
-        })
+    let find_falsehood = move || {
+        let list = importer.list().ok().filter(|list| list.digest() == digest)?;
+        if (list.identities(), list.layout()) != (identities, layout) {
+            return Some("the request misstates which variants are in its list");
+        }
+        (list.build() != build && list.annotated_digest() == annotated)
+            .then_some("the request misstates the genome build of its list")
     };
-    if run_blocking(is_false).await {
-        return Err("the request misstates which variants are in its list".into());
-    }
-    Ok(())
+    run_blocking(find_falsehood).await.map_or(Ok(()), |reason| Err(reason.into()))
 }
 
 /// Returns this site's genotypes, provided that a freeze may be taken of them on `sites`.

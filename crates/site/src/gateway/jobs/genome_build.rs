@@ -1,6 +1,6 @@
 //! Compares a scan's `--build` with the genome that the variant list is anchored to.
 //!
-//! The frozen list has no anchor, so only a site with the list's file can tell.
+//! A freeze does not record the pseudoautosomal regions, so only a site with the list's file can tell.
 
 use std::ops::Range;
 
