@@ -45,7 +45,6 @@ They also list some that have no page.
 - [A run of refused variants stops a scan](run-of-refusals-stops-scan.md)
 - [A study can need a second approval](second-approval.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
-- [An analyst's genome build is obeyed against the variant list's](stated-build-obeyed.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
@@ -749,6 +748,7 @@ They also list some that have no page.
 - [A standby does not learn of an edition that only the log has](standby-lacks-logged-edition.md)
 - [A history that only a running standby had could not be kept](standbys-history-cannot-be-kept.md)
 - [A start without `ledger.sqlite` deleted the ledger's log](start-deletes-ledger-log.md)
+- [An analyst's genome build is obeyed against the variant list's](stated-build-obeyed.md)
 - [After a cancel on a full disk, the status did not show it](status-lacks-recorded-cancel.md)
 - [A row's status could show one site's mean of the trait](status-shows-a-sites-mean.md)
 - [`--stepwise` mixes a scan with conditional scans of edited data](stepwise-mixes-edited-data.md)
