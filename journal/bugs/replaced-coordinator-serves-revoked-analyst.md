@@ -13,6 +13,6 @@
 It does not cover a network that keeps the two apart, or an address or key of which the old machine never heard. That machine sees exactly what it would see in an outage of the sites.
 It could refuse the analyst only by refusing every export during every outage, which we rejected.
 
-**Cost.** After five seconds without its sites, a coordinator keeps one idle link, usually to itself.
+**Cost.** After five seconds without its sites, a coordinator keeps one idle link, usually to itself, and [renews it](replaced-coordinator-listened-to-itself.md).
 
 **Test.** `test_a_replaced_coordinator_hears_of_a_revocation_from_its_replacement`. `test_a_replaced_coordinator_that_reaches_nobody_refuses_a_revoked_analyst` is expected to fail.

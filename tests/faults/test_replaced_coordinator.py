@@ -7,6 +7,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
+import pytest
 from e2e.cluster import COFIT, cofit, synth, until
 from e2e.settings import amend
 from operating.test_charter import is_accepted, new_analyst
@@ -88,7 +89,7 @@ def test_a_replaced_sole_coordinator_does_not_show_a_finished_scan_as_waiting(tm
         assert any("may be out of date" in line for line in waiting.stderr)
 
 
-def revoked_at_the_replacement(rig, undo, is_reachable=True):
+def revoked_at_the_replacement(rig, undo, is_reachable=True, follows_outage=False):
     """Returns a function that says whether the old machine refuses the revoked analyst an export."""
     cluster, network = rig.cluster, rig.network
     ben = new_analyst(cluster, "ben", cluster.state / "charter.toml")
@@ -96,6 +97,10 @@ def revoked_at_the_replacement(rig, undo, is_reachable=True):
     cluster.wait(scan := cluster.submit(*HEIGHT, "--name", "earlier"))
     callers, old = network._gateways, cluster.node(name=HUB)["pid"]
     network._gateways = lambda: callers() | {HUB: old}
+    if follows_outage:
+        with rig.dead(*rig.named("gateway")):
+            until(lambda: network._writers[HUB], "the old machine to dial its own address")
+        until(lambda: is_accepted(ben), "the sites to return")
     charter = shutil.copy(cluster.state / "charter.toml", cluster.state / "new-charter.toml")
     moved = replace_the_coordinator(rig, undo, charter=str(charter))
     moved.update([HUB] if is_reachable else [])
@@ -115,8 +120,12 @@ def revoked_at_the_replacement(rig, undo, is_reachable=True):
     return is_refused
 
 
-def test_a_replaced_coordinator_hears_of_a_revocation_from_its_replacement(tmp_path):
+@pytest.mark.parametrize("follows_outage", [False, True])
+def test_a_replaced_coordinator_hears_of_a_revocation_from_its_replacement(
+    tmp_path, follows_outage
+):
     data = synth(tmp_path / "data", sites=3, people=1500, variants=100)
     with Rig(data, tmp_path / "rig", old_disks=False) as rig, ExitStack() as undo:
-        until(revoked_at_the_replacement(rig, undo), "the old machine to refuse ben")
+        is_refused = revoked_at_the_replacement(rig, undo, follows_outage=follows_outage)
+        until(is_refused, "the old machine to refuse ben")
         rig.cluster.results("earlier")

@@ -128,6 +128,8 @@ impl OutgoingKey {
         Arc::new(move |outcome| {
             let mut since = refused_since.lock().expect("no holder panicked");
             match outcome {
+                // A coordinator without sites dials its own address, and accepts its own key.
+                Ok(link) if resumed == Some(link.peer) => {}
                 Ok(link) => match charter.get().user_of(&link.peer) {
                     // Anybody can refuse a coordinator's key, so one site's link outweighs that.
                     Some(("site", _)) => has_site_linked.store(true, Relaxed),

@@ -6,7 +6,6 @@
 //!
 //! A coordinator that has lost its sites also dials its own address, where its replacement may answer.
 
-use std::convert::Infallible;
 use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +20,9 @@ use crate::charter::logged;
 use crate::relays::POLL_INTERVAL;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// How long a link to the coordinator's own address is kept. It may lead back to this process, and
+/// would then outlast the address's move to a replacement.
+const OWN_LINK_LIFETIME: Duration = Duration::from_secs(10);
 
 impl Coordinator {
     /// Keeps a link to every other coordinator of the charter, to take the editions that it shows
@@ -43,8 +45,9 @@ impl Coordinator {
             while peer.name == self.name && self.replication.cut_off().is_none() {
                 tokio::time::sleep(RETRY_PAUSE).await;
             }
-            let Err(error) = self.listen_to(peer, dialer).await;
-            if std::mem::replace(&mut last_error, error.to_string()) != last_error {
+            if let Err(error) = self.listen_to(peer, dialer).await
+                && std::mem::replace(&mut last_error, error.to_string()) != last_error
+            {
                 tracing::info!(
                     "cannot hear of amendments from {}, or share jobs: {error}",
                     peer.name
@@ -58,7 +61,7 @@ impl Coordinator {
         &self,
         peer: &Peer,
         dialer: &dyn Dial,
-    ) -> Result<Infallible, Box<dyn Error + Send + Sync>> {
+    ) -> Result<(), Box<dyn Error + Send + Sync>> {
         let charter = self.charter();
         let mut link = dialer.dial_any(&peer.address, &charter.coordinator_keys(peer)).await?;
         link.set_budget(&MemoryBudget::within(self.peer_memory_bytes(), &self.peers_memory));
@@ -66,7 +69,8 @@ impl Coordinator {
         let is_rival = peer.name != self.name;
         let relay = is_rival.then(|| self.relays.connect(&peer.name, link.sender.clone()));
         let mut poll = tokio::time::interval(POLL_INTERVAL);
-        loop {
+        let began = tokio::time::Instant::now();
+        while is_rival || began.elapsed() < OWN_LINK_LIFETIME {
             let message = tokio::select! {
                 biased;
                 _ = poll.tick() => {
@@ -87,6 +91,7 @@ impl Coordinator {
                 (_, None) => {}
             }
         }
+        Ok(())
     }
 }
 
