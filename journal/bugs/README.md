@@ -603,6 +603,7 @@ They also list some that have no page.
 - [Repeated rounds hid a hung site after another site's restart](repeated-rounds-hide-hang.md)
 - [A charter's only coordinator denied its replacement's scans](replaced-coordinator-denies-scans.md)
 - [A replaced coordinator that wakes ends its successor's scans](replaced-coordinator-ends-scans.md)
+- [After an outage, a replaced coordinator never heard of a revocation](replaced-coordinator-listened-to-itself.md)
 - [A replaced coordinator showed a finished scan as waiting](replaced-coordinator-shows-old-state.md)
 - [A revocation through a link, or as root, had no effect](replaced-file-loses-link-and-owner.md)
 - [A key that had been replaced still approved scans](replaced-key-approves.md)
