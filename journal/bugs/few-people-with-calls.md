@@ -12,10 +12,10 @@ So did a scan without one person and a plate of 96 at each site of 5,000, at the
 **Fix.** Cases and controls are now compared in each class of variants too, in the same rounds as among everyone. The distance check holds such a scan, and it runs at once without those variants.
 
 Each site also joins variants whose gaps overlap far more than chance explains. That test alone would reduce two batches that share a plate to that plate, so it has a second list, which counts only for the variants that the first does not explain.
-A batch whose people are fewer than the scatter of the overlap by chance still goes unseen.
+A batch whose people are fewer than the scatter of the overlap by chance still goes unseen. So does one that lacks a single variant, since a pattern must recur.
 
 Holding scans for whole sites' gaps was built and undone, since it held 4 and 9 of ten plain scans. The later scan now withholds those rows instead: the sites count the differing people for each of the census's sets of holders, and the plan lists the sets that fail.
-That covers pairs of analysed sets. It has not been tried for cases, controls or combinations.
+That covers pairs of analysed sets, and [versions of a trait](values-among-people-with-calls.md). It has not been tried for controls or combinations.
 
 **Cost.** See [the measurements](../unknown-means-held.md#people-with-calls-and-rescaled-traits). A freeze compares each variant's gaps with up to 64 patterns instead of 32.
 If some site lacks a variant, an admission takes one more round, and three if it nearly repeats a set at three sites. The rule for holders holds no scan. How many rows it withholds in a real consortium was not measured.

@@ -79,3 +79,21 @@ def test_only_the_rows_of_holders_that_differ_in_a_few_people_are_withheld(first
             rows = pd.read_csv(cluster.scan("--pheno", trait), sep="\t")
             fitted = set(rows.POS[rows.BETA.notna()])
             assert [k for k, v in enumerate(study.dosages) if v.position not in fitted] == withheld
+
+
+@pytest.mark.parametrize("corrected, withheld", [(0, []), (1, [0]), (4, [])])
+def test_only_the_rows_of_holders_whose_values_differ_in_a_few_people_are_withheld(
+    corrected, withheld, tmp_path
+):
+    study = Study(tmp_path, sites=6, people=600)
+    for dosages, lacking in zip(study.dosages.values(), ["abf", "c"]):
+        dosages[study.at(lacking)] = np.nan
+    table = study.table
+    values = table.y + (table.index % 600 < corrected)
+    table["again"] = np.where(study.at("abf"), study.normal(), values)
+    with Cluster(study.write(), tmp_path / "state", {"policy": "standard"}) as cluster:
+        # Versions that are equal at all of a variant's holders show nothing new there.
+        for trait, expected in 2 * [("y", []), ("again", withheld)]:
+            rows = pd.read_csv(cluster.scan("--pheno", trait), sep="\t")
+            fitted = set(rows.POS[rows.BETA.notna()])
+            assert [k for k, v in enumerate(study.dosages) if v.position not in fitted] == expected

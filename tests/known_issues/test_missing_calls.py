@@ -68,13 +68,12 @@ def test_a_row_does_not_lack_three_controls_where_two_sites_lack_the_variant(sta
     require(3 * 480 - 3 not in set(rows.N_CALLED), "a row has all controls but three")
 
 
-@pytest.mark.parametrize("lacking", ["a batch", "whole sites"])
-@known_issue("a trait's values are compared among everyone only")
-def test_two_traits_do_not_differ_in_three_of_the_people_who_have_calls(lacking, start, tmp_path):
+def require_three_people_hidden(start, tmp_path, lacking, variants):
     study = Study(tmp_path, sites=6, people=600)
-    row, (variant, dosages) = study.table.index, next(iter(study.dosages.items()))
+    row, variant = study.table.index, next(iter(study.dosages))
     lacks = row % 3 == 1 if lacking == "a batch" else study.at("abf")
-    dosages[lacks] = np.nan
+    for dosages in list(study.dosages.values())[:variants]:
+        dosages[lacks] = np.nan
     is_corrected = study.at("cde") & (row % 600 == 0)
     study.table["again"] = np.where(lacks, study.normal(), study.table.y + is_corrected)
     cluster = start(study.write(), STANDARD)
@@ -82,3 +81,29 @@ def test_two_traits_do_not_differ_in_three_of_the_people_who_have_calls(lacking,
     if cluster.outcome(scan := cluster.submit("--pheno", "again"))["state"] != "held":
         rows = pd.read_csv(cluster.results(scan), sep="\t")
         require(variant.position not in set(rows.POS[rows.BETA.notna()]), "its row is published")
+
+
+@pytest.mark.parametrize("lacking, variants", [("a batch", 2), ("whole sites", 1)])
+def test_two_traits_do_not_differ_in_three_of_the_people_who_have_calls(
+    lacking, variants, start, tmp_path
+):
+    require_three_people_hidden(start, tmp_path, lacking, variants)
+
+
+@known_issue("the gaps of a single variant are taken for chance")
+def test_a_batch_that_lacks_a_single_variant_is_found(start, tmp_path):
+    require_three_people_hidden(start, tmp_path, "a batch", 1)
+
+
+@pytest.mark.parametrize("words", ["scaled", "other --covar again"])
+@known_issue("among the people who have calls, only traits on one scale are compared")
+def test_no_multiple_or_covariate_differs_from_a_trait_in_one_called_person(words, start, tmp_path):
+    study = Study(tmp_path, sites=6, people=600)
+    row, table = study.table.index, study.table
+    for dosages in list(study.dosages.values())[:2]:
+        dosages[row % 3 == 1] = np.nan
+    table["again"] = np.where(row % 3 == 1, study.normal(), table.y + (row == 0))
+    table["scaled"], table["other"] = 10 * table.again, study.normal()
+    cluster = start(study.write(), STANDARD)
+    assert state(cluster, "y") == "complete"
+    require(state(cluster, words) == "held", "it differs in one called person")

@@ -92,6 +92,38 @@ pub(crate) fn are_alike(one: &Vector, other: &Vector, people: usize) -> bool {
     is_most(unchanged)
 }
 
+/// Returns whether two columns are alike among the people who are `called`, and few of those differ by more than
+/// a small part of this standard `deviation`.
+pub(crate) fn are_alike_among(
+    one: &Vector,
+    other: &Vector,
+    deviation: f64,
+    called: &[u8],
+    people: usize,
+) -> bool {
+    // Nearly all pairs are unrelated, which the first people show.
+    let (mut blocks, mut differing) = ([[0.0; 8]; 2], 0);
+    for (start, &bits) in (0..people).step_by(8).zip(called).filter(|it| *it.1 != 0) {
+        let range = start..people.min(start + 8);
+        let [a, b] = blocks.each_mut().map(|block| &mut block[..range.len()]);
+        one.expand(range.clone(), a);
+        other.expand(range, b);
+        let differs = |&at: &usize| (a[at] - b[at]).abs() > MAX_SMALL_DEVIATIONS * deviation;
+        differing += (0..a.len()).filter(|at| bits >> at & 1 == 1).filter(differs).count();
+        if differing >= MIN_SAMPLED_VALUES {
+            return false;
+        }
+    }
+    let [one, other] = [one, other].map(|it| Vector::Reals(among(&it.to_vec(people), called)));
+    are_alike(&one, &other, people)
+}
+
+/// Returns the `values` with zero for everybody whose bit in `called` is not set.
+pub(crate) fn among(values: &[f64], called: &[u8]) -> Vec<f64> {
+    let of = |(at, &x): (usize, &f64)| if called[at / 8] >> (at % 8) & 1 == 1 { x } else { 0.0 };
+    values.iter().enumerate().map(of).collect()
+}
+
 fn nonzero(values: &[f64]) -> usize {
     values.iter().filter(|&&x| x != 0.0).count()
 }

@@ -7,26 +7,28 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cofit_core::{SecureSum, in_lockstep};
+use cofit_core::{SecureSum, in_lockstep, side_by_side};
 use rayon::prelude::*;
 
 use super::column::Role;
 use super::column_difference::count_people;
 use super::coverage::repeated_entries;
-use super::distance::{Classes, MIN_DIFFERING_PEOPLE};
+use super::distance::{Class, Classes, MIN_DIFFERING_PEOPLE};
 use super::evaluate::Evaluator;
 use super::history::pack;
 use super::job::{CheckJob, Target};
 use super::pair::Pairs;
 use super::versions::{self, IsolatingVersions, Likeness, Pair};
+use super::versions_among_called;
 use crate::MIN_SITES;
 
-/// Adds to `found` the pairs of `columns` that fail. It takes two rounds, and one more if any two sets are close.
-pub(crate) async fn add_isolating(
+/// Adds to `found` the pairs of `columns` that fail, and those whose [values](versions_among_called) fail in a class.
+/// It takes two rounds, and one more if any two are close.
+pub(crate) async fn add_isolating<'a>(
     job: &CheckJob<'_>,
     pairs: &Pairs,
     columns: &[usize],
-    classes: &Classes,
+    classes: &'a Classes,
     evaluator: &Evaluator<'_>,
     found: &mut IsolatingVersions,
     sum: &mut impl SecureSum,
@@ -42,7 +44,7 @@ pub(crate) async fn add_isolating(
     }
     let (sets, candidates, remaining) = (&sets, &candidates, &remaining);
     let scopes = Vec::from_iter([None].into_iter().chain(classes.all.iter().map(Some)));
-    let results = in_lockstep(scopes, sum, |class, mut sum| async move {
+    let in_scope = |class: Option<&'a Class>, mut sum| async move {
         let has_rows = |column| class.is_none_or(|it| it.has_rows(job, column));
         let has_rows = Vec::from_iter((0..job.columns.len()).map(has_rows));
         let applies = |&(column, target): &Pair| {
@@ -61,8 +63,17 @@ pub(crate) async fn add_isolating(
         };
         let candidates = candidates.iter().copied().filter(applies).collect();
         isolating(candidates, repeats, compare, &mut sum).await
-    });
-    let mut results = results.await.into_iter();
+    };
+    let (results, of_values) = side_by_side(
+        sum,
+        |mut sum| async move { in_lockstep(scopes, &mut sum, in_scope).await },
+        |mut sum| async move {
+            versions_among_called::isolating(job, pairs, columns, classes, evaluator, &mut sum)
+                .await
+        },
+    )
+    .await;
+    let mut results = results.into_iter();
     let among_everyone = results.next().expect("the first scope is everyone");
     found.few_people.extend(among_everyone.few_people);
     found.of_controls =
@@ -70,6 +81,7 @@ pub(crate) async fn add_isolating(
     found.few_sites.extend(&found.of_controls);
     let among_called = results.flat_map(|it| it.few_people.into_iter().chain(it.few_sites));
     found.among_called = among_called
+        .chain(of_values)
         .filter(|pair| !found.few_people.contains(pair) && !found.few_sites.contains(pair))
         .collect();
 }

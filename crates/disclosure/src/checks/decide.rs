@@ -40,7 +40,7 @@ pub(crate) struct CheckTotals<'a> {
     pub(crate) refitted: &'a BTreeMap<usize, Target>,
     /// The conditioning variants that cannot be compared with an [unlisted](distance::unlisted) one.
     pub(crate) beside_unlisted: &'a BTreeMap<usize, Target>,
-    /// The pairs whose [cases or controls](super::controls) are too close among the people who have calls.
+    /// The pairs whose [cases, controls](super::controls) or values are too close among the people who have calls.
     pub(crate) close_among_called: &'a BTreeSet<(usize, Target)>,
 }
 
@@ -292,7 +292,7 @@ impl Decider<'_> {
             && !self.visible_pairs(scan).any(needs_consent)
     }
 
-    /// Returns whether a column's cases or controls fail against a column that has not been held.
+    /// Returns whether a column's cases, controls or values fail against a column that has not been held.
     fn is_close_among_called(&self, column: usize) -> bool {
         let mut pairs = self.evidence.close_among_called.iter();
         pairs.any(|&(own, target)| own == column && self.standing_of(target).is_some())

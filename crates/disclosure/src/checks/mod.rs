@@ -35,6 +35,7 @@ mod site_sets;
 mod tested_variants;
 mod verdict;
 mod versions;
+mod versions_among_called;
 
 pub use admit::{Admissions, admit};
 pub use approval::{ApprovedHold, Check, Finding};

@@ -73,7 +73,7 @@ pub(crate) async fn isolating(
         versions.par_iter().map(|it| measure(job, evaluator, it.pair)).collect();
     let counts = versions.iter().zip(&measured).flat_map(|(version, it)| {
         let approved = approved_people(job, evaluator, approved_distances, version.pair);
-        [it.people as i64, it.weighted as i64, it.has_large.into(), approved]
+        it.counts().map(|it| it as i64).into_iter().chain([approved])
     });
     let totals = sum.sum_i64(counts.collect()).await;
     let are_few = |people: i64| (1..MIN_DIFFERING_PEOPLE as i64).contains(&people);
@@ -82,8 +82,7 @@ pub(crate) async fn isolating(
     for ((version, Measured { weight, .. }), &[people, weighted, with_large, approved]) in all {
         if are_few(approved) {
             continue;
-        } else if are_few(people)
-            || with_large > 0 && are_few(weighted)
+        } else if are_few_people([people, weighted, with_large].map(|it| it as usize))
             || version.is_evident && version.is_lost
         {
             found.few_people.insert(version.pair);
@@ -146,10 +145,25 @@ pub(crate) async fn find(
     evaluator: &Evaluator<'_>,
     sum: &mut impl SecureSum,
 ) -> Vec<Version> {
-    find_by(candidates, repeats, |pairs| compare(job, evaluator, pairs), sum).await
+    let are_alike = |_, own: &_, other: &_| are_alike(own, other, evaluator.withdrawn().len());
+    find_by(candidates, repeats, |pairs| compare(job, evaluator, pairs, are_alike), sum).await
 }
 
-/// Does the same with another way to `compare` pairs.
+/// Returns those of the `candidates` whose values are equal at some site, or `are_alike` there. That function is
+/// given the new column's index and both columns' values. It takes up to two rounds.
+pub(crate) async fn evident(
+    job: &CheckJob<'_>,
+    candidates: Vec<Pair>,
+    are_alike: impl Fn(usize, &Vector, &Vector) -> bool + Sync,
+    evaluator: &Evaluator<'_>,
+    sum: &mut impl SecureSum,
+) -> Vec<Pair> {
+    let compare = |pairs: &[Pair]| compare(job, evaluator, pairs, are_alike);
+    let found = find_by(candidates, &BTreeSet::new(), compare, sum).await;
+    found.into_iter().filter(|it| it.is_evident).map(|it| it.pair).collect()
+}
+
+/// Does what [`find`] does with another way to `compare` pairs.
 pub(crate) async fn find_by(
     mut candidates: Vec<Pair>,
     repeats: &BTreeSet<usize>,
@@ -181,7 +195,7 @@ pub(crate) async fn find_by(
 }
 
 /// Returns whether the rules for versions apply to a pair, if it is one.
-fn is_candidate(job: &CheckJob, pairs: &Pairs, (column, target): Pair) -> bool {
+pub(crate) fn is_candidate(job: &CheckJob, pairs: &Pairs, (column, target): Pair) -> bool {
     let (own, Some(other)) = (&job.columns[column].spec, job.spec_of(target)) else { return false };
     let has_same_people = || {
         let ours = job.people_of(column);
@@ -209,7 +223,12 @@ pub(crate) fn differs_only_in_job(pairs: &Pairs, (column, target): Pair) -> bool
 }
 
 /// Compares the `pairs`, which are sorted by their targets.
-fn compare(job: &CheckJob, evaluator: &Evaluator, pairs: &[Pair]) -> Vec<Likeness> {
+fn compare(
+    job: &CheckJob,
+    evaluator: &Evaluator,
+    pairs: &[Pair],
+    are_alike: impl Fn(usize, &Vector, &Vector) -> bool + Sync,
+) -> Vec<Likeness> {
     let by_target = Vec::from_iter(pairs.chunk_by(|a, b| a.1 == b.1));
     evaluator.restore(by_target.iter().filter_map(|pairs| match pairs[0].1 {
         Target::Entry(index) => Some(&job.view.entries[index]),
@@ -226,7 +245,7 @@ fn compare(job: &CheckJob, evaluator: &Evaluator, pairs: &[Pair]) -> Vec<Likenes
                 _ if !comparer.compare(target)[1] => {
                     job.columns[column].summary.digests.used != ColumnDigest::ZERO
                 }
-                Some((own, theirs)) => are_alike(own, theirs, evaluator.withdrawn().len()),
+                Some((own, theirs)) => are_alike(column, own, theirs),
                 None if job.stored_digest(target).is_some() => return Likeness::Unknown,
                 None => false,
             };
@@ -253,7 +272,7 @@ fn values(job: &CheckJob, evaluator: &Evaluator, target: Target) -> Option<Vecto
 
 /// One site's part of the difference of two versions. People are counted up to the number that is enough.
 #[derive(Default)]
-struct Measured {
+pub(crate) struct Measured {
     people: usize,
     /// Their [`weighted_count`], which says how well they hide a large difference at another site.
     weighted: usize,
@@ -262,29 +281,56 @@ struct Measured {
     weight: f64,
 }
 
-/// Measures the difference of a pair. Pending withdrawals hide nothing, and a lost column counts as one person.
-fn measure(job: &CheckJob, evaluator: &Evaluator, (column, target): Pair) -> Measured {
-    if !Comparer::new(job, column).compare(target)[1] {
+impl Measured {
+    /// A lost column counts as one person.
+    pub(crate) const LOST: Self = Self { people: 1, weighted: 1, has_large: false, weight: 0.0 };
+
+    /// Measures the difference of two columns. The `withdrawn` people hide nothing.
+    pub(crate) fn of(own: &[f64], other: &[f64], withdrawn: &[bool]) -> Self {
+        // Somebody whom one version leaves out weighs what is expected, so that no total shows their value.
+        let nonzero = || own.iter().chain(other).filter(|&&x| x != 0.0);
+        let expected = nonzero().map(|x| x * x).sum::<f64>() / nonzero().count() as f64;
+        let square = |at: usize| match own[at] == 0.0 || other[at] == 0.0 {
+            true => expected,
+            false => (own[at] - other[at]).powi(2),
+        };
+        let people = Vec::from_iter(differing_people(own, other).filter(|&at| !withdrawn[at]));
+        let (weighted, has_large) = weighted_count(own, other, &people);
+        let weight = people.iter().copied().map(square).sum();
+        Self { people: people.len().min(MIN_DIFFERING_PEOPLE), weighted, has_large, weight }
+    }
+
+    /// Returns what the sites add up for [`are_few_people`].
+    pub(crate) fn counts(&self) -> [usize; 3] {
+        [self.people, self.weighted, self.has_large.into()]
+    }
+}
+
+/// Returns whether a difference is that of too few people, given the totals of [`Measured::counts`].
+pub(crate) fn are_few_people([people, weighted, with_large]: [usize; 3]) -> bool {
+    let are_few = |people| (1..MIN_DIFFERING_PEOPLE).contains(&people);
+    are_few(people) || with_large > 0 && are_few(weighted)
+}
+
+/// Measures the difference of a pair.
+pub(crate) fn measure(job: &CheckJob, evaluator: &Evaluator, pair: Pair) -> Measured {
+    if !Comparer::new(job, pair.0).compare(pair.1)[1] {
         return Measured::default();
     }
-    let withdrawn = evaluator.withdrawn();
-    let read = |target| Some(values(job, evaluator, target)?.to_vec(withdrawn.len()));
+    differing_values(job, evaluator, pair)
+        .map_or(Measured::LOST, |[own, other]| Measured::of(&own, &other, evaluator.withdrawn()))
+}
+
+/// Returns the values of a pair that differs here, unless those that were scanned are lost.
+pub(crate) fn differing_values(
+    job: &CheckJob,
+    evaluator: &Evaluator,
+    (column, target): Pair,
+) -> Option<[Vec<f64>; 2]> {
+    let read = |target| Some(values(job, evaluator, target)?.to_vec(evaluator.withdrawn().len()));
     // The two differ, so equal values are not those that were scanned.
-    let is_replaced = job.stored_digest(target) == job.stored_digest(Target::Column(column));
-    let Some((own, other)) =
-        read(Target::Column(column)).zip(read(target)).filter(|_| !is_replaced)
-    else {
-        return Measured { people: 1, weighted: 1, ..Measured::default() };
-    };
-    // Somebody whom one version leaves out weighs what is expected, so that no total shows their value.
-    let nonzero = || own.iter().chain(&other).filter(|&&x| x != 0.0);
-    let expected = nonzero().map(|x| x * x).sum::<f64>() / nonzero().count() as f64;
-    let square = |at: usize| match own[at] == 0.0 || other[at] == 0.0 {
-        true => expected,
-        false => (own[at] - other[at]).powi(2),
-    };
-    let people = Vec::from_iter(differing_people(&own, &other).filter(|&at| !withdrawn[at]));
-    let (weighted, has_large) = weighted_count(&own, &other, &people);
-    let weight = people.iter().copied().map(square).sum();
-    Measured { people: people.len().min(MIN_DIFFERING_PEOPLE), weighted, has_large, weight }
+    if job.stored_digest(target) == job.stored_digest(Target::Column(column)) {
+        return None;
+    }
+    Some([read(Target::Column(column))?, read(target)?])
 }

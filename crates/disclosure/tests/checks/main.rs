@@ -1,6 +1,7 @@
 //! Tests the checks on consortia that run in one process.
 
 mod approvals;
+mod called_values;
 mod changes;
 mod cohort;
 mod combinations;

@@ -3,7 +3,8 @@
 //! Two scans that differ in all women and one man differ on Y in that man alone. The same holds for the
 //! variants that only one batch has. So the sites tell each other which variants have the same
 //! [pattern of missing calls](crate::MissingCalls). Those that agree in that at every site are a *class*,
-//! and the check is repeated for each, under either policy. So is that of [controls](crate::checks::controls).
+//! and the check is repeated for each, under either policy. So are those of [controls](crate::checks::controls)
+//! and of [a trait's versions](crate::checks::versions_among_called).
 //!
 //! Variants that only whole sites lack form a class only after X, where that is what cohorts of women do.
 //! Elsewhere, one variant of a few small sites would hold most scans.
@@ -66,6 +67,8 @@ pub(crate) struct Classes {
     pub(crate) all: Vec<Class>,
     /// The sets of people and the binary traits that have not passed at their variants before.
     pub(crate) new_columns: Vec<usize>,
+    /// The traits of either kind that have not.
+    pub(crate) new_traits: Vec<usize>,
 }
 
 impl Classes {
@@ -84,19 +87,21 @@ impl Classes {
             let (column, own) = (&job.columns[at], variants_of(job, at)?);
             let is_exempt = match column.spec.role {
                 Role::Analysed => has_passed(job, pairs, at, own),
-                Role::Outcome => {
-                    column.summary.spread.has_three_values
-                        || repeated_entries(job, pairs, at).next().is_some()
-                }
+                Role::Outcome => repeated_entries(job, pairs, at).next().is_some(),
                 _ => return None,
             };
-            Some((at, own, is_exempt))
+            Some((at, own, [is_exempt, column.summary.spread.has_three_values]))
         }));
         let has_gaps = missing.patterns().next().is_some() || !missing.absent.is_empty();
-        let flags = [has_gaps].into_iter().chain(new.iter().map(|it| it.2));
+        let flags = [has_gaps].into_iter().chain(new.iter().flat_map(|it| it.2));
         let mut totals = count_sites(flags.collect(), sum).await.into_iter();
         let has_gaps = totals.next() > Some(0);
-        new.retain(|_| has_gaps && totals.next() == Some(0));
+        let mut new_columns = Vec::new();
+        new.retain(|it| {
+            let [is_new, is_binary] = [(); 2].map(|()| totals.next() == Some(0));
+            new_columns.extend((is_new && is_binary).then_some(it.0));
+            has_gaps && is_new
+        });
         if new.is_empty() {
             return Ok(Self::default());
         }
@@ -109,7 +114,9 @@ impl Classes {
             let is_called = |person| pattern.map_or(code == ALL_CALLED, |it| it.is_called(person));
             Class { members, called: pack((0..evaluator.withdrawn().len()).map(is_called)).into() }
         });
-        Ok(Self { all: all.collect(), new_columns: new.iter().map(|it| it.0).collect() })
+        let is_trait = |&at: &usize| job.columns[at].spec.role == Role::Outcome;
+        let new_traits = new.iter().map(|it| it.0).filter(is_trait).collect();
+        Ok(Self { all: all.collect(), new_columns, new_traits })
     }
 
     /// Returns a result for each class of those `sets` of the job that are new.

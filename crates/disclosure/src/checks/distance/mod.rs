@@ -28,7 +28,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cofit_core::{SecureSum, SiteSet};
 
 use self::ballot::{Combination, Voter};
-pub(crate) use self::called::Classes;
+pub(crate) use self::called::{Class, Classes};
 pub(crate) use self::factor::common_people;
 use self::people::Comparison;
 pub(crate) use self::span::{KeptFactors, Scope, update_span};
