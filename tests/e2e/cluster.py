@@ -218,6 +218,18 @@ class Cluster:
         """Waits until a scan has ended or is held, and returns its status."""
         return json.loads(self.run("scan", "wait", scan_id, "--json", check=False).stdout)
 
+    def confirm_lists(self, scan_id):
+        """Until a scan ends, confirms the sites' withdrawal lists whenever its status asks for that."""
+
+        def has_ended():
+            status = self.scan_status(scan_id)
+            if "cofit withdrawals confirm-list" in (status["reason"] or ""):
+                for node in self.nodes(role="gateway"):
+                    cofit("withdrawals", "confirm-list", "--gateway", self.config(node["name"]))
+            return status["state"] not in ("queued", "running")
+
+        until(has_ended, "the scan to end")
+
     def approve(self, scan_id, reason="for a test"):
         return self.as_approver("scan", "approve", scan_id, "--reason", reason)
 

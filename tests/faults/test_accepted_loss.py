@@ -75,5 +75,5 @@ def test_accepting_it_ends_the_scans_in_flight_and_voids_old_copies(loss, tmp_pa
     cluster.forget(GATEWAYS[0])
     (tmp_path / "disk").rename(cluster.copy_at(GATEWAYS[0]))
     cluster.start(GATEWAYS[0])
-    cluster.results(cluster.finish(*DISEASE))
+    cluster.results(cluster.finish_after_loss(*DISEASE))
     cluster.ledger("backup", tmp_path / "after", at=loss.url, check=True)

@@ -105,7 +105,7 @@ def test_a_damaged_acceptance_of_a_loss_is_refilled(cluster):
     cluster.lose_every_copy_of_a_scan()
     cluster.launch(HUB, *GATEWAYS)
     cluster.accept_loss()
-    rows = cluster.results(scan := cluster.finish(*HEIGHT)).read_bytes()
+    rows = cluster.results(scan := cluster.finish_after_loss(*HEIGHT)).read_bytes()
     stop_coordinator(cluster)
     damage(cluster.state / "ledger", "name LIKE 'loss/%'", mask=255)
     cluster.start(HUB)

@@ -202,4 +202,6 @@ def test_nothing_that_was_confirmed_is_lost(tmp_path):
         cluster.accept_loss()
         assert {scan: cluster.results(scan).read_bytes() for scan in exports} == exports
         assert all(map(is_refused, analysts.values()))
-        assert passes(cluster, "height", "--request-key", "last")["people"] == everyone - 1
+        last = cluster.finish_after_loss(*HEIGHT, "--request-key", "last")
+        status = cluster.scan_status(last)
+        assert (status["state"], status["people"]) == ("complete", everyone - 1)

@@ -47,6 +47,7 @@ def cluster(tmp_path_factory):
         cluster.as_approver("ledger", "accept-loss", "--reason", "a fire")
         again = "scan submit --pheno height --covar age --name height --request-key again".split()
         until(lambda: cluster.run(*again, check=False).returncode == 0, "the ledger to serve")
+        cluster.confirm_lists("height")
         cluster.wait("height")
         yield cluster
 

@@ -33,6 +33,11 @@ class Consortium(Cluster):
         self.wait(scan := self.submit(*words))
         return scan
 
+    def finish_after_loss(self, *words):
+        self.confirm_lists(scan := self.submit(*words))
+        self.wait(scan)
+        return scan
+
     def ledger(self, *words, at=None, check=False):
         return cofit("ledger", *words, "--ledger", at or self.state / "ledger", check=check)
 
@@ -202,7 +207,7 @@ def test_an_analyst_who_read_lost_rows_reveals_a_rollback_that_every_site_forgot
     cluster.launch(HUB, *GATEWAYS)
     assert "rolled back: analyst" in cluster.refusal()
     cluster.accept_loss()
-    assert "a fire" in cluster.sidecar(cluster.finish(*HEIGHT))
+    assert "a fire" in cluster.sidecar(cluster.finish_after_loss(*HEIGHT))
 
 
 @pytest.mark.parametrize("request_kind", ["submit", "cancel"])
@@ -232,7 +237,7 @@ def test_a_loss_stays_known_after_the_coordinator_and_the_analyst_have_gone(star
     cluster.launch(successor, *GATEWAYS)
     assert "rolled back: site" in cluster.refusal()
     cluster.accept_loss()
-    assert "a fire" in cluster.sidecar(cluster.finish(*HEIGHT))
+    assert "a fire" in cluster.sidecar(cluster.finish_after_loss(*HEIGHT))
 
 
 def test_an_interrupted_repair_of_the_only_copy_is_not_served(start):

@@ -41,7 +41,8 @@ def forked(tmp_path, rules, follows_loss=False, accept=Consortium.accept_loss, *
         old = cluster.backup("old")
         if follows_loss:
             lose_a_scan(cluster, old, accept)
-        first = cluster.finish(*DISEASE)
+        finish = cluster.finish_after_loss if follows_loss else cluster.finish
+        first = finish(*DISEASE)
         positions = {file: file.read_bytes() for file in cluster.state.glob("*.position")}
         rows, backup = {first: cluster.unseen_rows(first)}, cluster.backup("newer")
         wait_until_uploaded(cluster)
@@ -107,7 +108,7 @@ def keep(cluster, history, check=True):
 def check_that_only(kept, fork):
     cluster, (lost,) = fork.cluster, fork.rows.keys() - {kept}
     assert cluster.results(kept).read_bytes() == fork.rows[kept]
-    assert "a fire" in cluster.sidecar(cluster.finish(*HEIGHT))
+    assert "a fire" in cluster.sidecar(cluster.finish_after_loss(*HEIGHT))
     wait_until_uploaded(cluster)
     stop_coordinator(cluster)
     shutil.rmtree(cluster.state / "ledger")

@@ -103,7 +103,8 @@ pub(crate) async fn run(
             let generation = LedgerGeneration(SystemTime::UNIX_EPOCH.elapsed()?.as_secs());
             let mut approver = profile.analyst()?;
             approver.accept_loss_keeping(LossAcceptance { generation, reason }, keep).await?;
-            let text = "the loss is recorded; scans that were unfinished must be submitted again";
+            let text = "the loss is recorded. Each site's operator must now check its withdrawal list \
+                        and run `cofit withdrawals confirm-list`. Then submit the unfinished scans again";
             output.print(&text, &json!({ "accepted": true }))
         }
     }

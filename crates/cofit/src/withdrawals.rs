@@ -27,7 +27,7 @@ pub(crate) enum WithdrawalsCommand {
     },
     /// Declare that entries are right as they are, such as one for somebody who was never genotyped
     Confirm(EntryArgs),
-    /// Declare that the list is complete, if the gateway cannot read the ledger's copy of it
+    /// Declare that the list is complete, after a loss in the ledger or if the gateway cannot read the ledger's copy
     ConfirmList {
         /// The gateway's settings
         #[arg(long, value_name = "FILE")]
@@ -56,6 +56,7 @@ pub(crate) fn run(command: WithdrawalsCommand, output: &Printer) -> Result<()> {
     | Confirm(EntryArgs { gateway, .. })
     | Forget(EntryArgs { gateway, .. })) = &command;
     let list = list_of(&Loaded::read(gateway)?);
+    let was_waiting = list.copy_status().check().is_err();
     match &command {
         Review { .. } => {}
         Confirm(args) => args.entries.iter().try_for_each(|entry| list.confirm(entry))?,
@@ -73,6 +74,15 @@ pub(crate) fn run(command: WithdrawalsCommand, output: &Printer) -> Result<()> {
                    and `cofit withdrawals forget` for one that was a mistake."
         }
     };
+    if matches!(command, ConfirmList { .. }) {
+        text += match was_waiting {
+            true => "\nThe list is confirmed.",
+            false => {
+                "\nThere was nothing to confirm. After a loss, wait until the gateway has heard of it \
+                 from a coordinator, and repeat this command."
+            }
+        };
+    }
     let obeyed_again = list.obeyed_again();
     if !obeyed_again.is_empty() {
         text += "\nThese entries were once forgotten, but are obeyed again. Put each one back on the \
@@ -85,15 +95,15 @@ pub(crate) fn run(command: WithdrawalsCommand, output: &Printer) -> Result<()> {
                  disks. The gateway sends them once it reaches a coordinator:\n";
         text += &unpublished.join("\n");
     }
-    let unreadable_copy = list.copy_status().check().err();
-    text.extend(unreadable_copy.iter().map(|error| format!("\n{error}")));
+    let unconfirmed = list.copy_status().check().err();
+    text.extend(unconfirmed.iter().map(|error| format!("\n{error}")));
     let doubts =
         doubts.iter().map(|(entry, doubt)| json!({ "entry": entry, "doubt": doubt.to_string() }));
     let json = json!({
         "doubts": Vec::from_iter(doubts),
         "obeyed_again": obeyed_again,
         "unpublished": unpublished,
-        "unreadable_copy": unreadable_copy.is_some(),
+        "needs_confirmation": unconfirmed.is_some(),
     });
     output.print(&text, &json)
 }

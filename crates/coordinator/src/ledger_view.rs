@@ -3,7 +3,7 @@
 //! The view is built by replaying the ledger's events in order (event sourcing), so coordinators
 //! that have read to the same position agree.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -177,6 +177,8 @@ pub(crate) struct LedgerView {
     published: Mutex<Published>,
     charter: Live<CharterChain>,
     pub recorded_charter: Mutex<RecordedCharter>,
+    /// The hash of each entry that records a loss, among those that `registry` reflects.
+    pub losses: watch::Sender<BTreeSet<cofit_core::Digest>>,
     /// The withdrawals that were read before a [reset](Self::reset). They outlive a history that is given up.
     pub earlier_withdrawals: Mutex<BTreeMap<SiteName, Vec<SealedWithdrawals>>>,
     /// The error that has shown the database to be old or damaged, until it is read afresh.
@@ -201,6 +203,7 @@ impl LedgerView {
             ledger,
             charter,
             recorded_charter: Mutex::default(),
+            losses: watch::Sender::default(),
             earlier_withdrawals: Mutex::default(),
             published: Mutex::default(),
             fault: Mutex::default(),
@@ -367,6 +370,7 @@ impl LedgerView {
         end: LedgerPosition,
     ) -> Result<(), LedgerError> {
         if !events.is_empty() {
+            let losses = Vec::from_iter(events.iter().filter(|it| it.1.is_loss()).map(|it| it.0));
             let events = Vec::from_iter(events.into_iter().map(|(at, event)| (at.sequence, event)));
             // A failure must change nothing, or the next read of these events would pass.
             let mut recorded = lock(&self.recorded_charter).clone();
@@ -375,6 +379,9 @@ impl LedgerView {
                 return Err(LedgerError::Unavailable(reason));
             }
             *lock(&self.recorded_charter) = recorded;
+            for loss in losses {
+                self.losses.send_if_modified(|all| all.insert(loss.hash));
+            }
             let charter = self.charter.get();
             self.registry.send_modify(|registry| {
                 for (sequence, event) in events {
@@ -451,6 +458,7 @@ impl LedgerView {
         self.witnessed.send_replace(0);
         self.head.send_replace(LedgerPosition::default());
         self.remember_withdrawals(self.registry.send_replace(ScanRegistry::default()));
+        self.losses.send_replace(BTreeSet::new());
         *lock(&self.recorded_charter) = RecordedCharter::default();
         *self.published() = Published::default();
         lock(&self.final_progress).clear();

@@ -2,6 +2,7 @@
 //!
 //! The lost entries may have held published rows, which analysts may have exported. A scan that
 //! continued could publish other values for the same variants, so no unfinished scan continues.
+//! They may also have held withdrawals, so each site waits until its operator has confirmed its list.
 
 use std::time::Duration;
 
@@ -57,6 +58,13 @@ pub(crate) enum PossibleLoss {
     RevokedKey { key: PublicKey, lost_upto: u64 },
     /// A coordinator started without these sites' reports, because of `skip_witnesses`.
     SkippedWitnesses(SiteSet),
+}
+
+impl LedgerEvent {
+    /// Returns whether this records that entries are lost, or may be.
+    pub(crate) fn is_loss(&self) -> bool {
+        matches!(self, Self::LossAccepted(_) | Self::LossDecided(_) | Self::PossibleLoss(_))
+    }
 }
 
 /// Fails unless an approver of `charter` has signed `decision`.

@@ -1,7 +1,7 @@
 //! Keeps what each site stores in step with the ledger, also after the site was away or was restored.
 //!
-//! A site is shown its own encrypted withdrawals, the scans whose columns it can delete, and the
-//! approvals that belong in its audit log.
+//! A site is shown its own encrypted withdrawals, the losses that may have taken some of them, the
+//! scans whose columns it can delete, and the approvals that belong in its audit log.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -53,10 +53,24 @@ impl Coordinator {
         }
         tokio::select! {
             biased;
+            // This comes first, since a new link begins jobs once it has been shown its withdrawals.
+            () = self.show_losses(&link) => {}
             () = self.show_withdrawals_and_ends(site, &link, reports) => {}
             () = self.show_approvals(&link) => {}
             () = self.record_withdrawals(site, reports) => {}
             () = self.note_stopped_scans(site, &link, reports) => {}
+        }
+    }
+
+    /// Shows a loss without waiting for its publication, and so before any scan that follows it.
+    async fn show_losses(&self, link: &Sender) {
+        let mut losses = self.view.losses.subscribe();
+        loop {
+            let all = losses.borrow_and_update().clone();
+            if !all.is_empty() {
+                link.send(&ToSite::Losses(all));
+            }
+            losses.changed().await.expect("the coordinator keeps its view");
         }
     }
 

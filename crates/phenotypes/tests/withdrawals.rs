@@ -145,6 +145,22 @@ fn a_confirmation_of_the_list_gives_up_only_the_parts_that_were_unreadable_then(
 }
 
 #[test]
+fn each_loss_in_the_ledger_needs_a_confirmation_even_without_a_list() {
+    let site = Site::new();
+    let status = site.list.copy_status();
+    let note =
+        |losses: &[u8]| status.note_losses(&losses.iter().map(|&n| Digest([n; 32])).collect());
+    assert!(note(&[]).is_ok() && note(&[1]).is_err());
+    assert!(note(&[]).is_err(), "a coordinator that has not heard of it ends the wait");
+    assert!(status.check().is_err_and(|error| error.is_doubtful_withdrawal()));
+    site.list.confirm_list().unwrap();
+    assert!(note(&[1]).is_ok() && status.check().is_ok());
+    assert!(note(&[1, 2]).is_err() && note(&[1]).is_err());
+    site.list.confirm_list().unwrap();
+    assert!(note(&[1, 2]).is_ok());
+}
+
+#[test]
 fn an_entry_that_stops_matching_needs_a_confirmation() {
     let site = Site::new();
     site.write("h_b\n");

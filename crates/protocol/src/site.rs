@@ -80,6 +80,9 @@ pub enum ToSite {
     RecordedApproval(Box<Signed<Approval>>),
     /// Asks something of the site as a keeper of published rows. The reply repeats the number.
     Keep(u64, KeeperRequest),
+    /// Gives the hash of every entry that records a loss, certain or possible. What was lost may have had
+    /// withdrawals, so the site's operator must confirm its list after each one.
+    Losses(BTreeSet<Digest>),
 }
 
 /// The rounds of earlier attempts that a job replays from each site's own disk.

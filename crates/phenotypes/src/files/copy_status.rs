@@ -12,7 +12,7 @@ use super::remembered;
 use crate::TableError;
 use crate::table::TableErrorKind;
 
-/// The files that say what the ledger's copy has, and which of its parts the site cannot read.
+/// The files that say what the ledger's copy has, and why it may lack something.
 ///
 /// A file that is lost or damaged counts as empty. The gateway writes its own again, and asks again for
 /// the operator's.
@@ -21,11 +21,13 @@ pub struct CopyStatus {
     published_entries: PathBuf,
     /// The gateway's note of the parts that it cannot read.
     unreadable_parts: PathBuf,
-    /// The operator's note of the parts that the site does without.
+    /// The gateway's note of the losses that the ledger has recorded.
+    ledger_losses: PathBuf,
+    /// The operator's note of those parts and losses despite which the list is complete.
     abandoned_parts: PathBuf,
 }
 
-/// The digests of some entries, or of some parts of the copy.
+/// The digests of some entries, parts of the copy or losses.
 #[derive(Default, Serialize, Deserialize)]
 struct CopyDigests(BTreeSet<Digest>);
 
@@ -40,6 +42,7 @@ impl CopyStatus {
         Self {
             published_entries: path("published-entries"),
             unreadable_parts: path("unreadable-parts"),
+            ledger_losses: path("ledger-losses"),
             abandoned_parts: path("abandoned-parts"),
         }
     }
@@ -54,27 +57,58 @@ impl CopyStatus {
         self.require_abandoned(parts)
     }
 
-    /// Checks that the site does without every part that its gateway could not read.
+    /// Notes the `losses` that one coordinator's ledger has recorded. A coordinator that knows of fewer
+    /// does not end the wait for the operator.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the note cannot be saved, and otherwise as [`Self::check`] does.
+    pub fn note_losses(&self, losses: &BTreeSet<Digest>) -> Result<(), TableError> {
+        if !self.is_abandoned(losses) && !losses.is_subset(&load(&self.ledger_losses)) {
+            replace(&self.ledger_losses, losses)?;
+        }
+        self.require_confirmed(losses).and(self.require_confirmed(&load(&self.ledger_losses)))
+    }
+
+    /// Checks that the site does without every part that its gateway could not read, and without
+    /// whatever the ledger has lost.
     ///
     /// # Errors
     ///
     /// Fails until the operator has confirmed the list, since such a part may name somebody whom the
     /// list lacks.
     pub fn check(&self) -> Result<(), TableError> {
+        self.check_readable().and(self.require_confirmed(&load(&self.ledger_losses)))
+    }
+
+    /// Does what [`Self::check`] does, for the unreadable parts alone.
+    pub(super) fn check_readable(&self) -> Result<(), TableError> {
         self.require_abandoned(&load(&self.unreadable_parts))
     }
 
+    fn is_abandoned(&self, digests: &BTreeSet<Digest>) -> bool {
+        digests.is_empty() || digests.is_subset(&load(&self.abandoned_parts))
+    }
+
+    fn require_confirmed(&self, losses: &BTreeSet<Digest>) -> Result<(), TableError> {
+        match self.is_abandoned(losses) {
+            true => Ok(()),
+            false => Err(TableError::new(&self.ledger_losses, TableErrorKind::LedgerLoss)),
+        }
+    }
+
     fn require_abandoned(&self, parts: &BTreeSet<Digest>) -> Result<(), TableError> {
-        match parts.is_subset(&load(&self.abandoned_parts)) {
+        match self.is_abandoned(parts) {
             true => Ok(()),
             false => Err(TableError::new(&self.unreadable_parts, TableErrorKind::UnreadableCopy)),
         }
     }
 
-    /// Has the site do without the parts that are unreadable now, and no others.
-    pub(super) fn abandon_unreadable(&self) -> Result<(), TableError> {
+    /// Has the site do without the parts that are known to be unreadable or lost now, and no others.
+    pub(super) fn abandon_missing(&self) -> Result<(), TableError> {
         let mut parts = load(&self.abandoned_parts);
         parts.extend(load(&self.unreadable_parts));
+        parts.extend(load(&self.ledger_losses));
         remembered::save_decision(&self.abandoned_parts, &CopyDigests(parts))
     }
 

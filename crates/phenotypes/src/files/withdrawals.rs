@@ -282,14 +282,17 @@ impl WithdrawalList {
     }
 
     /// Records the operator's word that the list is complete, so that the site does without the parts
-    /// of the ledger's copy that it cannot read.
+    /// of the ledger's copy that it cannot read, or that the ledger may have lost.
     ///
     /// # Errors
     ///
-    /// Fails if there is no list, or if the decision cannot be saved.
+    /// Fails if there is no list although one is named or a part is unreadable, or if the decision cannot
+    /// be saved.
     pub fn confirm_list(&self) -> Result<(), TableError> {
-        text::read_bytes(&self.path).map_err(|error| self.unreadable(error))?;
-        self.copy_status.abandon_unreadable()
+        if self.is_required || self.copy_status.check_readable().is_err() {
+            text::read_bytes(&self.path).map_err(|error| self.unreadable(error))?;
+        }
+        self.copy_status.abandon_missing()
     }
 
     /// Records the operator's word that an entry among [`Self::doubts`] is right as it is. A running

@@ -16,7 +16,8 @@ pub struct TableError {
 impl TableError {
     /// Returns whether a withdrawal list is readable, and only waits for its operator's decision.
     pub fn is_doubtful_withdrawal(&self) -> bool {
-        matches!(self.kind, TableErrorKind::DoubtfulWithdrawal(_))
+        use TableErrorKind::{DoubtfulWithdrawal, LedgerLoss, UnreadableCopy};
+        matches!(self.kind, DoubtfulWithdrawal(_) | UnreadableCopy | LedgerLoss)
     }
 
     /// Returns whether a disk failed to read offsets, which says nothing about the files themselves.
@@ -124,6 +125,12 @@ pub(crate) enum TableErrorKind {
          own records and runs `cofit withdrawals confirm-list --gateway FILE`"
     )]
     UnreadableCopy,
+    #[error(
+        "the ledger has recorded a loss of entries, which may have had withdrawals. The site's \
+         operator compares the withdrawal list with the site's own records, adds whoever is missing, \
+         and runs `cofit withdrawals confirm-list --gateway FILE`"
+    )]
+    LedgerLoss,
     #[error("nothing was decided about that entry, because {0}")]
     WrongWithdrawal(&'static str),
     #[error("cannot be read: {0}. Restore it from the backup of `history_dir`")]

@@ -1,6 +1,6 @@
 //! Gives jobs the site's phenotypes and withdrawals as the files have them now, or a reason to wait.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -105,13 +105,14 @@ impl GatewayState {
     }
 
     /// Takes in the ledger's `copy` of the withdrawals. Returns the result of [`last_withdrawal`], and
-    /// what the copy lacks. It also declines while a part of the copy is unreadable, until the operator has
-    /// confirmed the list. This blocks the thread.
+    /// what the copy lacks. It also declines while a part of the copy is unreadable, and after each of the
+    /// ledger's `losses`, until the operator has confirmed the list. This blocks the thread.
     ///
     /// `is_following` says whether the link that showed `copy` has had one taken in before.
     pub(super) fn compare_withdrawals(
         &self,
         OpenedCopy { copy, unreadable }: &OpenedCopy,
+        losses: &BTreeSet<Digest>,
         is_following: &AtomicBool,
     ) -> (Result<u32, DeclineReason>, Option<WithdrawalCopy>) {
         let (list, _read) = (&self.input_files.withdrawals, self.reads.begin());
@@ -125,7 +126,8 @@ impl GatewayState {
             ),
         }
         is_following.store(true, Ordering::SeqCst);
-        let is_complete = list.copy_status().note_unreadable(unreadable);
+        let status = list.copy_status();
+        let is_complete = status.note_unreadable(unreadable).and(status.note_losses(losses));
         let last_edit = is_complete.map_err(unknown_withdrawals).and(self.last_withdrawal());
         // Only an operator's command needs the receipt, and that says if none comes.
         list.write_receipt(copy).ok();

@@ -2,6 +2,7 @@
 //!
 //! One snapshot of a disk can hold the list and both of the site's records of it. So a job begins only
 //! once the site has taken in the ledger's copy, and that copy has every withdrawal that the job obeys.
+//! Once the ledger has recorded a loss, the copy may lack some, and only the site's operator can say.
 //! The coordinator learns when a site's withdrawals change, and not whose they are.
 
 use std::collections::BTreeSet;
@@ -38,6 +39,8 @@ const TAG_BYTES: usize = 16;
 pub(super) struct LedgerWithdrawals {
     /// The copy's parts, once the coordinator has shown them.
     shown: watch::Sender<Option<Arc<Vec<SealedWithdrawals>>>>,
+    /// The hashes of that ledger's entries that record a loss.
+    losses: watch::Sender<BTreeSet<Digest>>,
     state: Mutex<State>,
     /// Whether the site has taken in the copy on this link. Until then, another disk may have served
     /// the site since the operator's decisions.
@@ -67,9 +70,14 @@ impl LedgerWithdrawals {
         self.shown.send_replace(Some(parts.into()));
     }
 
+    /// Takes the losses that the coordinator says its ledger has recorded.
+    pub(super) fn show_losses(&self, losses: BTreeSet<Digest>) {
+        self.losses.send_replace(losses);
+    }
+
     /// Waits until the site and the ledger have the same withdrawals, and returns the number of the
-    /// list's last edit. It declines while the list or the copy is unreadable, an entry is in doubt, or the
-    /// ledger is away.
+    /// list's last edit. It declines while the list or the copy is unreadable, an entry is in doubt, the
+    /// list has not been confirmed since a loss, or the ledger is away.
     pub(super) async fn agree(&self, sender: &AuditedSender) -> Result<u32, DeclineReason> {
         let mut shown = self.shown.subscribe();
         loop {
@@ -99,9 +107,9 @@ impl LedgerWithdrawals {
         let open = || (parts.clone(), open_all(&key, &parts).into());
         let copy = state.opened.get_or_insert_with(open).1.clone();
         drop(state);
-        let is_following = self.is_following.clone();
+        let (losses, is_following) = (self.losses.borrow().clone(), self.is_following.clone());
         let (last_edit, lacking) =
-            run_blocking(move || site.compare_withdrawals(&copy, &is_following)).await;
+            run_blocking(move || site.compare_withdrawals(&copy, &losses, &is_following)).await;
         let Some(part) = lacking.map(|part| seal(&key, &part)) else { return last_edit.map(Some) };
         if self.state.lock().await.sent.replace(part.clone()).as_ref() != Some(&part) {
             sender.send(&FromSite::Withdrawals(part));

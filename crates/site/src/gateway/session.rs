@@ -225,6 +225,7 @@ impl CoordinatorSession {
             }
             ToSite::ScansEnded(scans) => return kept_columns::discard(&self.sender.site, &scans),
             ToSite::Withdrawals(parts) => return self.ledger_withdrawals.show(parts),
+            ToSite::Losses(losses) => return self.ledger_withdrawals.show_losses(losses),
             ToSite::RecordedApproval(approval) => {
                 return super::accepted::log_approval(&self.sender, &approval);
             }
