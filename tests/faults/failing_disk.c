@@ -9,6 +9,7 @@
 //   sync         each fsync takes FIRST milliseconds longer
 //   quota        of the writes that would extend the file, FIRST to LAST fail with EDQUOT
 //   hang         a write whose bytes contain NAME never returns
+//   stall        a stat waits until the rule is removed
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -91,10 +92,14 @@ ssize_t pwrite(int fd, const void *from, size_t size, off_t at) {
     return NEXT(pwrite)(fd, from, size, at);
 }
 
+static int has_rule(void) { return !access(getenv("FAILING_DISK"), F_OK); }
+
 // Rust's standard library probes statx with null pointers.
 int statx(int fd, const char *path, int flags, unsigned mask, struct statx *into) {
     const char *volatile name = path;
     if (name && *name && fails("stat", fd, name, -1)) return -1;
+    if (name && *name && applies("stall", fd, name, -1))
+        while (has_rule()) usleep(10000);
     return NEXT(statx)(fd, path, flags, mask, into);
 }
 

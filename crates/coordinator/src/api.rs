@@ -222,9 +222,10 @@ impl RequestHandler<'_> {
                 let excerpt = self.coordinator.excerpts.answer(self.coordinator, freeze, &query);
                 Reply::Variants(excerpt.await.map_err(request_error)?)
             }
-            Request::WebLogin => Reply::WebLogin(
-                self.coordinator.web_login.get().map(|web_login| web_login(self.key)),
-            ),
+            Request::WebLogin => Reply::WebLogin(match self.coordinator.web_login.get() {
+                Some(login) => Some(login(*self.key).await.map_err(RequestError::Unavailable)?),
+                None => None,
+            }),
         })
     }
 

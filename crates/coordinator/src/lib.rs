@@ -80,6 +80,7 @@ use cofit_protocol::history::ConsentGiven;
 use cofit_protocol::peer::FromRelay;
 use cofit_protocol::site::{StoppedScans, ToSite};
 use cofit_transport::{HandshakeError, Link, Live, MemoryBudget, MemoryPool, Sender, handshake};
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
@@ -97,8 +98,9 @@ use sites::{EpochManager, SiteConnections};
 const MAX_REQUEST_BYTES: usize = 64 << 20;
 const DEFAULT_PEER_MEMORY_BYTES: usize = 4 << 30;
 
-/// Makes a login link to the web page for the analyst with the given key.
-type WebLoginFn = Box<dyn Fn(&PublicKey) -> String + Send + Sync>;
+/// Makes a login link to the web page for the analyst with the given key, or says why it cannot.
+type WebLoginFn =
+    Box<dyn Fn(PublicKey) -> BoxFuture<'static, Result<String, String>> + Send + Sync>;
 
 /// One coordinator of a consortium. [`Coordinator::run`] serves its sites and analysts.
 pub struct Coordinator {

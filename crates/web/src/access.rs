@@ -61,6 +61,7 @@ impl AccessControl {
     }
 
     /// Issues the token of a sign-in link. If the disk cannot take it, it lasts only until a restart.
+    /// This blocks.
     pub(crate) fn issue_link(&self, analyst: PublicKey, now: SystemTime) -> String {
         let text = hex::encode(fresh_nonce());
         let record = self.signed_claim(&link_scope(&text), analyst, now + TOKEN_LIFETIME);

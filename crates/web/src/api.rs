@@ -77,9 +77,8 @@ async fn sign_in(State(state): State<Arc<AppState>>, headers: HeaderMap) -> ApiR
         state.compute(move || shared.access.redeem_link(&token, SystemTime::now())).await?;
     let analyst = analyst.ok_or_else(HttpError::unauthorised)?;
     tracing::info!(%analyst, "signed in to the web page");
-    if let Err(error) = std::fs::create_dir_all(&state.cache.indexes.path) {
-        state.cache.indexes.warn_of(&error);
-    }
+    let indexes = state.cache.indexes.clone();
+    state.compute(move || indexes.create()).await?;
     Ok(state.access.issue_session(analyst, SystemTime::now()))
 }
 

@@ -17,7 +17,7 @@ const MAX_PLOTS: usize = 16;
 
 /// The folder of indexes. Everything in it can be made again. Its methods block.
 pub(crate) struct IndexFolder {
-    pub path: PathBuf,
+    path: PathBuf,
     opened: Mutex<BTreeMap<ScanId, Arc<ScanIndex>>>,
     /// The plots that were read, the most recently used first.
     plots: Mutex<VecDeque<(IndexKey, Arc<PlotIndex>)>>,
@@ -26,6 +26,17 @@ pub(crate) struct IndexFolder {
 impl IndexFolder {
     pub(crate) fn new(path: PathBuf) -> Self {
         Self { path, opened: Mutex::default(), plots: Mutex::default() }
+    }
+
+    /// Makes the folder. A failure is only logged, as in [`Self::save`].
+    pub(crate) fn create(&self) {
+        if let Err(error) = std::fs::create_dir_all(&self.path) {
+            self.warn_of(&error);
+        }
+    }
+
+    pub(crate) fn exists(&self) -> bool {
+        self.path.is_dir()
     }
 
     fn file(&self, id: &ScanId) -> PathBuf {
@@ -49,7 +60,7 @@ impl IndexFolder {
         }
     }
 
-    pub(crate) fn warn_of(&self, error: &io::Error) {
+    fn warn_of(&self, error: &io::Error) {
         tracing::warn!(
             "cannot write to {}: {error}; scans will open slowly on the web page until `web_index` \
              names a folder with room",

@@ -26,7 +26,9 @@ pub(crate) async fn keep_indexing(state: &Arc<AppState>) {
         failures.retain(|_, failed: &mut Instant| failed.elapsed() < RETRY_INTERVAL);
         // Every analyst may read every scan, so it does not matter in whose name the rows are read.
         let analyst = state.coordinator.charter().analysts.first().map(|analyst| analyst.key);
-        if let Some(analyst) = analyst.filter(|_| state.cache.indexes.path.is_dir()) {
+        let indexes = state.cache.indexes.clone();
+        let is_in_use = state.compute(move || indexes.exists()).await.unwrap_or(false);
+        if let Some(analyst) = analyst.filter(|_| is_in_use) {
             index_newest_first(state, state.client(analyst), &mut failures).await.ok();
         }
     }

@@ -111,6 +111,18 @@ impl AppState {
         answer.await.map_err(HttpError::unavailable)
     }
 
+    /// Returns a link with which `analyst` can sign in to the page at `url`.
+    async fn login_link(
+        self: Arc<Self>,
+        url: String,
+        analyst: PublicKey,
+    ) -> Result<String, String> {
+        let state = self.clone();
+        let token = self.compute(move || state.access.issue_link(analyst, SystemTime::now())).await;
+        // The token is in the URL's fragment, which browsers do not send to servers or proxies.
+        Ok(format!("{url}/#ticket={}", token.map_err(|HttpError(_, why)| why)?))
+    }
+
     /// Pairs each scan with its index, if it has one that matches its status.
     async fn with_indexes(
         &self,
@@ -159,8 +171,7 @@ pub async fn serve(
     let socket = listener.bind().await;
     let (shared, url) = (state.clone(), listener.url.clone());
     state.coordinator.set_web_login(Box::new(move |analyst| {
-        // The token is in the URL's fragment, which browsers do not send to servers or proxies.
-        format!("{url}/#ticket={}", shared.access.issue_link(*analyst, SystemTime::now()))
+        Box::pin(shared.clone().login_link(url.clone(), analyst))
     }));
     let routes = assets::with_page(api::routes()).with_state(state.clone());
     let upkeep = (indexer::keep_indexing(&state), state.cache.keep_unloading());
