@@ -17,7 +17,6 @@ They also list some that have no page.
 - [A sound Cox scan can be held](early-leavers-hold-cox-scan.md)
 - [Under `standard`, some differences of scans still isolate a few people](few-people-in-other-differences.md)
 - [Two scans can still differ in a few people at variants that others lack](few-people-with-calls.md)
-- [Giving up a history of the ledger dropped its withdrawals](given-up-history-drops-withdrawal.md)
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
 - [LDSC finds no rows in a quantitative trait's TSV](ldsc-drops-quantitative-rows.md)
 - [A list of answers has a sound column with three decimals refused](list-of-answers-doubts-column.md)
@@ -336,6 +335,7 @@ They also list some that have no page.
 - [A standby with a full disk took the lead and kept it](full-standby-keeps-lead.md)
 - [A merge or an array hides a lost stretch](gap-hidden-by-merge-or-array.md)
 - [Garbage in the log's first sector loses every commit in the log](garbage-in-first-sector-of-log.md)
+- [Giving up a history of the ledger dropped its withdrawals](given-up-history-drops-withdrawal.md)
 - [A group's withheld frequency was the difference of two published ones](group-frequency-by-subtraction.md)
 - [All sites less two groups can be one site](groups-leave-one-site.md)
 - [A gzipped `.bim` reverses `ref`](gzipped-bim-reverses-ref.md)
