@@ -1,5 +1,7 @@
 """Quality control names the sites whose files are wrong, and no others."""
 
+import re
+
 import numpy as np
 import pytest
 from known_issues.study import Study, snps
@@ -58,6 +60,15 @@ def test_a_covariate_that_only_mentions_sex_is_compared_between_sites(tmp_path):
     study, is_male = with_chromosome_x(tmp_path)
     study.table["sex_visit1"] = np.where(study.at("c"), 1 - is_male, is_male)
     assert "sex_visit1" in notices(study, "--covar", "sex_visit1")
+
+
+def test_a_site_that_has_another_label_for_women_is_named(tmp_path):
+    study, is_male = with_chromosome_x(tmp_path)
+    study.table["sex"] = np.where(study.at("c"), is_male, 2 - is_male)
+    said = notices(study, "--covar", "sex")
+    assert re.findall(r"site (\w)\W+its column sex codes sex with other labels", said) == ["c"], (
+        said
+    )
 
 
 def test_a_scan_of_one_ancestry_does_not_accuse_a_sound_site(tmp_path):

@@ -1,7 +1,7 @@
 //! Compares a column that records sex with the people's X chromosomes.
 //!
 //! Heterozygosity on X shows which sex each of the column's labels stands for at this site. No coding
-//! is right in itself, so the sites vote on each label.
+//! is right in itself, so the sites vote on each label. The votes also show which label each sex usually has.
 
 use cofit_core::{SecureSum, SiteWarning};
 use cofit_phenotypes::{PhenotypeTable, has_level};
@@ -106,6 +106,26 @@ impl SexColumn {
         sexes.map(|sex| sex.filter(|_| !is_blind))
     }
 
+    /// Says how this site's coding differs from one that at least as many sites have, if it does. `totals`
+    /// has the numbers of sites at which each label stands for females and for males.
+    fn difference_from(&self, totals: &[[i64; 2]]) -> Option<&'static str> {
+        let (ballot, shares) = (self.ballot(), self.male_shares());
+        let own = || (0..LABELS.len()).filter_map(|at| Some((at, usize::from(ballot[at]?))));
+        if own().any(|(label, sex)| totals[label][1 - sex] >= totals[label][sex]) {
+            return Some("the other way round from");
+        }
+        // In a column that only mentions sex, chance may decide which of its labels go with X.
+        let is_rival = |&label: &usize| {
+            shares[label].is_none() || ballot[label].is_none() && is_sex_column(&self.name)
+        };
+        let has_rarer_label = |sex: usize| {
+            let support = own().filter(|it| it.1 == sex).map(|it| totals[it.0][sex]).max();
+            let mut rivals = (0..LABELS.len()).filter(is_rival);
+            support.is_some_and(|support| rivals.any(|label| totals[label][sex] >= support))
+        };
+        (0..2).any(has_rarer_label).then_some("with other labels than")
+    }
+
     /// Returns a warning if the column has little to do with the X chromosomes.
     pub fn mismatch(&self) -> Option<SiteWarning> {
         // Beside 1 and 2, PLINK's 0 means that the sex is unknown.
@@ -135,7 +155,7 @@ fn usual_sex(male_share: f64) -> Option<bool> {
     (male_share.max(1.0 - male_share) >= MIN_AGREEMENT).then_some(male_share > 0.5)
 }
 
-/// Returns a warning if a label in `column` stands for one sex here and for the other at most sites.
+/// Returns a warning if `column` codes sex in one way here, and in another that is at least as common.
 /// A site that cannot read its phenotypes gives `None`.
 ///
 /// # Cancel safety
@@ -146,13 +166,50 @@ pub async fn compare_sex_codes(
     sum: &mut impl SecureSum,
 ) -> Option<SiteWarning> {
     let ballot = column.map_or([None; LABELS.len()], SexColumn::ballot);
-    let is_outvoted = votes::outvoted(&ballot, sum).await.contains(&true);
-    column.filter(|_| is_outvoted).map(|column| {
-        let verdict = format!(
-            "its column {} codes sex the other way round from the other sites, as its X chromosomes \
-             show; the site should exchange the codes, in its phenotype file or in `recode.txt`",
-            column.name
-        );
-        SiteWarning::new("sex coding", verdict, column.describe())
-    })
+    let totals = votes::tally(&ballot, sum).await;
+    let (column, difference) = (column?, column?.difference_from(&totals)?);
+    let verdict = format!(
+        "its column {} codes sex {difference} other sites, as its X chromosomes show; the site \
+         should use the consortium's codes, in its phenotype file or in `recode.txt`",
+        column.name
+    );
+    Some(SiteWarning::new("sex coding", verdict, column.describe()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns which sites are named. Each has a hundred people with each of its labels, of whom so
+    /// many are male.
+    fn named(name: &str, sites: &[&[(usize, u32)]]) -> Vec<usize> {
+        let mut totals = [[0; 2]; LABELS.len()];
+        let columns = Vec::from_iter(sites.iter().map(|labels| {
+            let mut column = SexColumn { name: name.into(), counts: Default::default() };
+            labels.iter().for_each(|&(label, males)| column.counts[label] = [100 - males, males]);
+            for (total, vote) in totals.iter_mut().zip(column.ballot()) {
+                vote.into_iter().for_each(|is_male| total[usize::from(is_male)] += 1);
+            }
+            column
+        }));
+        (0..sites.len()).filter(|&at| columns[at].difference_from(&totals).is_some()).collect()
+    }
+
+    #[test]
+    fn a_site_is_named_unless_its_coding_is_the_commonest() {
+        let (plink, biobank) = (&[(1, 100), (2, 0)][..], &[(0, 0), (1, 100)][..]);
+        let reversed = &[(1, 0), (2, 100)][..];
+        for odd in [biobank, reversed] {
+            assert_eq!(named("sex", &[plink, odd, plink]), [1]);
+            assert_eq!(named("sex", &[plink, odd, plink, odd]), [0, 1, 2, 3]);
+        }
+        assert_eq!(named("sex", &[biobank, &[(0, 50), (1, 100), (2, 0)], biobank]), [1]);
+    }
+
+    #[test]
+    fn unknown_sexes_single_sexes_and_other_columns_name_nobody() {
+        let (plink, with_unknown) = (&[(1, 100), (2, 0)][..], &[(0, 20), (1, 100), (2, 0)][..]);
+        assert!(named("sex", &[plink, with_unknown, with_unknown, &[(2, 0)]]).is_empty());
+        assert!(named("sex_partners", &[&[(0, 29), (1, 35)], &[(0, 35), (1, 29)]]).is_empty());
+    }
 }

@@ -59,7 +59,7 @@ pub async fn compare_trait_scales(
     };
     let vote = (positive.max(opposite) >= needed).then_some(positive > opposite);
     let mut warnings = Vec::new();
-    if votes::outvoted(&[vote], sum).await[0] {
+    if votes::is_outvoted(vote, sum).await {
         let detail = format!("{:.1}% of its values are above zero", 100.0 * positive);
         warnings.push(wrong_sign(name, columns.family, detail));
     }

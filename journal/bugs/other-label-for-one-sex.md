@@ -1,0 +1,16 @@
+# A site with another label for women is not named
+
+**Status.** Fixed.
+
+**Found by.** An outside test of the input files.
+
+**How it showed.** One site of six coded women as 0, and the others as 2. Men were 1 everywhere. With `--covar sex`, all 960 rows were off, by up to 0.28, with 55 false hits on X and no notice.
+There was none either if exactly half of the sites had the codes reversed.
+
+**Cause.** The sites voted on each label alone. Only the odd site voted on 0, and only the others on 2, so nobody was outvoted. Nor did a tie outvote anybody.
+
+**Fix.** From the same totals, a site now also sees which label each sex has elsewhere. It is named if another coding is at least as common as its own.
+
+**Cost.** Nothing more is opened. A tie names the sound sites too, and the notice comes even if the scan uses only the label on which all agree. As with every check between sites, the rows stay as they are.
+
+**Test.** `test_a_site_that_has_another_label_for_women_is_named` in `tests/e2e/test_sound_sites.py`, and the tests in `crates/qc/src/sex.rs`.
