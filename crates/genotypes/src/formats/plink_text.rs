@@ -10,6 +10,8 @@ use crate::error::ParseError;
 use crate::input::{Compression, InputFile, InputStream};
 use crate::{InputError, Variant};
 
+/// The number of columns of a `.fam`.
+const FAM_COLUMNS: usize = 6;
 /// The place of the sex among the columns of a `.fam`, counted from 0.
 const FAM_SEX_COLUMN: usize = 4;
 
@@ -46,9 +48,20 @@ fn field(line: &str, column: usize) -> Result<&str, ParseError> {
     line.split_ascii_whitespace().nth(column).ok_or_else(|| ParseError::damaged("too few columns"))
 }
 
+/// Splits a sample's line in a file of `width` columns. Runs of white space would hide the empty cells
+/// that pandas and spreadsheets write, so single tabs or spaces are tried if those give too few.
+fn sample_cells(line: &str, width: usize) -> Vec<&str> {
+    let words = Vec::from_iter(line.split_ascii_whitespace());
+    let mut readings =
+        ['\t', ' '].into_iter().map(|it| Vec::from_iter(line.split(it).map(str::trim_ascii)));
+    readings.find(|cells| words.len() < width && cells.len() == width).unwrap_or(words)
+}
+
 /// Returns a line's FID and IID. The FID is in the first column, unless the IID is.
-fn ids(line: &str, iid_column: usize) -> Result<[&str; 2], ParseError> {
-    Ok([if iid_column == 0 { "" } else { field(line, 0)? }, field(line, iid_column)?])
+fn ids<'a>(cells: &[&'a str], iid_column: usize) -> Result<[&'a str; 2], ParseError> {
+    let id = cells.get(iid_column).filter(|id| !id.is_empty());
+    let id = id.ok_or_else(|| ParseError::damaged("too few columns"))?;
+    Ok([if iid_column == 0 { "" } else { cells[0] }, id])
 }
 
 /// Reads a `.psam` or `.fam`. It fails if the first person looks like a header without `#`.
@@ -56,10 +69,11 @@ pub(super) fn read_psam(input: &InputFile) -> Result<SampleIds, InputError> {
     let (mut samples, mut column, mut has_header) = (SampleIds::default(), 1, false);
     // The first line's sex, while that is no code and no other line has it.
     let mut odd_sex = None;
-    let mut sex_column = Some(FAM_SEX_COLUMN);
+    let (mut sex_column, mut width) = (Some(FAM_SEX_COLUMN), FAM_COLUMNS);
     for_each_line(input, |line, number| {
         if !samples.ids.is_empty() || !line.starts_with('#') {
-            let ([_, id], sex) = (ids(line, column)?, field(line, FAM_SEX_COLUMN).ok());
+            let cells = sample_cells(line, width);
+            let ([family, id], sex) = (ids(&cells, column)?, cells.get(FAM_SEX_COLUMN).copied());
             if samples.ids.is_empty() && !has_header {
                 let is_named = id.trim_matches('"').eq_ignore_ascii_case("IID");
                 odd_sex = sex
@@ -69,11 +83,12 @@ pub(super) fn read_psam(input: &InputFile) -> Result<SampleIds, InputError> {
             } else if odd_sex.as_deref() == sex {
                 odd_sex = None;
             }
-            samples.push(ids(line, column)?, "line", number)?;
-            samples.sexes.push(sex_in(line, sex_column));
+            samples.push([family, id], "line", number)?;
+            samples.sexes.push(sex_in(&cells, sex_column));
         } else if line.starts_with("#FID") || line.starts_with("#IID") {
             (column, has_header) = (column_named(line, "IID")?, true);
             sex_column = column_named(line, "SEX").ok();
+            width = line.split_ascii_whitespace().count();
         }
         Ok(())
     })?;
@@ -85,12 +100,12 @@ pub(super) fn read_psam(input: &InputFile) -> Result<SampleIds, InputError> {
     Ok(samples)
 }
 
-fn sex_in(line: &str, column: Option<usize>) -> Option<Sex> {
-    Sex::parse(field(line, column?).ok()?)
+fn sex_in(cells: &[&str], column: Option<usize>) -> Option<Sex> {
+    Sex::parse(cells.get(column?)?)
 }
 
 fn is_sex_code(field: &str) -> bool {
-    let codes = ["m", "f", "u", "male", "female", "unknown", "other", "na", "nan", "n/a", "."];
+    let codes = ["m", "f", "u", "male", "female", "unknown", "other", "na", "nan", "n/a", ".", ""];
     let field = field.trim_matches('"');
     codes.iter().any(|code| code.eq_ignore_ascii_case(field))
         || field.parse().is_ok_and(|code: f64| code <= 3.0 || code == 9.0)
@@ -101,7 +116,7 @@ fn is_sex_code(field: &str) -> bool {
 /// another name.
 pub(super) fn read_sample(input: &InputFile) -> Result<SampleIds, InputError> {
     let (mut samples, mut column, mut lines) = (SampleIds::default(), 0, 0u64);
-    let (mut sex_column, mut is_second_known) = (None, false);
+    let (mut sex_column, mut is_second_known, mut width) = (None, false, 0);
     for_each_line(input, |line, number| {
         lines += 1;
         let has_id_type = |column| field(line, column).is_ok_and(|it| unquoted(it) == "0");
@@ -109,6 +124,7 @@ pub(super) fn read_sample(input: &InputFile) -> Result<SampleIds, InputError> {
             1 => {
                 let names = line.split_ascii_whitespace().map(|it| unquoted(it).to_lowercase());
                 let names = Vec::from_iter(names);
+                width = names.len();
                 let second = names.get(1).map_or("", String::as_str);
                 sex_column = names.iter().position(|name| name == "sex");
                 column = usize::from(matches!(second, "id_2" | "id2" | "iid"));
@@ -128,8 +144,9 @@ pub(super) fn read_sample(input: &InputFile) -> Result<SampleIds, InputError> {
                 ));
             }
             _ => {
-                samples.push(ids(line, column)?, "line", number)?;
-                samples.sexes.push(sex_in(line, sex_column));
+                let cells = sample_cells(line, width);
+                samples.push(ids(&cells, column)?, "line", number)?;
+                samples.sexes.push(sex_in(&cells, sex_column));
             }
         }
         Ok(())

@@ -116,6 +116,32 @@ fn people_of_unknown_sex_are_missing_on_x_and_a_haploid_woman_costs_it() {
 }
 
 #[test]
+fn an_empty_cell_in_a_sidecar_file_shifts_no_column() {
+    let folder = Folder::new();
+    folder.write(
+        "in.vcf",
+        small_vcf("a b c", &["1 1 A C GT 0/1 0/1 0/1", "X 5000000 A C GT 1/1 0/1 1/1"]),
+    );
+    folder.plink2("--vcf in.vcf --make-pgen --export bgen-1.2 id-paste=iid --out in");
+    folder.plink2("--vcf in.vcf --make-bed --out in");
+    let truth = rows(&["1 1 1", "2 1 ."]);
+    for (name, sidecar, text) in [
+        ("in.pgen", "in.psam", "#IID,PAT,SEX,PHENO1\na,,1,2\nb,0,2,\r\nc,0,,1\n"),
+        ("in.bed", "in.fam", "0,a,0,0,1,2\n,b,0,0,2,1\n0,c,0,0,,1\n"),
+        (
+            "in.bgen",
+            "in.sample",
+            "ID_1,ID_2,missing,sex,y\n0,0,0,D,B\n0,a,,1,0\n0,b,0,2,\n0,c,0,,1\n",
+        ),
+    ] {
+        for separator in ["\t", " "] {
+            folder.write(sidecar, text.replace(',', separator));
+            assert_eq!(verdict(&folder, name, "", &truth), "right: unknown sex", "{sidecar}");
+        }
+    }
+}
+
+#[test]
 fn ploidy_gives_no_sex_where_the_calls_leave_it_open() {
     let folder = Folder::new();
     // plink2 gave the second man no certain call.
