@@ -10,6 +10,7 @@ use cofit_core::{Analysis, Expression, Family, Firth, SecureSum, SiteName};
 use crate::column_report::{ColumnReport, PrivateCounts, excluded_labels};
 use crate::limits::{MAX_COLUMNS, MAX_LEVELS, MAX_MESSAGE_BYTES, MAX_SEGMENTS, MIN_SAMPLES};
 use crate::offsets::is_plain_name;
+use crate::table::differ_in_decimal_mark;
 use crate::{ModelError, PhenotypeTable, ResolvedModel, coding, definitions, own_components};
 
 const TOO_LARGE: &str = "the model has too many columns. Use fewer covariates or categories";
@@ -137,6 +138,14 @@ async fn resolve(
         named.flatten().cloned().collect()
     };
     let levels: Vec<BTreeSet<String>> = (0..analysis.categorical.len()).map(levels_of).collect();
+    let mut named_levels = analysis.categorical.iter().zip(&levels);
+    if let Some((name, _)) = named_levels.find(|(_, levels)| differ_in_decimal_mark(levels)) {
+        return Err(ModelError::Unsupported(format!(
+            "the categorical covariate {name} has levels like 0,5 and 0.5, which may be one number. \
+             Have each site save its file with decimal points, or add a line like `{name} 0,5=0.5` \
+             to its recode.txt"
+        )));
+    }
     check_rare_labels(analysis, is_new, &levels, &private, sum).await?;
     if levels.iter().map(BTreeSet::len).sum::<usize>() > MAX_COLUMNS {
         return Err(ModelError::Unsupported(TOO_LARGE.into()));

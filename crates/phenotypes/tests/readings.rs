@@ -319,3 +319,41 @@ fn males_under_another_label_do_not_count_as_female() {
     };
     assert!(has_problem(["M", "F"]) && !has_problem(["1", "F"]) && !has_problem(["F", "F"]));
 }
+
+#[test]
+fn a_requested_label_must_have_the_decimal_mark_of_its_column() {
+    let is_refused = |filter: &str, cell, others: &[_]| {
+        let filters = vec![filter.parse().unwrap()];
+        let analysis = Analysis { phenotype: "y".into(), filters, ..Analysis::default() };
+        let table = column(&["1", cell], others);
+        table.value_problem(&samples(&table), &analysis).is_some()
+    };
+    assert!(is_refused("x!=0.5", "0,5", &[]) && is_refused("x=0,5", "0.5", &[]));
+    assert!(!is_refused("x!=0.5", "0,5", &[("recode.txt", "x 0,5=0.5\n")]));
+    assert!(!is_refused("x=1,2", "1,2", &[]) && !is_refused("x=1", "1,2", &[]));
+}
+
+#[test]
+fn a_replacement_is_not_lost_to_quotes_dashes_or_single_precision() {
+    for (cell, miswritten, plain) in [
+        ("Unknown", "Unknown='NA'", "Unknown=\"NA\""),
+        ("Unknown", "Unknown=“NA”", "Unknown=NA Refused='NA'"),
+        ("'a'", "'a'='b'", "'a'='a'"),
+        ("-10", "−10=NA", "-10=NA"),
+        ("-2", "–2=NA", "-2=NA"),
+        ("−2", "-2=NA", "−2=NA"),
+        ("99.900002", "99.9=NA", "99.900002=NA"),
+    ] {
+        let with = |rule| problem(&column(&["1", cell], &[("recode.txt", &format!("x {rule}\n"))]));
+        assert!(with(miswritten).contains("a replacement in recode.txt"), "{miswritten}");
+        assert_eq!(with(plain), "", "{plain}");
+    }
+}
+
+#[test]
+fn a_copy_reads_the_dictionary_as_its_table_does() {
+    let bounds = "NAME;TYPE;MIN;FORMULA\nx;quantitative;0,5;\nz;quantitative;;2 * x\n";
+    assert_eq!(people_with(&column(&["1", "2"], &[("dictionary.tsv", bounds)]), "2"), [1]);
+    let levels = ("dictionary.tsv", "NAME TYPE LEVELS\nx categorical 0.50,1.25\n");
+    assert_eq!(people_with(&column(&["0.50", "1.25"], &[levels]), "0.50"), [0]);
+}

@@ -19,10 +19,18 @@ fn analysis(covariates: &[&str]) -> Analysis {
 /// Resolves `analysis` at sites `s0`, `s1`, ... that have these files, which are written with
 /// spaces for tabs and `;` for line ends.
 fn resolved(files: &[&str], analysis: &Analysis) -> Result<ResolvedModel, ModelError> {
+    resolved_for(&samples(), files, analysis)
+}
+
+fn resolved_for(
+    samples: &[String],
+    files: &[&str],
+    analysis: &Analysis,
+) -> Result<ResolvedModel, ModelError> {
     let sites = local_sums(files.len()).into_iter().zip(files).enumerate();
     let mut all = block_on(join_all(sites.map(|(site_index, (mut sum, file))| async move {
         let site = format!("s{site_index}").as_str().into();
-        resolve_model(&table(file).unwrap(), &site, &samples(), analysis, &mut sum).await
+        resolve_model(&table(file).unwrap(), &site, samples, analysis, &mut sum).await
     })));
     assert!(all.iter().all(|one| *one == all[0]), "the sites disagree");
     all.remove(0)
@@ -296,4 +304,20 @@ fn the_kept_copy_of_a_scan_that_has_begun_needs_no_declaration() {
     };
     assert!(resolves(&present).is_err());
     resolves(&kept).unwrap();
+}
+
+#[test]
+fn levels_that_differ_only_in_their_decimal_mark_are_refused() {
+    let analysis = Analysis { categorical: vec!["dose".into()], ..analysis(&[]) };
+    let people = Vec::from_iter((0..20).map(|id| id.to_string()));
+    let with = |doses: [&str; 3]| {
+        let files = doses.map(|dose| {
+            let lines = (0..20).map(|id| format!(";{id} {} {dose}", id % 2));
+            format!("IID y dose{}", String::from_iter(lines))
+        });
+        resolved_for(&people, &files.each_ref().map(String::as_str), &analysis)
+    };
+    let error = with(["0,5", "0.5", "0.5"]).unwrap_err();
+    assert!(error.to_string().contains("may be one number"), "{error}");
+    assert!(with(["0,5", "0,5", "1.5"]).is_ok());
 }

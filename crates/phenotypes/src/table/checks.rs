@@ -14,14 +14,16 @@ use super::problem::{BrokenRule, ValueProblem};
 use super::{PhenotypeTable, SampleMatches, number};
 use crate::limits::{MAX_LEVELS, MIN_SAMPLES};
 
-/// Returns the columns that `analysis` reads as labels.
-fn label_columns(analysis: &Analysis) -> impl Iterator<Item = &String> {
-    let filters = analysis.filters.iter();
-    let filters =
-        filters.filter(|it| matches!(it.condition, Condition::Equal(_) | Condition::NotEqual(_)));
-    let selectors = analysis.stratum.iter().chain(&analysis.males).map(|it| &it.column);
+/// Returns the columns that `analysis` reads as labels, each with any label that it asks for.
+fn label_columns(analysis: &Analysis) -> impl Iterator<Item = (&String, Option<&String>)> {
+    let filters = analysis.filters.iter().filter_map(|filter| match &filter.condition {
+        Condition::Equal(label) | Condition::NotEqual(label) => Some((&filter.column, Some(label))),
+        _ => None,
+    });
+    let selectors = analysis.stratum.iter().chain(&analysis.males);
     let covariates = analysis.categorical.iter().chain(&analysis.site_categorical);
-    covariates.chain(selectors).chain(filters.map(|it| &it.column))
+    let covariates = covariates.map(|name| (name, None));
+    covariates.chain(selectors.map(|it| (&it.column, Some(&it.label)))).chain(filters)
 }
 
 impl PhenotypeTable {
@@ -45,9 +47,13 @@ impl PhenotypeTable {
                 problem => return problem,
             };
         }
-        for name in label_columns(analysis) {
+        for (name, label) in label_columns(analysis) {
             if let Some(sample) = self.find_unclear_label(name, &matches) {
                 return self.locate(name, &matches, sample, BrokenRule::UnclearSpelling);
+            } else if let Some(sample) =
+                label.and_then(|it| self.find_other_mark(name, it, samples))
+            {
+                return self.locate(name, &matches, sample, BrokenRule::OtherMark);
             }
         }
         let males = analysis.males.as_ref()?;

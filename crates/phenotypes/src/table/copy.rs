@@ -12,7 +12,7 @@ use crate::OffsetsCopy;
 /// the site.
 #[derive(Serialize, Deserialize)]
 pub struct TableCopy {
-    /// The path and the text of each of the table's files, and then of a dictionary on which values depend.
+    /// The path and the text of each of the table's files, and then of any dictionary.
     files: Vec<(String, String)>,
     recode: Option<(String, Vec<u8>)>,
     families: Vec<String>,
@@ -28,8 +28,7 @@ impl TableCopy {
     pub fn of(table: &PhenotypeTable) -> Self {
         let name = |path: &Path| path.to_string_lossy().into_owned();
         let files = table.files.iter().map(|file| (name(&file.path), file.text.clone()));
-        let dictionary = Some(&table.dictionary)
-            .filter(|it| !it.formulas.is_empty() || !it.verbatim_levels().is_empty());
+        let dictionary = Some(&table.dictionary).filter(|it| !it.text.is_empty());
         Self {
             files: files.chain(dictionary.map(|it| (name(&it.path), it.text.clone()))).collect(),
             recode: table.recode.as_ref().map(|(path, bytes)| (name(path), bytes.clone())),

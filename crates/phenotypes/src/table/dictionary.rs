@@ -131,6 +131,7 @@ pub(crate) struct Dictionary {
     /// The formula of each derived column.
     pub formulas: BTreeMap<String, Formula>,
     pub path: PathBuf,
+    /// The file's text, with its own separators.
     pub text: String,
 }
 
@@ -143,8 +144,8 @@ impl Dictionary {
 
     fn parse(path: &Path, text: &str) -> Result<Self, TableError> {
         let separator = Separator::of(header_of(text), "NAME");
-        let text = with_tabs(text, separator);
-        let rows = text.lines().map(|line| Vec::from_iter(line.split('\t').map(unquoted)));
+        let tabbed = with_tabs(text, separator);
+        let rows = tabbed.lines().map(|line| Vec::from_iter(line.split('\t').map(unquoted)));
         let mut rows = (1..).zip(rows).filter(|(_, row)| {
             !row[0].starts_with("##") && row.iter().any(|cell| !cell.is_empty())
         });
@@ -185,7 +186,7 @@ impl Dictionary {
                 "FORMULA reads a column that has a formula. Write that one out in brackets";
             return Err(error(formula.line, problem));
         }
-        Ok(Self { entries, formulas, path: path.into(), text })
+        Ok(Self { entries, formulas, path: path.into(), text: text.into() })
     }
 
     /// Returns the levels that change how a site's cells are read, each with its line's name.

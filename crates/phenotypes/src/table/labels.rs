@@ -3,7 +3,7 @@
 //! `recode.txt` outranks the dictionary's levels, and those outrank the usual reading, in which words
 //! such as `null` are missing and each number has one spelling.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::without_rounding_error;
 
@@ -11,7 +11,7 @@ use super::cell::{code_of, is_fraction, label_of, lost_labels};
 use super::decimal_mark::with_point;
 use super::dictionary::{Entry, Levels};
 use super::problem::BrokenRule;
-use super::recode::{may_stand_for, replacement};
+use super::recode::{is_in_other_quotes, may_stand_for, replacement};
 use super::{PhenotypeTable, SampleMatches, TableError, TableFile};
 use crate::limits::MAX_LEVELS;
 
@@ -113,6 +113,13 @@ impl PhenotypeTable {
             return Some((sample, BrokenRule::UnknownEncoding));
         }
         let rules = &self.recodings.columns[name];
+        let is_misquoted = |cell: &str| {
+            let label = replacement(rules, cell.as_bytes()).and_then(Option::as_deref);
+            label.is_some_and(|label| is_in_other_quotes(label) && !cells.contains_key(label))
+        };
+        if let Some((_, &(sample, _))) = cells.iter().find(|(cell, _)| is_misquoted(cell)) {
+            return Some((sample, BrokenRule::QuotedLabel));
+        }
         // R writes a missing value as one of these, and pandas as the other.
         for (code, other) in [("NA", ""), ("", "NA")] {
             let is_filled = rules
@@ -164,6 +171,30 @@ impl PhenotypeTable {
             padded.chain(respelt_numbers(cells.keys().copied())).find(|it| !is_declared(it))?;
         Some(cells[cell].0)
     }
+
+    /// Returns a sample whose label has a decimal comma where the `requested` one has a point, or the
+    /// reverse. The answer does not depend on which number is requested.
+    pub(super) fn find_other_mark(
+        &self,
+        name: &str,
+        requested: &str,
+        samples: &[String],
+    ) -> Option<usize> {
+        let has_comma = |label: &str| with_point(label).is_some();
+        let has_other_mark = match is_fraction(requested) {
+            true => has_comma,
+            false if has_comma(requested) => is_fraction,
+            false => return None,
+        };
+        let labels = self.labels(name, samples).ok()?;
+        labels.iter().position(|label| label.as_deref().is_some_and(has_other_mark))
+    }
+}
+
+/// Returns whether two of the `levels` are one number, with a decimal comma and without.
+pub(crate) fn differ_in_decimal_mark(levels: &BTreeSet<String>) -> bool {
+    let mut respelt = levels.iter().filter_map(|level| with_point(level));
+    respelt.any(|level| levels.contains(&level) || levels.contains(&code_of(level.as_bytes())))
 }
 
 /// Returns those of the different `cells` that are the same number as another.

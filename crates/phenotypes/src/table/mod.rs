@@ -30,6 +30,7 @@ pub(crate) use self::dictionary::{Dictionary, Entry};
 pub use self::error::TableError;
 pub(crate) use self::error::TableErrorKind;
 pub(crate) use self::file::TableFile;
+pub(crate) use self::labels::differ_in_decimal_mark;
 pub use self::problem::ValueProblem;
 pub(crate) use self::recode::{Recodings, Replacements};
 use crate::coding::TraitCoding;

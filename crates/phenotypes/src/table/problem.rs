@@ -39,6 +39,10 @@ pub(super) enum BrokenRule {
     UnknownEncoding,
     /// A replacement that matches no cell may be meant for the value.
     MissedByCode,
+    /// The value's replacement is in quotes that would become part of its label.
+    QuotedLabel,
+    /// The label has another decimal mark than the one that the scan asks for.
+    OtherMark,
 }
 
 impl ValueProblem {
@@ -112,6 +116,18 @@ impl std::fmt::Display for ValueProblem {
                 "column {name} has a replacement in recode.txt that matches no cell, but may be meant \
                  for some, as a list, a range or another spelling. The site writes one for each value \
                  as the file spells it, like `{name} 6=NA 7=NA \"Not known\"=NA`, or removes it"
+            ),
+            BrokenRule::QuotedLabel => write!(
+                f,
+                "column {name} has a replacement in recode.txt whose right side is in single or curly \
+                 quotes, which would become part of a label. The site removes them, as in \
+                 `{name} Unknown=NA`, or writes plain double quotes"
+            ),
+            BrokenRule::OtherMark => write!(
+                f,
+                "column {name} has labels like 0,5 where the scan asks for one like 0.5, or the \
+                 reverse. The analyst writes the label with a point, and the site saves its file with \
+                 decimal points, or adds a line like `{name} 0,5=0.5` to recode.txt"
             ),
             BrokenRule::FilesDiffer => write!(
                 f,

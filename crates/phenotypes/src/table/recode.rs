@@ -12,8 +12,12 @@ use super::dictionary::Levels;
 use super::file::unquoted;
 use super::{TableError, TableErrorKind};
 
-/// The quotes and brackets that people put round a code.
-const ENCLOSING: &str = " '`‘’‚“”„«»()[]{}";
+/// The quotes that people put round a code, besides the double ones that the file takes.
+const OTHER_QUOTES: &str = "'`‘’‚“”„«»";
+/// What else they put round one.
+const BRACKETS: &str = " ()[]{}";
+/// What word processors and printed codebooks have for a minus sign.
+const DASHES: [char; 4] = ['−', '–', '—', '‑'];
 /// What people write between the ends of a range.
 const RANGE_MARKS: [&str; 5] = ["-", "–", ":", "..", "/"];
 
@@ -61,15 +65,17 @@ pub(super) fn replacement<'a>(rules: &'a Replacements, cell: &[u8]) -> Option<&'
     str::from_utf8(cell).ok().and_then(|cell| rules.get(cell)).or_else(|| rules.get(&code_of(cell)))
 }
 
-/// Returns whether somebody who writes `code` may mean `cell`: in other quotes or another case, or as one
+/// Returns whether somebody who writes `code` may mean `cell`: in other quotes, dashes or case, or as one
 /// of a list such as `6,7`, a range such as `97-99` or a bound such as `<0`. No replacement reads it so.
 pub(super) fn may_stand_for(code: &str, cell: &str) -> bool {
     let value = number(cell.as_bytes());
-    let bound = |text: &str| text.trim().parse::<f64>().ok();
-    let parts = code.split([',', ';', '|']).map(|it| it.trim_matches(|c| ENCLOSING.contains(c)));
+    let bound = |text: &str| text.trim().replace(DASHES, "-").parse::<f64>().ok();
+    let is_enclosing = |c| OTHER_QUOTES.contains(c) || BRACKETS.contains(c);
+    let parts = code.split([',', ';', '|']).map(|it| it.trim_matches(is_enclosing));
     // The letters of `N/A` are no alternatives.
     let alternatives = code.split('/').filter(|it| it.len() > 1 || bound(it).is_some());
-    let folded = |text: &str| text.to_lowercase().replace(['’', '‘', '´', '`'], "'");
+    let folded =
+        |text: &str| text.to_lowercase().replace(['’', '‘', '´', '`'], "'").replace(DASHES, "-");
     let ends = |part: &str| {
         let at_most = || Some((f64::MIN, bound(part.strip_prefix("<=")?)?));
         let at_least =
@@ -87,9 +93,19 @@ pub(super) fn may_stand_for(code: &str, cell: &str) -> bool {
             .or_else(|| bound(part).zip(bound(part)))
     };
     parts.chain(alternatives).any(|part| match ends(part).zip(value) {
+        // A fraction that was stored in single precision is written with a tail, as 99.900002 is.
+        Some(((one, other), value)) if one == other && one.fract() != 0.0 => {
+            one as f32 == value as f32
+        }
         Some(((one, other), value)) => one.min(other) <= value && value <= one.max(other),
         None => folded(part) == folded(cell),
     })
+}
+
+/// Returns whether a `label` starts and ends with quotes that the file takes as part of it.
+pub(super) fn is_in_other_quotes(label: &str) -> bool {
+    let is_quote = |c| OTHER_QUOTES.contains(c);
+    label.strip_prefix(is_quote).is_some_and(|rest| rest.ends_with(is_quote))
 }
 
 /// Makes one column's replacements from its `rules`, each with the number of its line. It fails with the
