@@ -11,15 +11,23 @@ The [checks between sites](../../docs/quality-control.md) miss many such errors.
 
 **Cause.** The faulty file is also a valid file of other data.
 
-We ran bcftools 1.16 and plink2 on pairs of inputs with different truths, and compared the outputs' checksums:
+We ran bcftools 1.16, PLINK 1.9, plink2 and pandas on pairs of inputs with different truths, and compared the outputs' checksums:
 
 | one input | the other | steps | outputs |
 |---|---|---|---|
 | `T>A` on the other strand | a sound `A>T` with the opposite calls | `norm -c s --no-version` | equal |
 | `C>A` with `GT` and `DS` | a sound `A>C` with the same cells | that, and `annotate -x FORMAT/GT --no-version` | equal |
 | the same | the same | `norm -c s`, and plink2's export as BGEN | equal |
+| the same | the same | `norm -c s`, and plink2's `dosage=DS --make-bed` | equal |
+| `T>A` on the other strand, for a false `strand` | a sound `A>T` with the opposite calls | PLINK 1.9's `--make-bed` | equal |
+| an insertion that most people have, for a false `ref` | its mirror deletion, which few have | the same | equal |
+| the same, for a falsely stated REF | the same | that, and plink2's `--real-ref-alleles --export vcf` | equal |
+| a BED with its last bit changed | one in which a person has the other genotype | plink2's `--make-bed` | equal |
+| a BED whose `.fam` was sorted | people who have each other's genotypes | the same | equal |
+| a missing value, written as 99 | a true 99 | pandas's `to_csv` | equal |
+| a last value of 115, cut to 11 | a true 11, without a final line break | the same | equal |
 
-The other cases need no trial. A false declaration or REF is the true one of another cohort with the same file, and a code within its column's range is another person's true value.
+The last pair differs if the sound file ends its last line, as pandas's does. Sound files from other tools need not.
 
 **Fix.** None is known. No reader can tell the two apart without a checksum from the file's source.
 

@@ -15,8 +15,8 @@
 **Fix.** The test also reads the header. After a forced REF, a record with dosages needs calls, and three that contradict them are enough. A split or a trim after a join fails outright if the file has one dosage for each record.
 
 An outside test found that plink2's VCFs still passed, since their calls come from the dosages too. They now count as having none.
-We also tried to stop at an imputed file whose dosages plink2 has erased, and undid that. It refused the sound conversion of `GT`, which has the same header. The first fix also refused a sound `DS` for each allele beside an unused `GP`, which is mended.
+A file whose dosages plink2 has erased [stops only if it shows that](calls-from-stale-dosages.md). The first fix also refused a sound `DS` for each allele beside an unused `GP`, which is mended.
 
 **Cost.** A file in which such a step changed nothing stops too, and its earlier store is declined. The site imports the file from before the step, or waives the test. A file that has lost its header is [a fault without a trace](faults-without-trace.md).
 
-**Test.** The last five tests in `crates/genotypes/tests/genotypes/stale_dosages.rs`.
+**Test.** The tests of recorded steps in `crates/genotypes/tests/genotypes/stale_dosages.rs`.

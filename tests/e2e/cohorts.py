@@ -156,4 +156,11 @@ def restore_ref(stem, variants):
     rows = [line.split("\t") for line in variants.read_text().splitlines()[1:]]
     stem.with_name("ref.txt").write_text("".join(f"{r[0]}:{r[1]} {r[3]}\n" for r in rows))
     how = ["--ref-allele", "force", stem.with_name("ref.txt"), 2, 1]
-    plink2("--pfile", stem, *how, "--make-pgen", "--out", stem)
+    # A PGEN would show that its REF was forced, and need a declaration of its strand.
+    vcf, psam = stem.with_name("restored.vcf"), stem.with_suffix(".psam")
+    how += ["--export", "vcf", "vcf-dosage=DS", "--out", vcf.with_suffix("")]
+    plink2("--pfile", stem, *how)
+    people = psam.read_bytes()
+    plink2("--vcf", vcf, "dosage=DS", "--make-pgen", "--out", stem)
+    psam.write_bytes(people)
+    vcf.unlink()

@@ -87,6 +87,11 @@ trait VariantSource: Send + Sync {
         false
     }
 
+    /// Returns whether it is a PGEN whose header shows that PLINK may have set its REF alleles.
+    fn shows_reset_ref(&self) -> bool {
+        false
+    }
+
     /// Prepares the file for random access, if that would otherwise be slow. It may write a
     /// temporary copy in the given folder.
     fn prepare_to_seek(&mut self, _scratch: &Path) -> Result<(), InputError> {
@@ -285,10 +290,12 @@ impl GenotypeFile {
         })
     }
 
-    /// Returns whether PLINK wrote the file, and nothing in it comes from an imputation or a variant
-    /// caller. Its REF then shows no strand, since `--ref-from-fa` and `--ref-allele` leave no trace.
-    pub(crate) fn may_be_array_from_plink(&self) -> bool {
-        self.is_from_plink() && !(self.has_dosages || self.steps.has_original_info)
+    /// Returns whether PLINK may have forced REF, which then shows no strand. `--ref-from-fa` and
+    /// `--ref-allele` leave a trace only in a PGEN, and later steps can erase it. So this also holds for
+    /// any file from PLINK that has nothing of an imputation or a variant caller.
+    pub(crate) fn may_have_ref_from_plink(&self) -> bool {
+        self.source.shows_reset_ref()
+            || self.is_from_plink() && !(self.has_dosages || self.steps.has_original_info)
     }
 
     /// Returns whether the header records a step that exchanges alleles and calls, but no dosages.
@@ -298,14 +305,21 @@ impl GenotypeFile {
 
     /// Returns whether the header records a step that can leave a record's dosages stale, in a way that
     /// its `cells` would not show. PLINK makes its calls from the dosages, so they may be stale too.
-    pub(crate) fn hides_stale_dosages(&self, cells: &[Cell]) -> bool {
+    ///
+    /// Once PLINK has erased the dosages, only a missing call shows that it read them and not GT. It
+    /// leaves uncertain dosages uncalled, whereas an imputation calls everybody on the autosomes.
+    pub(crate) fn hides_stale_dosages(
+        &self,
+        cells: &[Cell],
+        lacks_autosomal_call: impl FnOnce() -> bool,
+    ) -> bool {
         let is_converted = self.is_from_plink();
         let lacks_calls = || is_converted || cells.iter().all(|cell| cell.call.is_none());
         let may_be_stale = self.steps.may_have_copied_dosages(is_converted)
             || self.steps.has_forced_ref && lacks_calls();
         may_be_stale
             && match is_converted {
-                true => self.has_dosages,
+                true => self.has_dosages || self.steps.had_every_call() && lacks_autosomal_call(),
                 false => cells.iter().any(|cell| cell.field != DosageField::Other),
             }
     }

@@ -17,6 +17,10 @@ const DERIVED_INFO: [&str; 14] = [
     "ExcHet",
     "F_MISSING",
 ];
+/// The INFO fields of minimac, Beagle and `cofit impute`, which give everybody a call and a dosage.
+const IMPUTATION_INFO: [&str; 4] = ["R2", "ER2", "DR2", "IMP"];
+/// The plugin and the options with which bcftools makes calls missing, besides `filter -S`.
+const ERASING_WORDS: [&str; 3] = ["setGT", "--multi-overlaps", "--atom-overlaps"];
 /// The starts of the lines which show that a record has the dosages of only one ALT allele.
 const SINGLE_DOSAGE_LINES: [&str; 3] =
     ["##FORMAT=<ID=DS,Number=1,", "##FORMAT=<ID=HDS,Number=2,", "##FORMAT=<ID=GP,Number=3,"];
@@ -37,6 +41,9 @@ pub(super) struct RecordedSteps {
     pub has_original_info: bool,
     /// Whether it declares DS, HDS or GP.
     pub declares_dosages: bool,
+    is_imputed: bool,
+    /// Whether a command may have made calls missing.
+    has_erased_calls: bool,
     is_from_minimac: bool,
     has_single_dosage: bool,
     /// Whether it declares one DS for each ALT allele, so that a split gives each allele its own.
@@ -54,6 +61,7 @@ impl RecordedSteps {
         self.is_from_plink |= line.starts_with("##source=PLINK");
         self.has_original_info |=
             id_after("##INFO=<ID=").is_some_and(|id| !DERIVED_INFO.contains(&id));
+        self.is_imputed |= id_after("##INFO=<ID=").is_some_and(|id| IMPUTATION_INFO.contains(&id));
         self.is_from_minimac |= matches!(id_after("##INFO=<ID="), Some("R2" | "ER2"));
         self.has_ds_per_allele |= line.starts_with("##FORMAT=<ID=DS,Number=A,");
         self.declares_dosages |= matches!(id_after("##FORMAT=<ID="), Some("DS" | "HDS" | "GP"));
@@ -66,7 +74,9 @@ impl RecordedSteps {
     fn take_command(&mut self, words: &[&str]) {
         let value = |short, long| option_value(words, short, long);
         let mut splits = false;
+        self.has_erased_calls |= ERASING_WORDS.iter().any(|word| words.contains(word));
         match words[0] {
+            "filterCommand" => self.has_erased_calls |= value('S', "--set-GTs").is_some(),
             "pluginCommand" => self.has_forced_ref |= words.contains(&"fixref"),
             "mergeCommand" => {
                 self.is_merged = true;
@@ -82,6 +92,11 @@ impl RecordedSteps {
             _ => {}
         }
         self.is_split_again |= self.is_joined && splits;
+    }
+
+    /// Returns whether everybody had a call on the autosomes after the last of these steps.
+    pub(super) fn had_every_call(&self) -> bool {
+        self.is_imputed && !self.is_merged && !self.has_erased_calls
     }
 
     /// Returns whether a record may have the dosages of another ALT allele. No call rules that out,

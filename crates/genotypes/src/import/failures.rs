@@ -77,7 +77,8 @@ impl RecordFault {
                 "nothing shows whether the dosages are those of ALT. The header records that \
                  bcftools exchanged alleles (`+fixref`, `norm -c s`), or joined records (`merge`, \
                  `norm -m+`) and then split or trimmed them (`norm -m-`, `norm -a`, `view -a`). It \
-                 leaves the dosages as they were. Import the files as they were before that step"
+                 leaves the dosages as they were, and plink2's `dosage=` makes its calls from them. \
+                 Import the files as they were before that step"
             }
             Self::OtherField => {
                 "some people lack the record's dosage field and have another of DS, HDS and GP, as \

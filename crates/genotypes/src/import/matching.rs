@@ -153,7 +153,7 @@ fn list_file<'a>(
     index: &'a ListIndex,
 ) -> Result<(FileMatches, AlleleMatcher<'a, RecordTag>), InputError> {
     let reference = declared.reference.map(|place| file.as_listed(place));
-    let hides_strand = reference.is_none() && file.may_be_array_from_plink();
+    let hides_strand = reference.is_none() && file.may_have_ref_from_plink();
     let strand = declared.strand.or(hides_strand.then_some(Strand::Unknown));
     let mut matcher =
         AlleleMatcher::new(index, &Declarations { reference, strand, ..declared.clone() });

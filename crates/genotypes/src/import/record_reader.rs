@@ -132,9 +132,12 @@ impl<'a> RecordReader<'a> {
                 site.files[file].has_forced_ref(),
             ));
         }
-        faults.extend(
-            site.files[file].hides_stale_dosages(cells).then_some(RecordFault::Uncheckable),
-        );
+        let lacks_autosomal_call = || {
+            matches!(site.regions.of(record), Region::Autosomes)
+                && raw.missing_mask().iter().any(|&word| word != 0)
+        };
+        let is_uncheckable = site.files[file].hides_stale_dosages(cells, lacks_autosomal_call);
+        faults.extend(is_uncheckable.then_some(RecordFault::Uncheckable));
         let runs = &site.matches[file].runs;
         let begun = &runs[..runs.partition_point(|run| run[0].at.number <= at.number)];
         let mut outcome = Ok(());

@@ -264,16 +264,55 @@ fn a_ref_that_plink_may_have_forced_shows_no_strand() {
     assert_eq!(["imputed.pgen", "called.pgen"].map(|name| verdict(name, "")), ["right"; 2]);
 }
 
+/// Writes an imputed file whose second SNP has these alleles, and returns the list and the true dosages.
+fn write_imputed(folder: &Folder, alleles: &str) -> (VariantList, Vec<Row>) {
+    let info = "##INFO=<ID=R2,Number=1,Type=Float,Description=\"\">\n#CHROM";
+    let records = ["1 1 A G", &format!("1 2 {alleles}"), "1 3 A G"]
+        .map(|it| format!("{it} GT:DS 0/0:0.0625"));
+    folder.write("genome.fa", ">1\nAAAA\n");
+    folder.write(
+        "in.vcf",
+        small_vcf("a", &records.each_ref().map(String::as_str)).replace("#CHROM", info),
+    );
+    (list_of(&["1 1 v A G", "1 2 v A T"]), rows(&["0.0625"; 2]))
+}
+
+#[test]
+fn a_ref_that_plink_forced_beside_other_info_shows_no_strand() {
+    let folder = Folder::new();
+    folder.write("ref.txt", "1:2 A\n");
+    for (alleles, declared, expected) in
+        [("T A", "", "set aside: undeclared strand"), ("A T", "strand = 'forward'", "right")]
+    {
+        let (list, truth) = write_imputed(&folder, alleles);
+        folder.plink2("--vcf in.vcf dosage=DS --set-all-var-ids @:# --make-pgen --out in");
+        folder.plink2("--pfile in --export bgen-1.2 --out in");
+        for options in [
+            "--vcf in.vcf dosage=DS --fa genome.fa --ref-from-fa force",
+            "--pfile in --ref-allele force ref.txt 2 1",
+            "--bgen in.bgen ref-unknown --sample in.sample --fa genome.fa --ref-from-fa",
+        ] {
+            folder.plink2(&format!("{options} --make-pgen --out forced"));
+            folder.plink2("--pfile forced --make-pgen --sort-vars --out copied");
+            for name in ["forced.pgen", "copied.pgen"] {
+                assert_eq!(folder.verdict(&[name], declared, &list, &truth), expected, "{options}");
+            }
+        }
+        folder.plink2("--vcf in.vcf --fa genome.fa --ref-from-fa force --make-pgen --out calls");
+        assert_eq!(folder.verdict(&["calls.pgen"], declared, &list, &rows(&["0"; 2])), expected);
+    }
+}
+
 /// A known issue.
 #[test]
-#[should_panic(expected = "1:2:A:T: Some(2.0), not Some(0.0)")]
-fn a_ref_that_plink_forced_beside_other_info_shows_no_strand() {
-    let (folder, list) = (Folder::new(), list_of(&["1 2 v A T"]));
-    let info = "##INFO=<ID=CR,Number=1,Type=Float,Description=\"\">\n#CHROM";
-    folder.write("genome.fa", ">1\nAAAA\n");
-    folder.write("in.vcf", small_vcf("a", &["1 2 T A GT 0/0"]).replace("#CHROM", info));
-    folder.plink2("--vcf in.vcf --fa genome.fa --ref-from-fa force --make-pgen --out forced");
-    folder.verdict(&["forced.pgen"], "", &list, &rows(&["0"]));
+#[should_panic(expected = "1:2:A:T: Some(1.9375), not Some(0.0625)")]
+fn a_ref_that_plink_forced_before_dropping_variants_shows_no_strand() {
+    let folder = Folder::new();
+    let (list, truth) = write_imputed(&folder, "T A");
+    folder
+        .plink2("--vcf in.vcf dosage=DS --fa genome.fa --ref-from-fa force --make-pgen --out all");
+    folder.plink2("--pfile all --chr 1 --to-bp 2 --make-pgen --out some");
+    folder.verdict(&["some.pgen"], "", &list, &truth);
 }
 
 #[test]

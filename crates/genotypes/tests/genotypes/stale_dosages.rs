@@ -253,6 +253,49 @@ fn calls_that_plink_may_have_made_from_stale_dosages_are_no_check() {
     }
 }
 
+/// Writes `stale.vcf`, whose alleles bcftools has exchanged, and returns the list. The true calls are 2, 0
+/// and 1, and the last is uncertain.
+fn write_exchanged(folder: &Folder) -> VariantList {
+    let quality = "##INFO=<ID=R2,Number=1,Type=Float,Description=\"\">\n#CHROM";
+    let text = imputed("a b c", &["1 1 C A GT:DS 0/0:0.05 1/1:2 0/1:0.75"]);
+    folder.write("genome.fa", ">1\nAAAA\n");
+    folder.write("in.vcf", text.replace("#CHROM", quality));
+    folder.run("bcftools norm -f genome.fa -c s in.vcf >stale.vcf");
+    list_of(&["1 1 v A C"])
+}
+
+#[test]
+fn a_missing_call_shows_that_plink_made_an_imputed_files_calls_from_stale_dosages() {
+    let folder = Folder::new();
+    let list = write_exchanged(&folder);
+    for (output, name) in [("--make-pgen erase-dosage", "out.pgen"), ("--export vcf", "out.vcf")] {
+        folder.plink2(&format!("--vcf stale.vcf dosage=DS {output} --out out"));
+        assert_eq!(folder.verdict(&[name], "", &list, &[]), "stopped: calls", "{output}");
+    }
+    for (step, calls) in [
+        ("view stale.vcf", "2 0 1"),
+        ("filter -S . -e 'FMT/DS=0.75' stale.vcf", "2 0 ."),
+        ("+setGT stale.vcf -- -t q -n . -i 'FMT/DS=0.75'", "2 0 ."),
+        ("merge --no-index stale.vcf other.vcf", "2 0 1 ."),
+    ] {
+        folder.write("other.vcf", imputed("d", &["1 2 A C GT:DS 0/0:0"]));
+        folder.run(&format!("bcftools {step} >sound.vcf"));
+        folder.plink2("--vcf sound.vcf --make-pgen --out sound");
+        assert_eq!(folder.verdict(&["sound.pgen"], "", &list, &rows(&[calls])), "right", "{step}");
+    }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "1:1:A:C: Some(0.0), not Some(2.0)")]
+fn best_guesses_that_plink_made_from_stale_dosages_are_not_used() {
+    let folder = Folder::new();
+    let list = write_exchanged(&folder);
+    let options = "--hard-call-threshold 0.499 --make-pgen erase-dosage";
+    folder.plink2(&format!("--vcf stale.vcf dosage=DS {options} --out out"));
+    folder.verdict(&["out.pgen"], "", &list, &rows(&["2 0 1"]));
+}
+
 #[test]
 fn a_dosage_for_each_allele_outlasts_a_join_and_a_split_beside_an_unused_field() {
     let (folder, list) = (Folder::new(), list_of(&["1 1 v A C"]));

@@ -177,6 +177,12 @@ impl PgenHeader {
         bits.map_or(self.has_provisional_ref, |bits| bits >> (index % 8) & 1 == 1)
     }
 
+    /// Returns whether each variant has a flag for a provisional REF, even if none is set. plink2
+    /// writes those after any command that sets REF, and otherwise only if they differ.
+    pub(super) fn has_ref_flags(&self) -> bool {
+        !self.provisional_flags.is_empty()
+    }
+
     pub(super) fn record_type(&self, index: u32) -> RecordType {
         match &self.records {
             RecordIndex::FixedWidth { kind, .. } => *kind,

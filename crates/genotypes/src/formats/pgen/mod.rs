@@ -134,6 +134,10 @@ impl VariantSource for Pgen {
         (0..self.header.variants).any(|index| track(index) != header::DosageTrack::Absent)
     }
 
+    fn shows_reset_ref(&self) -> bool {
+        self.header.has_ref_flags()
+    }
+
     fn reader(&self) -> Box<dyn DosageReader + '_> {
         Box::new(PgenReader {
             file: self,
