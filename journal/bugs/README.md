@@ -6,6 +6,7 @@ They also list some that have no page.
 
 ## Open
 
+- [Calls that plink2 made from stale dosages are used](calls-from-stale-dosages.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [The rules on conditioning ignore earlier lists](conditioning-rules-ignore-earlier-lists.md)
 - [A standby's damaged database is not refilled before it takes over](damaged-standby-waits.md)
@@ -163,6 +164,7 @@ They also list some that have no page.
 - [A copied access control list shut a file's former owner out](copied-acl-shuts-owner-out.md)
 - [The advice to copy a charter to every coordinator erased a revocation](copied-charter-erases-revocation.md)
 - [A second ALT gets the first one's dosages in a file without calls](copied-dosages-without-calls.md)
+- [A scan's copy of the dictionary is not the dictionary](copy-misreads-dictionary.md)
 - [A site went on declining a scan after its clock was set right](corrected-clock-still-declines.md)
 - [Insertions that plink2 corrected end the doubt about those that it did not](corrected-insertions-end-doubt.md)
 - [Correcting a mistaken rotation cut the site off](corrected-rotation-cuts-site-off.md)
@@ -208,6 +210,7 @@ They also list some that have no page.
 - [A damaged record of withdrawals stopped a site, although the ledger had a copy](damaged-withdrawal-record-stays.md)
 - [`local up` removed a site whose folder was a dangling link](dangling-link-removes-site.md)
 - [A keeper whose disk has died is never replaced while its gateway runs](dead-keeper-never-replaced.md)
+- [`0,5` and `0.5` become two levels](decimal-comma-makes-two-levels.md)
 - [A declared label such as null is missing](declared-label-taken-for-missing.md)
 - [Declaring an unknown sex holds the scan that asked for it](declared-sex-holds-scan.md)
 - [A declining site's timeout stood still while the pass waited for admissions](decline-uncounted-while-pass-waits.md)
@@ -254,6 +257,7 @@ They also list some that have no page.
 - [A gateway with an emptied `state_dir` trusted a coordinator's retired key](emptied-gateway-trusts-retired-key.md)
 - [An emptied `recode.txt` is obeyed](emptied-recode-file.md)
 - [Emptying `state_dir` expires a held scan](emptied-state-expires-scan.md)
+- [An empty cell makes a phenotype the sex](empty-cell-shifts-sex.md)
 - [Row names and one empty column shift a table](empty-column-shifts-table.md)
 - [An empty DS from plink2's BCF becomes 0 in bcftools](empty-ds-becomes-zero.md)
 - [A file without rows verified, and the web server sent such files](empty-file-verifies.md)
@@ -505,6 +509,7 @@ They also list some that have no page.
 - [The only copy of a removed genotype file is still replaced in four ways](only-store-still-replaced.md)
 - [With `--polygenic`, options such as `--info` moved `BETA`](options-moved-polygenic-offsets.md)
 - [A person gets another family's line](other-familys-phenotype.md)
+- [A site with another label for women is not named](other-label-for-one-sex.md)
 - [After an outage, a sound site was accused of mismatched people](outage-accuses-sound-site.md)
 - [An outage withheld variants for good](outage-withholds-variants.md)
 - [A scan of an old freeze waited out its timeout](outdated-scan-waits-for-timeout.md)
@@ -607,6 +612,7 @@ They also list some that have no page.
 - [A replaced coordinator showed a finished scan as waiting](replaced-coordinator-shows-old-state.md)
 - [A revocation through a link, or as root, had no effect](replaced-file-loses-link-and-owner.md)
 - [A key that had been replaced still approved scans](replaced-key-approves.md)
+- [`recode.txt` loses replacements to quotes, dashes and single precision](replacement-lost-to-typography.md)
 - [`recode.txt` ignored lists, ranges and other quotes](replacement-misses-cells.md)
 - [Keeping links and owners locked nodes out, and gave records away](replacing-files-locked-nodes-out.md)
 - [The report named another allele than the lead's](report-cuts-alleles.md)
