@@ -12,6 +12,7 @@
 //! that lacks it has lost its end.
 
 mod check;
+mod rescue;
 #[cfg(test)]
 mod tests;
 
@@ -111,7 +112,10 @@ impl AuditLog {
         let time = format!("{:.3}", Timestamp::now());
         let day = &time[.."2000-01-01".len()];
         // The file is put back only on success, so a failed write is followed by a fresh start.
-        let current = state.file.take().filter(|open| open.day == day && open.is_unchanged());
+        let mut current = state.file.take();
+        if let Some(left) = current.take_if(|open| open.day != day || !open.is_unchanged()) {
+            rescue::keep_if_deleted(&left.file, &left.path, &self.directory);
+        }
         let is_new = current.is_none();
         let mut open = current.map_or_else(|| self.open(day, &mut state.end), Ok)?;
         let end = state.end.get_or_insert_default();
@@ -269,8 +273,13 @@ fn day_of(path: &Path) -> Option<&str> {
 }
 
 fn end_path(directory: &Path) -> PathBuf {
+    beside(directory, ".end")
+}
+
+/// Returns the directory's path with `suffix` added to its name.
+fn beside(directory: &Path, suffix: &str) -> PathBuf {
     let mut path = directory.components().as_path().as_os_str().to_owned();
-    path.push(".end");
+    path.push(suffix);
     path.into()
 }
 

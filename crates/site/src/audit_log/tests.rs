@@ -52,6 +52,41 @@ fn a_file_that_was_moved_away_is_replaced_by_one_that_continues_it() {
     assert_eq!(new.continues_from, moved.newest_hash);
 }
 
+#[test]
+fn a_line_between_a_files_compression_and_its_deletion_is_kept() {
+    let folder = tempfile::tempdir().unwrap();
+    let (log, path) = archived_without_its_last_line(folder.path());
+    log.write("c", "after").unwrap();
+    let kept = folder.path().join("audit.kept").join(path.file_name().unwrap());
+    assert!(fs::read_to_string(&kept).unwrap().contains("meanwhile"));
+    fs::rename(kept, path).unwrap();
+    let report = checked(folder.path());
+    assert_eq!((report.lines, report.breaks.len()), (5, 0));
+}
+
+#[test]
+#[should_panic(expected = "the line is lost")]
+fn a_line_of_a_deleted_file_outlives_a_gateway_that_stops_before_its_next_line() {
+    let folder = tempfile::tempdir().unwrap();
+    let (log, path) = archived_without_its_last_line(folder.path());
+    drop(log);
+    write_three(folder.path());
+    let kept = folder.path().join("audit.kept").join(path.file_name().unwrap());
+    assert!(kept.exists(), "the line is lost");
+}
+
+/// Does what gzip does to the log's file while a line is written, and returns the file's former path.
+fn archived_without_its_last_line(folder: &Path) -> (AuditLog, PathBuf) {
+    let log = AuditLog::new(folder.join("audit"));
+    log.write("c", "before").unwrap();
+    let path = log_files(&folder.join("audit")).unwrap().pop().unwrap();
+    fs::copy(&path, folder.join("archive")).unwrap();
+    log.write("c", "meanwhile").unwrap();
+    log.sync().unwrap();
+    fs::remove_file(&path).unwrap();
+    (log, path)
+}
+
 fn checked(folder: &Path) -> ChainReport {
     check(&folder.join("audit")).unwrap()
 }
