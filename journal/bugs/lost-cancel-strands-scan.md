@@ -8,8 +8,9 @@
 
 After a second cancel, a resume completed the scan. If the site's phenotypes had been edited, the scan failed instead, since the site had deleted its columns. Nothing confirmed is lost.
 
-**Cause.** `send_controls` and `show_withdrawals_and_ends` show a site a cancel as soon as it is in the coordinator's database. The site remembers it apart from its copy of the ledger. The coordinator records no resume of a scan that it takes to be running.
+**Cause.** `send_controls` and `show_withdrawals_and_ends` show a site a cancel as soon as it is in the coordinator's database. The site remembers it apart from its copy of the ledger. The resume gets the number that the lost cancel had, and a site obeys only a higher one.
 
-**Fix.** None was tried. Showing a cancel only once it is published would delay it while sites are away. A resume could instead overrule the cancel that a site reports.
+**Fix.** None was built. Two small ones were rejected from reading the code. If a cancel were shown only once it is published, its command could succeed before any site had noted it, whereas now it reaches the sites before the entry that they confirm.
+If a resume overruled a cancel with the same number, a coordinator could run a cancelled scan with a resume that had lost the race for that number. A sound fix has the site report its number, and lets the next request skip past it.
 
 **Test.** `test_a_scan_can_be_resumed_after_its_unconfirmed_cancel_was_lost` is expected to fail.
