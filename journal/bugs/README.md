@@ -8,6 +8,7 @@ They also list some that have no page.
 
 - [Calls that plink2 made from stale dosages are used](calls-from-stale-dosages.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
+- [Compressing today's audit file lost its last lines](compression-loses-audit-lines.md)
 - [The rules on conditioning ignore earlier lists](conditioning-rules-ignore-earlier-lists.md)
 - [A standby's damaged database is not refilled before it takes over](damaged-standby-waits.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
@@ -858,6 +859,7 @@ They also list some that have no page.
 - [`scan wait` gives up](wait-gives-up.md)
 - [Under `skip_witnesses`, one lagging site could elect a leader](waiver-elects-with-any-site.md)
 - [The way back from an upgrade left a site that declined everything](way-back-leaves-newer-records.md)
+- [The manual's way back from 0.4.0 had a step that 0.3.0 refuses](way-back-records-no-loss.md)
 - [The web page refuses a stopped scan after the ledger is repaired](web-page-misses-repair.md)
 - [The web page serves rows after their loss was accepted](web-serves-lost-rows.md)
 - [A whole VCF is stopped as cut short](whole-vcf-called-cut.md)
