@@ -1,13 +1,17 @@
-# `cofit local up` has two dead ends
+# `cofit local up` had two dead ends
 
-**Status.** Open.
+**Status.** Fixed.
 
-**Found by.** An outside test of the operator's tools, which saw each once.
+**Found by.** An outside test of the operator's tools.
 
-**How it showed.** The command was silent for 30 s when a worker's `gateway_key` was stale. A site whose genotype files were gone could not rejoin through it.
+**How it showed.** The command waited in silence, and for ever, when a worker's `gateway_key` was stale. A site whose genotype files were gone could not rejoin through it.
 
-**Cause.** Not traced.
+**Cause.** The wait for the sites reported only nodes that stop or cannot import. A worker that cannot connect does neither.
+Whenever a site joined, every site's folder needed genotype files, although a site may delete those after its import.
 
-**Fix.** Not tried.
+**Fix.** After ten seconds, the command names each node that it waits for, and the `cofit doctor` command that finds the cause. The key can be corrected meanwhile.
+It does not fail on such a key, since a gateway in the middle of a rotation may use either of two.
 
-**Test.** None yet.
+A member or a returning site now needs no files while its store is current. If the variant list has changed, the command stops before it amends the charter.
+
+**Test.** `tests/operating/test_local_waits.py`, and in `test_local_returns.py` the two tests of a site without files.

@@ -5,7 +5,7 @@ from e2e.cluster import NO_ADMISSION, Cluster, synth
 from e2e.test_array_sites import synth_arrays
 from known_issues.study import Study, write_records
 
-from .test_local_again import refusal
+from .test_local_again import refusal, shorten_list
 
 
 @pytest.fixture
@@ -73,3 +73,39 @@ def test_a_renamed_site_that_imputes_keeps_its_withdrawals(tmp_path):
         (folder / "withdrawn.txt").write_text("")
         folder.rename(folder.with_name("oslo"))
         assert "2 of the people who withdrew" in refusal(cluster, cluster.state)
+
+
+def remove_genotypes(folder):
+    for path in folder.glob("genotypes.*"):
+        path.unlink()
+
+
+def test_a_site_returns_with_its_store_after_deleting_its_imported_files(cluster, tmp_path):
+    rows = cluster.scan("--pheno", "age").read_bytes()
+    everyone, folder = people(cluster), cluster.data / "sites/site01"
+    away = folder.rename(tmp_path / "away")
+    cluster.up()
+    # A member without its files is no obstacle either.
+    for site in away, cluster.data / "sites/site02":
+        remove_genotypes(site)
+    away.rename(folder)
+    cluster.up()
+    assert cluster.scan("--pheno", "age").read_bytes() == rows
+    (folder / "withdrawn.txt").write_text("s1p1\ns1p2\n")
+    assert people(cluster) == everyone - 2
+
+
+def test_a_site_without_files_does_not_return_to_another_variant_list(cluster, tmp_path):
+    folder = cluster.data / "sites/site01"
+    remove_genotypes(away := folder.rename(tmp_path / "away"))
+    cluster.up()
+    charter = (cluster.state / "charter.toml").read_bytes()
+    shorten_list(cluster.data)
+    away.rename(folder)
+    assert "site site01 must import again" in refusal(cluster, cluster.state)
+
+    folder.rename(away)
+    cluster.up()
+    away.rename(folder)
+    assert "site01: has no genotypes" in refusal(cluster, cluster.state)
+    assert (cluster.state / "charter.toml").read_bytes() == charter

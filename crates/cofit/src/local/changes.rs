@@ -12,7 +12,7 @@ use cofit_site::{StoreImporter, StoreState};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::init::{
+use super::inputs::{
     SiteInputs, find_declarations, find_site_genotypes, find_sites, find_sites_except, variant_list,
 };
 use super::panel::find_haplotypes;
@@ -255,6 +255,11 @@ impl LocalCluster {
         model: Option<&Model>,
     ) -> Result<()> {
         if let Some(list) = self.new_variant_list(sites, model)? {
+            if let Some(SiteInputs { name, .. }) = sites.iter().find(|site| !site.has_files()) {
+                bail!(
+                    "the variant list has changed, so site {name} must import again; put its genotype files back"
+                );
+            }
             if list != VariantList::read_tsv(&self.variants_path())? {
                 eprintln!("the variant list has changed, so every site imports again");
             }

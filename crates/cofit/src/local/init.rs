@@ -1,25 +1,22 @@
 //! Creates a local cluster's directory. It does what a consortium's operators would: it makes the
 //! variant list, imports the genotypes, and writes the keys, the settings and the charter.
 
-use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use cofit_core::{DisclosureThresholds, Policy, SiteName};
-use cofit_genotypes::{
-    Declarations, Shard, Store, VariantList, find_genotype_files, has_genotype_files,
-};
+use cofit_genotypes::{Shard, Store};
 use cofit_imputation::model::Model;
 use cofit_masking::{Identity, PublicKey};
-use cofit_phenotypes::{GenotypedSamples, PhenotypeFiles, WithdrawalList, find_table};
+use cofit_phenotypes::{GenotypedSamples, PhenotypeFiles, WithdrawalList};
 use cofit_protocol::{Charter, Coordinator, Member};
 use cofit_site::{StoreImporter, StoreState};
 use rayon::prelude::*;
 
+use super::inputs::{SiteInputs, find_sites, variant_list};
 use super::location::UNFINISHED_NODE_LIST;
-use super::panel::find_haplotypes;
 use super::ports::PortAllocator;
 use super::{LocalCluster, LocalNode, NodeList, NodeRole, UpArgs};
 use crate::charter::policy::small_group_warning;
@@ -27,28 +24,6 @@ use crate::config::{
     self, AnalystConfig, CoordinatorConfig, GatewayConfig, GenotypesConfig, ImputationConfig,
     Loaded, WorkerConfig,
 };
-
-/// The input files of one site.
-pub(super) struct SiteInputs {
-    pub name: String,
-    /// The genotype files. There are none at a site that imputes from an array.
-    genotypes: Vec<PathBuf>,
-    pub declarations: Declarations,
-    array: Option<PathBuf>,
-    /// The file that names the variants which the site leaves out.
-    pub exclude: Option<PathBuf>,
-    phenotypes: PathBuf,
-}
-
-impl SiteInputs {
-    fn gateway(&self) -> LocalNode {
-        LocalNode {
-            name: format!("{}-gateway", self.name),
-            role: NodeRole::Gateway,
-            site: Some(self.name.clone()),
-        }
-    }
-}
 
 /// Creates a cluster in `directory` for the sites in `data`, without starting it.
 pub(crate) fn init(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<LocalCluster> {
@@ -114,79 +89,6 @@ pub(crate) fn init(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<L
     Ok(cluster)
 }
 
-/// Returns the folders in `data/sites`.
-pub(super) fn site_folders(data: &Path) -> Result<BTreeSet<PathBuf>> {
-    let folder = data.join("sites");
-    let remedy = || format!("{} must hold a folder for each site", folder.display());
-    let entries = std::fs::read_dir(&folder).with_context(remedy)?.flatten();
-    let visible = entries.filter(|entry| !entry.file_name().to_string_lossy().starts_with('.'));
-    let folders: BTreeSet<_> =
-        visible.map(|entry| entry.path()).filter(|path| path.is_dir()).collect();
-    ensure!(!folders.is_empty(), remedy());
-    Ok(folders)
-}
-
-/// Returns the genotype files in a site's folder, or `None` if it has none.
-pub(super) fn find_site_genotypes(folder: &Path) -> Result<Option<Vec<PathBuf>>> {
-    Ok(has_genotype_files(folder).then(|| find_genotype_files(folder)).transpose()?)
-}
-
-/// Reads the `declarations.toml` in a site's folder, if there is one.
-pub(super) fn find_declarations(folder: &Path) -> Result<Option<Declarations>> {
-    let path = Some(folder.join("declarations.toml")).filter(|path| path.exists());
-    path.map(|path| Ok(Loaded::<Declarations>::read(&path)?.settings.relative_to(folder)))
-        .transpose()
-}
-
-/// Finds the input files in each folder of `data/sites`, in the order of the folders' names.
-pub(super) fn find_sites(data: &Path) -> Result<Vec<SiteInputs>> {
-    find_sites_except(data, &[])
-}
-
-/// Returns the sites in `data` whose folders are not among those `left_out`.
-pub(super) fn find_sites_except(data: &Path, left_out: &[PathBuf]) -> Result<Vec<SiteInputs>> {
-    let site = |folder: PathBuf| {
-        let name = folder.file_name().unwrap_or_default().to_string_lossy().into_owned();
-        let phenotypes =
-            find_table(&folder, "phenotypes")?.unwrap_or(folder.join("phenotypes.tsv"));
-        PhenotypeFiles::parse(&phenotypes, &[])?;
-        let (genotypes, array) =
-            match (find_site_genotypes(&folder)?, find_haplotypes(&folder, "array")) {
-                (None, Some(array)) => (Vec::new(), Some(array)),
-                _ => (find_genotype_files(&folder)?, None),
-            };
-        let exclude = Some(folder.join("exclude.txt")).filter(|path| path.exists());
-        let declarations = find_declarations(&folder)?.unwrap_or_default();
-        Ok(SiteInputs { name, genotypes, declarations, array, exclude, phenotypes })
-    };
-    site_folders(data)?
-        .into_par_iter()
-        .filter(|folder| !left_out.contains(folder))
-        .map(site)
-        .collect()
-}
-
-/// Returns `data/variants.tsv` if it exists. Otherwise it returns the union of the sites' variants,
-/// which include the model's if any site imputes.
-pub(super) fn variant_list(
-    data: &Path,
-    sites: &[SiteInputs],
-    model: Option<&Model>,
-) -> Result<VariantList> {
-    let given = data.join("variants.tsv");
-    if given.exists() {
-        return Ok(VariantList::read_tsv(&given)?);
-    }
-    let importing = sites.par_iter().filter(|site| site.array.is_none());
-    let mut lists = importing
-        .map(|site| VariantList::of_declared_files(&site.genotypes, &site.declarations))
-        .collect::<Result<Vec<_>, _>>()?;
-    if let Some(model) = model.filter(|_| lists.len() < sites.len()) {
-        lists.insert(0, model.variant_list()?);
-    }
-    Ok(VariantList::union(&lists))
-}
-
 impl LocalCluster {
     pub(super) fn config_path(&self, name: &str) -> PathBuf {
         self.directory.join("config").join(format!("{name}.toml"))
@@ -223,7 +125,7 @@ impl LocalCluster {
         if let Some(array) = &site.array {
             return self.check_array(site, array, model);
         }
-        // A site that is already a member imports with its own settings, as its gateway will.
+        // A member, or a site that returns with only its store, has its own settings, as its gateway will.
         let (files, list, mut store) =
             (site.genotypes.clone(), self.variants_path(), self.store(site));
         let mut importer = Arc::new(
@@ -231,7 +133,8 @@ impl LocalCluster {
                 .declaring(&site.declarations)
                 .excluding(site.exclude.clone(), false),
         );
-        if self.node_list.nodes.iter().any(|node| node.name == site.gateway().name) {
+        let is_member = self.node_list.nodes.iter().any(|node| node.name == site.gateway().name);
+        if is_member || !site.has_files() {
             let config = Loaded::<GatewayConfig>::read(&self.config_path(&site.gateway().name))?;
             if let Some(own) = config.store_importer()? {
                 (importer, store) = (own, config.store());
@@ -376,6 +279,7 @@ impl LocalCluster {
             let GatewayConfig {
                 listen, worker_keys, store, phenotypes, genotypes, imputation, ..
             } = settings;
+            let genotypes = if site.has_files() { genotypes } else { own.genotypes.clone() };
             GatewayConfig { listen, worker_keys, store, phenotypes, genotypes, imputation, ..own }
         } else {
             settings

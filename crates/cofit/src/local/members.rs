@@ -8,9 +8,10 @@ use cofit_core::SiteSet;
 use cofit_genotypes::Store;
 use cofit_phenotypes::{GenotypedSamples, WithdrawalList};
 use cofit_protocol::Charter;
+use cofit_site::StoreState;
 use rayon::prelude::*;
 
-use super::init::{SiteInputs, find_sites, site_folders};
+use super::inputs::{SiteInputs, site_folders};
 use super::ports::PortAllocator;
 use super::{LocalCluster, LocalNode, NodeRole, UpArgs};
 use crate::charter::file;
@@ -38,7 +39,8 @@ impl LocalCluster {
     fn change_sites(&mut self, present: &SiteSet, known: &SiteSet, args: &UpArgs) -> Result<()> {
         let data = self.node_list.data.clone();
         // A removal needs no genotype files, which the other sites may have deleted.
-        let sites = if present.is_subset(known) { Vec::new() } else { find_sites(&data)? };
+        let sites =
+            if present.is_subset(known) { Vec::new() } else { self.sites_with_genotypes()? };
         let model = self.panel_model()?;
         let leaving: SiteSet = known.difference(present).cloned().collect();
         for folder in leaving.iter().map(|site| data.join("sites").join(site.as_str())) {
@@ -97,6 +99,18 @@ impl LocalCluster {
         cofit_core::durable::write(&self.leaving_path(), String::from_iter(names).as_bytes())?;
         self.retain_sites(present)?;
         config::write(&self.directory.join("nodes.toml"), &self.node_list)
+    }
+
+    /// Returns the sites in the data. One that has removed its genotype files must still have their store.
+    fn sites_with_genotypes(&self) -> Result<Vec<SiteInputs>> {
+        let has_current_store = |site: &SiteInputs| {
+            let config = Loaded::<GatewayConfig>::read(&self.config_path(&site.gateway().name));
+            let config = config.ok().filter(|config| config.store() == self.store(site));
+            let state = config.and_then(|config| config.store_importer().ok()??.state().ok());
+            state == Some(StoreState::Current)
+        };
+        let find = |folder: PathBuf| SiteInputs::find(&folder, has_current_store);
+        site_folders(&self.node_list.data)?.into_par_iter().map(find).collect()
     }
 
     /// Fails if `site` has the samples of a former site. Under a new name it would

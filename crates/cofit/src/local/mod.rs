@@ -13,23 +13,23 @@
 
 mod changes;
 mod init;
+mod inputs;
 mod location;
 mod members;
 mod panel;
 mod ports;
 mod process;
+mod readiness;
 mod upgrade;
 
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Subcommand;
 use cofit_client::Analyst;
 use cofit_core::{Policy, own_folders};
 use cofit_genotypes::VariantList;
-use cofit_protocol::analyst::Overview;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -267,26 +267,7 @@ impl LocalCluster {
         if let Err(error) = self.start_nodes(&leaving) {
             eprintln!("warning: a site that leaves cannot hand over its results: {error:#}");
         }
-        let mut analyst = self.analyst()?;
-        analyst.retry_timeout = Duration::ZERO;
-        // A running coordinator may not have read an amended charter yet.
-        let sites = analyst.charter.site_set();
-        let is_complete = |overview: &Overview| {
-            overview.sites.iter().map(|site| &site.name).eq(&*sites)
-                && overview.sites.iter().all(|site| site.is_ready() && !site.is_catching_up)
-        };
-        let overview = loop {
-            match analyst.overview().await {
-                Ok(overview) if is_complete(&overview) => {
-                    break overview;
-                }
-                Ok(_) | Err(cofit_client::Error::Unavailable(_)) => {}
-                Err(error) => bail!(error),
-            }
-            self.check_all_alive()?;
-            self.check_imports()?;
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        };
+        let overview = self.wait_for_sites().await?;
         let (stores, newest) =
             (self.store_digests(), overview.freeze.map(|f| f.digest.to_string()));
         let is_current = |last: LocalFreeze| {

@@ -13,7 +13,7 @@ use cofit_phenotypes::GenotypedSamples;
 use cofit_protocol::Custodian;
 use cofit_site::imputation::SiteArray;
 
-use super::init::SiteInputs;
+use super::inputs::SiteInputs;
 use super::{LocalCluster, LocalNode, NodeRole};
 use crate::config::{self, CustodianConfig, Loaded};
 
