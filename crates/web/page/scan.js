@@ -6,7 +6,7 @@ import { showGenes } from "./genes.js";
 import { acrossLink, fragment, fragmentOf, geneLinks, placeOf, whyNotFound } from "./links.js";
 import { Plot } from "./plot.js";
 import { hideSignals, showSignals } from "./signals.js";
-import { badge, byId, count, duration, element, fill, pValue, real, table } from "./text.js";
+import { byId, count, duration, element, fill, pValue, real, stateBadge, table } from "./text.js";
 
 const CAVEATS = { FewerSites: "Run on fewer sites", Refused: "Refused", Pending: "Not in yet" };
 const STATUSES = { UNASKED: "Not part of this scan" };
@@ -74,7 +74,7 @@ function showStatus(status) {
   byId("leads").hidden = !results;
   fill("phenotype", status.phenotype);
   fill("name", status.name !== status.phenotype && status.name);
-  fill("state", badge(status.state));
+  fill("state", stateBadge(status));
   fill("model", describe(status));
   Object.assign(byId("progress"), { max: status.variants || 1, value: status.published });
   const figure = ([name, value]) => element("div", {}, element("dt", {}, name), element("dd", {}, value));

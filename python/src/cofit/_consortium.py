@@ -137,6 +137,7 @@ def connect(profile: StrPath | None = None) -> Consortium:
     profile = profile or os.environ.get("COFIT_PROFILE")
     if not profile:
         raise CofitError("no profile was given; pass your analyst.toml, or set COFIT_PROFILE")
-    consortium = Consortium(Program(find_program(), Path(profile).expanduser().absolute()))
-    consortium.scans()
-    return consortium
+    program = Program(find_program(), Path(profile).expanduser().absolute())
+    # The confirmed list needs most of the sites, and a complete scan's rows do not.
+    program.run("scan", "list", "--known")
+    return Consortium(program)

@@ -44,6 +44,11 @@ class ScanStatus:
     unconfirmed: bool
 
 
+def state_of(status: ScanStatus) -> str:
+    """Returns a scan's state as a message gives it."""
+    return f"{status.state} (unconfirmed)" if status.unconfirmed else status.state
+
+
 Record = TypeVar("Record", Trait, ScanStatus)
 
 

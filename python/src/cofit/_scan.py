@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Literal, NoReturn
 
 from ._program import CofitError, Program, StrPath, failure, warn
-from ._records import ScanStatus, parse
+from ._records import ScanStatus, parse, state_of
 
 if TYPE_CHECKING:
     import pandas
@@ -32,7 +32,7 @@ class ScanNotComplete(CofitError):
 
     def __str__(self) -> str:
         reason = self.status.reason or f"see `cofit scan status {self.status.id}`"
-        return f"scan {self.status.id} is {self.status.state}: {reason}"
+        return f"scan {self.status.id} is {state_of(self.status)}: {reason}"
 
 
 class Scan:
@@ -153,4 +153,4 @@ def _show(status: ScanStatus, bar: tqdm[NoReturn]) -> None:
     bar.total = status.variants
     bar.update(status.published - bar.n)
     site = f", waiting for {status.waiting_for}" if status.waiting_for else ""
-    bar.set_postfix_str(status.state + (" (unconfirmed)" if status.unconfirmed else "") + site)
+    bar.set_postfix_str(state_of(status) + site)

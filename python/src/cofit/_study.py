@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Literal
 
 from ._program import CofitError, Program, StrPath, warn
-from ._records import ScanStatus, parse
+from ._records import ScanStatus, parse, state_of
 from ._scan import Scan
 
 if TYPE_CHECKING:
@@ -21,7 +21,7 @@ class StudyNotComplete(CofitError):
 
     def __str__(self) -> str:
         return "\n".join(
-            f"{name} is {status.state}: {status.reason or 'see `cofit study status`'}"
+            f"{name} is {state_of(status)}: {status.reason or 'see `cofit study status`'}"
             if status.variants
             else f"{name} has had only a dry run"
             for name, status in self.statuses.items()
@@ -92,7 +92,7 @@ class Study:
         if not tables:
             raise StudyNotComplete(others)
         for name, status in others.items():
-            warn(f"{name}: it is {status.state}, so its loci are left out", stacklevel=2)
+            warn(f"{name}: it is {state_of(status)}, so its loci are left out", stacklevel=2)
         # A table without rows has no number types, and would take away the others'.
         tables = {name: table for name, table in tables.items() if len(table)} or tables
         return pandas.concat(tables, names=["NAME"]).reset_index("NAME").reset_index(drop=True)

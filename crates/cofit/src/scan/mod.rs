@@ -44,7 +44,11 @@ pub(crate) enum ScanCommand {
     /// Show a scan's progress, its time left, and which site it waits for
     Status(ScanIdArg),
     /// List every scan
-    List,
+    List {
+        /// Do not wait for the sites to confirm the list, for a program that only checks its connection
+        #[arg(long, hide = true)]
+        known: bool,
+    },
     /// Export what is published so far
     Results(export::ResultsArgs),
     /// Write a report with Manhattan and QQ plots, inflation and lead variants
@@ -93,7 +97,10 @@ pub(crate) async fn run(
     let (scan, control) = match command {
         ScanCommand::Submit(args) => return submit::run(analyst, &args, output).await,
         ScanCommand::Wait { scans } => return wait(analyst, &scans, output).await,
-        ScanCommand::List => return list(analyst, output).await,
+        ScanCommand::List { known: false } => return list(analyst, output).await,
+        ScanCommand::List { known: true } => {
+            return status::list(&analyst.known_scans().await?, output);
+        }
         ScanCommand::Results(args) => return export::results(analyst, args, output).await,
         ScanCommand::Report(args) => return export::report(analyst, args, output).await,
         ScanCommand::Loci(args) => return loci::run(analyst, args, output).await,

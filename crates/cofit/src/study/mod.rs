@@ -162,6 +162,7 @@ async fn export_all(
         }
     }
     output.print(&text, &json!({ "scans": files }))?;
+    problems.extend(scans.iter().find_map(ScanStatus::why_unconfirmed).cloned());
     problems.extend(require_whole_study(study, &scans).err().map(|error| error.to_string()));
     ensure!(problems.is_empty(), problems.join("\n"));
     Ok(())
