@@ -27,4 +27,4 @@ In 96 scans of other cohorts with codes, no scan took over 2,700 rounds.
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** `tests/known_issues/test_codes.py::test_one_variant_does_not_keep_a_small_scan_running` is expected to fail. It now has codes of 999, counts rounds and not seconds, and is strict.
+**Test.** `tests/known_issues/test_codes.py::test_one_variant_does_not_keep_a_small_scan_running` is expected to fail. It now has codes of 999, counts rounds and not seconds, and is strict. The first cohort is kept as a test that passes.

@@ -11,4 +11,4 @@
 **Fix.** Coordinators also pass revocations to each other directly. So we let one without its sites serve complete scans, which cannot change, while it heard all the others.
 An outside test then replaced both of two coordinators, revoked an analyst and brought the old pair back. They heard each other, and served that analyst. We undid the change.
 
-**Test.** `test_two_coordinators_serve_a_complete_scan_while_most_sites_are_away` is expected to fail.
+**Test.** `test_two_coordinators_serve_a_complete_scan_while_most_sites_are_away` and `test_two_coordinators_say_why_a_scan_waits_while_most_sites_are_away` are expected to fail.

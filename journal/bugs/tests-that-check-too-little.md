@@ -47,13 +47,12 @@ A review of the tests that changed after 0.3.0 found three that cover less. The 
 Later reviews found these weaker than before:
 
 - `same_bits.rs` compares real-valued sums only as a subset.
-- The simulated approver releases any pair hold against a scan with a site that has left.
 - `test_an_earlier_acceptance_does_not_give_up_a_later_history` passes over a brief first refusal that offers no `--keep`.
-- `test_a_coordinator_is_replaced_without_a_restart_or_a_new_file` passes if the client never reaches the removed coordinator. No test has a synchronous former primary, or a full disk beside a rival that must refuse.
+- `test_a_coordinator_is_replaced_without_a_restart_or_a_new_file` passes if the client never reaches the removed coordinator. No test has a synchronous former primary.
 - The fault tests' client no longer requires a partial export to be an exact prefix of the ledger.
 - The replication model voids a history by its generation alone.
 - `false_claims.rs` has all sites object to false ends of chromosomes. The test that it replaced showed that one suffices.
-- `test_lost_time.py` accepts any exit status of `scan list` during an outage, and `serves` in `witnesses.rs` no longer shows that a list works.
+- `test_lost_time.py` accepts any exit status of `scan list` during an outage.
 - The test of Cox plans' memory has 12,000 people instead of 60,000, since the full size timed out under load.
 - The test of leaving sites waits for the coordinator's switch of keys, and that of unreadable withdrawals waits 3 s. Neither covers the other order.
 - The frozen coordinator's test starts the other coordinator only after the freeze, and has no bound on time.
@@ -63,9 +62,25 @@ Later reviews found these weaker than before:
 Three more gaps are closed. Seven planted bugs no longer applied, and were planted again; the tests then caught all 19.
 `a_lead_that_stays_associated_given_its_substitute_stops_the_search` and `test_two_tests_of_heterogeneity_do_not_differ_by_one_sites_term` reach two rules that had no test, and each failed without its rule.
 
-A reading of every changed test found these weaker too:
+A reading of every changed test found more. These are strict again, and the program passed each:
 
-- `separate_charters` waits for an election, so its callers no longer amend a charter just after all nodes restart.
-- `a_falsified_copy_of_the_withdrawals_neither_adds_nor_removes_one` does not show that a site sends its withdrawals beside an unreadable part.
-- The test of a paused coordinator in `witnesses.rs` no longer gives it an unpublished entry.
-- `test_a_scan_can_be_cancelled_while_a_removal_waits` can pass before the coordinator has read the removal.
+| test | what it requires again |
+|---|---|
+| `serves` in `witnesses.rs` | The confirmed list is given or refused together with the known scans. One call asks only for the latter, since most disks hang there. |
+| the paused coordinator in `witnesses.rs` | It also has an unpublished entry. |
+| `a_coordinator_whose_full_disk_cannot_take_anothers_entries_serves_nothing` | A full disk beside a rival means a refusal. It replaces a check of a mechanism that is gone. |
+| `a_falsified_copy_of_the_withdrawals_neither_adds_nor_removes_one` | A site sends its withdrawals again after an empty copy, and beside an unreadable part. |
+| `test_a_scan_can_be_cancelled_while_a_removal_waits` | The removal is published before the cancel. |
+| the fault tests' checker | An unconfirmed status fails its command, and is never that of a complete scan. |
+| `test_codes.py` | The cohort that first showed [the slow climb](one-variant-takes-minutes.md) ends early. |
+| `test_two_coordinators_say_why_a_scan_waits_while_most_sites_are_away` | It was deleted while [its bug](outage-blocks-complete-scans.md) was open, and is expected to fail. |
+
+These still accept more than in 0.3.0:
+
+| test | what it accepts | why |
+|---|---|---|
+| `Cluster.scan_status` and the fault tests' client | an unconfirmed status, though the former asks again unless it names absent sites | Many callers stop most sites, and a sound but overloaded cluster can miss the five seconds for a round. `test_unconfirmed.py` and `test_replaced_coordinator.py` require each answer where it is certain. |
+| the simulated approver | a pair hold against a scan whose further sites have all left | The program [now holds those](sites-that-leave-together.md). |
+| `plink2_multiallelic`, `uncalled_males` and `heterozygous_males_in_a_pgen` | a declared `strand` | plink2's bare calls [show no strand](plink-forces-ref-without-trace.md). `plink2_called` imports hard calls with no declaration. |
+| the upgrade tests | a held scan that is queued for a while | The sites check an earlier release's holds again. It must be held once more, with the same counts. |
+| the callers of `separate_charters` | no amendment between a restart of all nodes and their election | Locking a site out then meets [an open bug](restart-needs-every-site.md), depending on timing. |

@@ -205,6 +205,14 @@ def every_scan_completes(history, data):
             yield f"{scan.id} was never exported whole"
 
 
+def doubt_is_never_silent(history, data):
+    """A status that the sites have not confirmed fails its command. A complete scan needs none."""
+    for scan in history.scans:
+        for call, status in scan.statuses:
+            if status.get("unconfirmed") and (call.ok or status["state"] == "complete"):
+                yield f"{scan.id} was {status['state']} and unconfirmed, with exit {call.exit}"
+
+
 def waiting_rides_out_faults(history, data):
     """Within its timeout no site is lost, so `scan wait` has no reason to fail."""
     for scan in history.scans:
@@ -234,6 +242,7 @@ CHECKS = [
     only_scans_that_asked_are_reduced,
     only_lost_sites_are_given_up,
     every_scan_completes,
+    doubt_is_never_silent,
     waiting_rides_out_faults,
     nothing_panics,
 ]

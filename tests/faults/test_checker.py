@@ -149,6 +149,9 @@ PLANTS = {
         "one still running": lambda f: f.answer(f.last("status", f.reduced), state="running"),
         "none at all": lambda f: f.calls.clear(),
     },
+    checker.doubt_is_never_silent: {
+        "a success": lambda f: f.answer(f.last("status"), state="running", unconfirmed=True),
+    },
     checker.waiting_rides_out_faults: {
         "a failed wait": lambda f: setattr(f.last("wait", f.ordinary), "exit", 1),
     },

@@ -283,6 +283,12 @@ def hold_up_a_removal(cluster, scan):
     cluster.as_approver("charter", "remove", cluster.state / "charter.toml", "--site", "site04")
 
 
+def wait_until_the_removal_is_published(cluster):
+    query = "SELECT 1 FROM entries, watermark WHERE name = 'charter/1' AND sequence <= witnessed"
+    with closing(sqlite3.connect(cluster.state / "ledger/ledger.sqlite", timeout=60)) as ledger:
+        until(lambda: ledger.execute(query).fetchall(), "the removal to be published")
+
+
 def is_site_released(cluster):
     with closing(sqlite3.connect(cluster.state / "ledger/ledger.sqlite", timeout=60)) as ledger:
         return ledger.execute("SELECT 1 FROM entries WHERE name = 'hand-over/1/true'").fetchall()
@@ -294,6 +300,7 @@ def test_a_scan_can_be_cancelled_while_a_removal_waits(tmp_path):
         with cluster.only_one("batch"):
             scan = cluster.submit("--pheno", "disease")
             hold_up_a_removal(cluster, earlier)
+            wait_until_the_removal_is_published(cluster)
             cluster.run("scan", "cancel", scan)
         assert not is_site_released(cluster)
 
@@ -320,11 +327,7 @@ def test_a_site_hands_back_the_last_copy_even_after_its_removal_is_published(tmp
         export = cluster.results(scan := finished_scan(cluster)).read_bytes()
         cluster.kill("site04-gateway")
         cluster.as_approver("charter", "remove", cluster.state / "charter.toml", "--site", "site04")
-        query = (
-            "SELECT 1 FROM entries, watermark WHERE name = 'charter/1' AND sequence <= witnessed"
-        )
-        with closing(sqlite3.connect(cluster.state / "ledger/ledger.sqlite", timeout=60)) as ledger:
-            until(lambda: ledger.execute(query).fetchall(), "the removal to be published")
+        wait_until_the_removal_is_published(cluster)
 
         cluster.kill("coordinator-1")
         shutil.rmtree(cluster.state / "ledger")

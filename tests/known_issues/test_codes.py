@@ -32,21 +32,29 @@ def most_rounds(audit):
     return max(map(int, re.findall(r"round (\d+):", logged)))
 
 
-@known_issue("Firth's climb is followed in short steps, each of which takes several rounds")
-def test_one_variant_does_not_keep_a_small_scan_running(start, tmp_path):
-    """A fourth site repeats the first, so that enough sites remain for the variants to be fitted.
-    With larger codes, the climb would not be started."""
+def rounds_with_codes(start, folder, largest):
+    """A fourth site repeats the first, so that enough sites remain for the variants to be fitted."""
     drawn = draw_with_codes(10017)
     for name, values in {**drawn.covar, **drawn.site_covar}.items():
         if name.endswith("code"):
-            values.clip(-999, 999, out=values)
+            values.clip(-largest, largest, out=values)
     people, sites = np.r_[:900, :450], np.r_[drawn.site, [3] * 450]
-    cluster, scan = submit(start, tmp_path / "data", drawn, people, sites)
+    cluster, scan = submit(start, folder, drawn, people, sites)
     audit = cluster.state / cluster.nodes(role="gateway")[0]["state_dir"] / "audit"
     while not soon(lambda: state(cluster, scan) == "complete", seconds=1):
         if most_rounds(audit) > MAX_ROUNDS:
             break
-    require(most_rounds(audit) <= MAX_ROUNDS, f"four variants take over {MAX_ROUNDS} rounds")
+    return most_rounds(audit)
+
+
+@known_issue("Firth's climb is followed in short steps, each of which takes several rounds")
+def test_one_variant_does_not_keep_a_small_scan_running(start, tmp_path):
+    rounds = rounds_with_codes(start, tmp_path / "data", 999)
+    require(rounds <= MAX_ROUNDS, f"four variants take over {MAX_ROUNDS} rounds")
+
+
+def test_a_scan_with_the_codes_that_first_showed_the_slow_climb_ends_early(start, tmp_path):
+    assert rounds_with_codes(start, tmp_path / "data", 2**31 - 1) <= MAX_ROUNDS
 
 
 def test_a_covariate_that_goes_with_a_coded_one_is_not_left_to_two_sites(start, tmp_path):

@@ -33,3 +33,13 @@ def test_two_coordinators_serve_a_complete_scan_while_most_sites_are_away(start)
     scan = finish(cluster, *HEIGHT)
     kill(cluster, "site01-gateway", "site02-gateway")
     require_served(cluster, scan)
+
+
+@known_issue("one of several coordinators gives no status that the sites have not confirmed")
+def test_two_coordinators_say_why_a_scan_waits_while_most_sites_are_away(start):
+    cluster = start(coordinators=2)
+    cluster.kill("site03-worker-1")
+    scan = cluster.submit(*HEIGHT)
+    kill(cluster, "site01-gateway", "site02-gateway")
+    done = cluster.run("scan", "status", scan, check=False)
+    require("site03" in done.stdout, done.stderr)

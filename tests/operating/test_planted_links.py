@@ -76,7 +76,7 @@ def test_an_export_by_root_follows_no_planted_link(cluster, tmp_path, elsewhere,
     done = cluster.run(
         "scan", "results", scan, "--out", tmp_path / "home/out/rows.tsv", check=False
     )
-    assert "another user's link" in done.stderr
+    assert done.returncode and "another user's link" in done.stderr
     assert [path.stat().st_size for path in elsewhere.iterdir()] == [0]
 
 
@@ -122,7 +122,8 @@ def test_root_starts_no_cluster_in_another_users_folder(cluster, tmp_path, elsew
     data, state = cluster.state.with_name("data"), ("--state", tmp_path / "trial")
     done = cofit("local", "up", data, *state, check=False)
     cofit("local", "down", *state, check=False)
-    assert "another user's link" in done.stderr and not any(elsewhere.iterdir())
+    assert done.returncode and "another user's link" in done.stderr
+    assert not any(elsewhere.iterdir())
 
 
 def test_a_backup_by_root_follows_no_link_inside_its_folder(cluster, tmp_path, elsewhere):

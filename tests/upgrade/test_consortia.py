@@ -26,9 +26,9 @@ def cluster(request, tmp_path):
 
 def check_exports(cluster):
     for name, scan in cluster.scans.items():
-        if scan["status"]["state"] == "held":
-            cluster.outcome(scan["id"])  # It is checked again after the upgrade.
-        assert scan["status"].items() <= cluster.scan_status(scan["id"]).items(), name
+        # A held scan is queued for a new check at some moment after the upgrade.
+        ask = cluster.outcome if scan["status"]["state"] == "held" else cluster.scan_status
+        assert scan["status"].items() <= ask(scan["id"]).items(), name
         if scan["status"]["published"]:
             export = cluster.results(scan["id"])
             assert export.read_bytes() == (cluster.fixture / f"expected/{name}.tsv").read_bytes()

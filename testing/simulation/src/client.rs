@@ -232,7 +232,7 @@ async fn follow(cluster: &Cluster, name: &str, id: &ScanId, mut rng: Rng) {
 }
 
 /// Returns whether the pair check holds a scan with the new site against an earlier scan without it, or
-/// against one with a site that has left.
+/// against one whose further sites have all left.
 fn is_held_for_other_members(cluster: &Cluster, id: &ScanId) -> bool {
     let members = cluster.newest_charter().site_set();
     let scans = &lock(&cluster.trace).scans;
@@ -243,7 +243,9 @@ fn is_held_for_other_members(cluster: &Cluster, id: &ScanId) -> bool {
     };
     let is_named = |earlier: &ScanId| reason.contains(&format!("in scan {earlier}"));
     let has_other_members = |scan: &ObservedScan| {
-        has_new_site(&scans[id]) && !has_new_site(scan) || !scan.request.sites.is_subset(&members)
+        let lacked = Vec::from_iter(scan.request.sites.difference(&scans[id].request.sites));
+        let have_left = !lacked.is_empty() && lacked.iter().all(|site| !members.contains(site));
+        has_new_site(&scans[id]) && !has_new_site(scan) || have_left
     };
     scans.iter().any(|(earlier, scan)| is_named(earlier) && has_other_members(scan))
 }

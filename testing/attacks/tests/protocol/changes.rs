@@ -166,12 +166,16 @@ fn a_falsified_copy_of_the_withdrawals_neither_adds_nor_removes_one() {
             attacker.send_to(&[site], &ToSite::Withdrawals(parts.clone()));
             attacker.withdrawals.insert(site.into(), parts);
         };
+        show(&mut attacker, "c", Vec::new());
+        assert_eq!(people(&mut attacker).await, SITES.len() * SAMPLES_PER_SITE - 1);
+        assert!(!attacker.withdrawals["c"].is_empty());
         for (site, parts) in [("c", altered), ("b", genuine)] {
             // A part that the site cannot read could be a withdrawal that its disk has lost.
-            show(&mut attacker, site, parts);
+            show(&mut attacker, site, parts.clone());
             let request = attacker.testbed.request(freeze.digest, "height");
             let declined = attacker.scan(epoch, freeze, request).await.expect_err("the scan ran");
             assert!(declined.contains("withdrawals that this site cannot read"), "{declined}");
+            assert_eq!(attacker.withdrawals[site].len() > parts.len(), site == "c");
 
             show(&mut attacker, site, Vec::new());
             assert_eq!(people(&mut attacker).await, SITES.len() * SAMPLES_PER_SITE - 1);

@@ -23,6 +23,8 @@ use crate::testbed::{SITES, Testbed, identity, site_set};
 
 /// Time enough for the coordinator to act on every report.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
+/// Time enough for one of two coordinators to take the other's place.
+const TAKEOVER_TIME: Duration = Duration::from_secs(90);
 
 /// A coordinator, its ledger, and the scripted sites that are connected to it.
 struct Witnessing {
@@ -76,8 +78,18 @@ impl Witnessing {
         last.unwrap()
     }
 
-    /// Returns what an analyst is told who asks for the known scans.
+    /// Returns what an analyst is told who asks for the list of scans. The known scans, which need no
+    /// confirmation, must be given or refused with it.
     async fn serves(&self) -> Result<(), Error> {
+        let known = self.shows_known_scans().await;
+        let mut analyst = self.testbed.analyst("analyst");
+        analyst.retry_timeout = Duration::ZERO;
+        let listed = analyst.list().await.map(drop);
+        assert_eq!(known.is_ok(), listed.is_ok(), "{known:?}, but the list is {listed:?}");
+        listed
+    }
+
+    async fn shows_known_scans(&self) -> Result<(), Error> {
         let mut analyst = self.testbed.analyst("analyst");
         analyst.retry_timeout = Duration::ZERO;
         analyst.known_scans().await.map(drop)
@@ -102,10 +114,12 @@ fn any_half_of_the_sites_are_enough_and_fewer_are_not() {
             sites.rotate_left(first);
             witnessing.connect(&sites[..2], caught_up(), Disk::Saves).await;
             witnessing.connect(&sites[3..], caught_up(), Disk::Hangs).await;
-            assert!(witnessing.serves().await.is_ok() && !witnessing.is_witnessed().await);
+            // Only the confirmed list needs the disks of half of the sites.
+            assert!(witnessing.shows_known_scans().await.is_ok());
+            assert!(!witnessing.is_witnessed().await);
             // This site connects after the position was announced.
             witnessing.connect(&sites[2..3], caught_up(), Disk::Saves).await;
-            assert!(witnessing.is_witnessed().await);
+            assert!(witnessing.serves().await.is_ok() && witnessing.is_witnessed().await);
         });
     }
 }
@@ -438,11 +452,22 @@ fn with_another_coordinator() -> Testbed {
 
 #[test]
 fn a_coordinator_that_was_paused_serves_nothing_until_it_has_asked_the_sites_again() {
-    for are_sites_reachable in [true, false] {
+    for (are_sites_reachable, is_all_published) in
+        [(true, true), (false, true), (true, false), (false, false)]
+    {
         run(None, async {
             let mut witnessing = Witnessing::start(with_another_coordinator(), &[]);
-            let state = witnessing.connect(&SITES, caught_up(), Disk::Saves).await;
+            let mut state = witnessing.connect(&SITES, caught_up(), Disk::Saves).await;
             assert!(witnessing.serves().await.is_ok());
+            if !is_all_published {
+                let saved = state.lock().unwrap().clone();
+                witnessing.tasks.truncate(1);
+                state = witnessing.connect(&SITES, saved, Disk::Hangs).await;
+                let entry = Entry::Document { key: "new".into(), body: vec![] };
+                witnessing.ledger.append(None, vec![entry]).await.unwrap();
+                sleep(SETTLING_TIME).await;
+            }
+            assert_eq!(witnessing.is_witnessed().await, is_all_published);
 
             *state.lock().unwrap() = remembering("other");
             witnessing.tasks.truncate(if are_sites_reachable { usize::MAX } else { 1 });
@@ -487,6 +512,37 @@ fn with_a_full_disk_a_coordinator_serves_no_less_than_another_has() {
         assert!(witnessing.serves().await.is_ok());
         sleep(SETTLING_TIME).await;
         assert_eq!(shown(), watermark);
+    });
+}
+
+#[test]
+fn a_coordinator_whose_full_disk_cannot_take_anothers_entries_serves_nothing() {
+    run(None, async {
+        let mut witnessing = Witnessing::start(with_another_coordinator(), &[]);
+        let site = witnessing.connect(&SITES, caught_up(), Disk::Saves).await;
+        witnessing.ledger.set_disk_full(true);
+        assert!(witnessing.serves().await.is_ok());
+        witnessing.tasks.truncate(1);
+
+        let (site, mut rival) =
+            (site.lock().unwrap().clone(), Witnessing::start(with_another_coordinator(), &[]));
+        let site = rival.connect(&SITES, site, Disk::Saves).await;
+        sleep(TAKEOVER_TIME).await;
+        let entry = Entry::Document { key: "new".into(), body: vec![] };
+        let published = rival.ledger.append(None, vec![entry]).await.unwrap();
+        sleep(SETTLING_TIME).await;
+        let site = site.lock().unwrap().clone();
+        assert_eq!(site.state().published, published);
+
+        witnessing.connect(&SITES, site, Disk::Saves).await;
+        for _ in 0..2 {
+            assert!(matches!(witnessing.serves().await, Err(Error::Unavailable(_))));
+            sleep(TAKEOVER_TIME).await;
+        }
+        witnessing.ledger.set_disk_full(false);
+        sleep(TAKEOVER_TIME).await;
+        assert!(witnessing.serves().await.is_ok());
+        assert_eq!(witnessing.ledger.document("new").await, Ok(Some(vec![])));
     });
 }
 
