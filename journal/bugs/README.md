@@ -22,7 +22,6 @@ They also list some that have no page.
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
 - [LDSC finds no rows in a quantitative trait's TSV](ldsc-drops-quantitative-rows.md)
 - [A list of answers has a sound column with three decimals refused](list-of-answers-doubts-column.md)
-- [`cofit local up` has two dead ends](local-up-dead-ends.md)
 - [A cancel that the ledger has lost strands its scan](lost-cancel-strands-scan.md)
 - [Rows that nobody has any more cannot be given up](lost-rows-cannot-be-given-up.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
@@ -135,6 +134,7 @@ They also list some that have no page.
 - [`ledger check` passed a damaged index of PostgreSQL](check-passes-damaged-index.md)
 - [`ledger check` passed some ledgers that lack their end](check-passes-older-ledger.md)
 - [`ledger check` passes on a rolled-back PostgreSQL whose disk is full](check-passes-on-full-postgres.md)
+- [Python could not connect while most sites were away](clients-mishandled-unconfirmed-states.md)
 - [A clock that went back hid the notes of the charter](clock-hides-charter-note.md)
 - [A code among the true values of a second file fills a missing value](code-among-values-in-second-file.md)
 - [A code in one file took the place of the other file's missing value](code-fills-missing-value.md)
@@ -430,6 +430,7 @@ They also list some that have no page.
 - [`local up` ignores a replaced panel](local-ignores-new-panel.md)
 - [`local up` cannot remove a site once another has deleted its imported files](local-removal-needs-all-files.md)
 - [A local site that returns or is renamed forgets its withdrawals](local-site-forgets-withdrawals.md)
+- [`cofit local up` had two dead ends](local-up-dead-ends.md)
 - [`local up` hangs after the folder of a refused site is removed](local-up-hangs-after-removal.md)
 - [`local up` goes on with old sample ids if another input is absent](local-up-ignores-corrected-ids.md)
 - [`local up --ledger URL` is ignored for an existing cluster](local-up-ignores-ledger.md)
