@@ -1,6 +1,6 @@
 # A study can need a second approval
 
-**Status.** Open, but for an outlier in a site covariate.
+**Status.** Open, but for an outlier in a site covariate, and for a Cox model's residuals.
 
 **Found by.** [A trial of studies](../studies.md#one-approval).
 
@@ -23,4 +23,5 @@ A near copy of an earlier trait with an outlier is held for the outlier first, a
 
 **Test.** `test_one_hold_names_a_lacking_site_and_an_outlier_in_a_site_covariate` passes. `test_one_hold_names_a_lacking_site_and_an_outlier_in_the_trait` is expected to fail.
 
-Comparing traits of unlike people probably added a case, which an outside test found. After a logistic scan of 50 events, a Cox scan that lacks one of them needs two approvals where it needed one.
+Comparing traits of unlike people added a case, which an outside test found. After a logistic scan of 50 events, a Cox scan that lacked one of them needed two approvals: one for its events, and one for the same person in its martingale residuals.
+Those residuals are no longer regressed on a trait beside which the events already need consent. `test_one_approval_covers_a_case_without_a_time` shows that.

@@ -1,5 +1,6 @@
 """No column differs from a combination of other scans' columns in only a few people."""
 
+import numpy as np
 import pytest
 from e2e.cluster import Cluster
 from e2e.genetic_cohort import GeneticCohort
@@ -71,3 +72,17 @@ def test_a_polygenic_repeat_needs_an_approval_after_each_change_of_genotypes(tmp
             cluster.approve(held)
             cluster.wait(held)
             cohort.scan(f"{trait} --polygenic")
+
+
+def test_one_approval_covers_a_case_without_a_time(tmp_path):
+    study = Study(tmp_path, sites=6, people=200)
+    row, table = study.table.index, study.table
+    table["event"] = 1 * (row % 25 == 0)
+    times = np.where(table.event == 1, study.random.uniform(1, 9, len(row)).round(2), 10)
+    table["years"] = np.where((row % 25 == 1) | (row == 0), np.nan, times)
+    with Cluster(study.write(), tmp_path / "state", {"policy": "standard"}) as cluster:
+        cluster.scan("--pheno", "event")
+        scan = cluster.submit("--pheno", "event", "--model", "cox", "--time", "years")
+        assert cluster.outcome(scan)["state"] == "held"
+        cluster.approve(scan)
+        assert cluster.outcome(scan)["state"] == "complete"

@@ -49,6 +49,7 @@ pub(super) async fn remainders(
             theirs < Target::Column(ours)
                 && pairs.pair(ours, theirs).differs > 0
                 && versions::differs_only_in_job(pairs, pair)
+                && !repeats_events(job, pairs, pair)
         };
         candidates.extend(tested.iter().map(|&column| (column, target)).filter(applies));
     }
@@ -73,6 +74,15 @@ pub(super) async fn remainders(
         Ok((column, left.transpose()?.unwrap_or_default()))
     };
     alike.into_iter().map(|it| regress(it.pair)).collect()
+}
+
+/// Returns whether a column is made from a Cox model's events, and those already need consent beside the target.
+/// Its residuals would show that difference again, and [its hazards](super::risk_sets) are checked themselves.
+fn repeats_events(job: &CheckJob, pairs: &Pairs, (column, target): Pair) -> bool {
+    let events = job.people_of(column) + 1;
+    job.columns[column].spec.is_from_times()
+        && target < Target::Column(events)
+        && pairs.pair(events, target).needs_consent()
 }
 
 /// One site's part of a scanned trait.
