@@ -31,6 +31,7 @@ mod rebuild;
 mod repeated_options;
 mod screen;
 mod share;
+mod shared_people;
 mod site_sets;
 mod tested_variants;
 mod verdict;

@@ -23,6 +23,7 @@ use super::history::Vector;
 use super::job::{CheckJob, Target};
 use super::pair::{Comparer, Pairs};
 use super::share::are_dominated;
+use super::shared_people::{self, Isolates};
 use crate::MIN_SITES;
 use crate::counts::count_sites;
 
@@ -61,7 +62,10 @@ pub(crate) async fn isolating(
     sum: &mut impl SecureSum,
 ) -> IsolatingVersions {
     let all = columns.iter().flat_map(|&at| job.targets(at).map(move |target| (at, target)));
-    let candidates = Vec::from_iter(all.filter(|&pair| is_candidate(job, pairs, pair)));
+    let applies = |&pair: &Pair| {
+        is_candidate(job, pairs, pair) || shared_people::is_candidate(job, pairs, pair)
+    };
+    let candidates = Vec::from_iter(all.filter(applies));
     let is_repeat = |&column: &usize| repeated_entries(job, pairs, column).next().is_some();
     let repeats = columns.iter().copied().filter(is_repeat).collect();
     let versions = find(job, candidates, &repeats, evaluator, sum).await;
@@ -69,24 +73,35 @@ pub(crate) async fn isolating(
     if versions.is_empty() {
         return found;
     }
-    let measured: Vec<Measured> =
-        versions.par_iter().map(|it| measure(job, evaluator, it.pair)).collect();
-    let counts = versions.iter().zip(&measured).flat_map(|(version, it)| {
+    let count = |&Version { pair, is_evident, .. }: &Version| {
+        let whole = is_candidate(job, pairs, pair).then(|| measure(job, evaluator, pair));
+        let has_shared = is_evident && shared_people::is_candidate(job, pairs, pair);
+        let shared = has_shared.then(|| shared_people::count(job, evaluator, pair)).flatten();
+        (whole.unwrap_or_default(), shared.unwrap_or_default())
+    };
+    let measured: Vec<_> = versions.par_iter().map(count).collect();
+    let counts = versions.iter().zip(&measured).flat_map(|(version, (whole, shared))| {
         let approved = approved_people(job, evaluator, approved_distances, version.pair);
-        it.counts().map(|it| it as i64).into_iter().chain([approved])
+        [approved].into_iter().chain(whole.counts()).chain(*shared).map(|it| it as i64)
     });
     let totals = sum.sum_i64(counts.collect()).await;
-    let are_few = |people: i64| (1..MIN_DIFFERING_PEOPLE as i64).contains(&people);
+    let totals = Vec::from_iter(totals.into_iter().map(|it| it as usize));
     let (mut weighed, mut mine) = (Vec::new(), Vec::new());
-    let all = versions.iter().zip(measured).zip(totals.as_chunks().0);
-    for ((version, Measured { weight, .. }), &[people, weighted, with_large, approved]) in all {
-        if are_few(approved) {
+    let all = versions.iter().zip(measured).zip(totals.as_chunks::<9>().0);
+    for ((version, (Measured { weight, .. }, _)), &totals) in all {
+        let [approved, people, weighted, with_large, shared @ ..] = totals;
+        let is_evident = version.is_evident && is_candidate(job, pairs, version.pair);
+        let shared = shared_people::judge(shared);
+        if (1..MIN_DIFFERING_PEOPLE).contains(&approved) {
             continue;
-        } else if are_few_people([people, weighted, with_large].map(|it| it as usize))
-            || version.is_evident && version.is_lost
+        } else if are_few_people([people, weighted, with_large])
+            || is_evident && version.is_lost
+            || shared == Some(Isolates::FewPeople)
         {
             found.few_people.insert(version.pair);
-        } else if version.is_evident && job.columns[version.pair.0].spec.role == Role::Outcome {
+        } else if shared == Some(Isolates::FewSites) {
+            found.few_sites.push(version.pair);
+        } else if is_evident && job.columns[version.pair.0].spec.role == Role::Outcome {
             weighed.push(version.pair);
             mine.push(weight);
         }
@@ -94,7 +109,7 @@ pub(crate) async fn isolating(
     if !weighed.is_empty() {
         let dominated =
             weighed.into_iter().zip(are_dominated(&mine, job.view.blur_secret, sum).await);
-        found.few_sites = dominated.filter(|it| it.1).map(|it| it.0).collect();
+        found.few_sites.extend(dominated.filter(|it| it.1).map(|it| it.0));
     }
     found
 }
@@ -106,7 +121,7 @@ fn approved_people(
     evaluator: &Evaluator,
     approved_distances: &BTreeSet<usize>,
     (column, target): Pair,
-) -> i64 {
+) -> usize {
     let is_approved = |&set: &Target| match set {
         Target::Zero => false,
         Target::Entry(at) => job.view.entries[at].entry.standing.voters.is_none(),
@@ -123,7 +138,7 @@ fn approved_people(
         let [ours, theirs] = sets.map(|set| evaluator.stored(job.stored_digest(set)?));
         Some(differing_people(&ours?, &theirs?).take(MIN_DIFFERING_PEOPLE).count())
     };
-    count().unwrap_or(MIN_DIFFERING_PEOPLE) as i64
+    count().unwrap_or(MIN_DIFFERING_PEOPLE)
 }
 
 /// A pair of columns that may be versions of one.

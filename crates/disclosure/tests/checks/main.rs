@@ -16,6 +16,7 @@ mod network;
 mod one_person;
 mod ranks;
 mod sequences;
+mod shared_people;
 mod sharing;
 mod stored_values;
 mod strict;
