@@ -15,7 +15,7 @@ from pathlib import Path
 import pandas as pd
 import pytest
 
-from .cluster import COFIT, HANG_TIMEOUT_S, Cluster, synth, until
+from .cluster import COFIT, HANG_TIMEOUT_S, NO_ADMISSION, Cluster, synth, until
 from .cohorts import read_phenotypes, write_phenotypes
 from .consumers import programs
 from .test_analysing import blocks
@@ -243,6 +243,20 @@ def test_a_study_is_checked_approved_and_exported(cluster, tmp_path):
     """
     Analyst(cluster, tmp_path).run("python", "-c", PRELUDE + textwrap.dedent(script))
     assert "INFO" in pd.read_csv(tmp_path / "out" / "held.tsv", sep="\t")
+
+
+def test_waiting_for_half_a_study_fails(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=1500, variants=100)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        # This is the key of the first of two rows.
+        cluster.scan("--pheno=height", "--name=first", "--request-key=study:half/ab/1/2")
+        said = Analyst(cluster, tmp_path).python("""
+            try:
+                print(json.dumps(list(consortium.study("half").wait())))
+            except cofit.CofitError as error:
+                print(json.dumps(str(error)))
+        """)
+    assert "only 1 of the 2 scans" in said
 
 
 def test_a_studys_loci_come_from_the_scans_that_it_exports(cluster, tmp_path):

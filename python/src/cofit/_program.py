@@ -68,6 +68,7 @@ class Program:
         """Runs a command, passes its notices on as warnings, and returns its JSON object.
 
         The object of a command that fails is returned too, if it has the key `despite_failure`.
+        It then has the command's error under `failure`.
         """
         with self.start(*words) as process:
             try:
@@ -80,6 +81,8 @@ class Program:
         for line in takewhile(lambda line: not line.startswith("error: "), stderr.splitlines()):
             warn(line, stacklevel=3)
         reply: dict[str, Any] = json.loads(stdout)
+        if process.returncode != 0:
+            reply["failure"] = failure(process.returncode, stderr)
         return reply
 
     def table(self, *words: str) -> "pandas.DataFrame":

@@ -57,7 +57,8 @@ class Study:
     def wait(self) -> dict[str, ScanStatus]:
         """Waits until every scan is complete, also while coordinators restart.
 
-        Raises `StudyNotComplete` once the others are held or have stopped early.
+        Raises `StudyNotComplete` once the others are held or have stopped early, and
+        `CofitError` if some were never submitted.
         """
         reply = self._program.run("study", "wait", "--", self.name, despite_failure="scans")
         statuses = by_name(reply["scans"])
@@ -66,6 +67,8 @@ class Study:
                 warn(f"{name}: {notice}", stacklevel=2)
         if others := {name: scan for name, scan in statuses.items() if not has_all_rows(scan)}:
             raise StudyNotComplete(others)
+        if "failure" in reply:
+            raise reply["failure"]
         return statuses
 
     def approve(self, reason: str) -> list[str]:
