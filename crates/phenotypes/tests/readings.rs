@@ -357,3 +357,22 @@ fn a_copy_reads_the_dictionary_as_its_table_does() {
     let levels = ("dictionary.tsv", "NAME TYPE LEVELS\nx categorical 0.50,1.25\n");
     assert_eq!(people_with(&column(&["0.50", "1.25"], &[levels]), "0.50"), [0]);
 }
+
+#[test]
+fn a_dictionarys_bounds_are_not_lost_to_a_heading_or_a_name() {
+    let with = |file, text| read("IID x X2 x1 x2\n0 0 1 1 1\n1 5 5 5 5\n", &[(file, text)]);
+    let error = |file, text| with(file, text).err().unwrap_or_default();
+    assert!(error("dictionary.tsv", "NAME TYPE Minimum\nx quantitative 1\n").contains("heading"));
+    assert!(error("dictionary.txt", "NAME TYPE MIN\nx quantitative 1\n").contains("Rename it"));
+    assert_eq!(error("dictionary.tsv", "NAME TYPE MIN MIN_SEEN\nx quantitative 0 0\n"), "");
+    assert_eq!(error("dictionary.csv", "name,type\nx,integer\n"), "");
+    for (text, columns) in [
+        ("NAME TYPE MIN\nX quantitative 1\n", &["x"][..]),
+        ("NAME TYPE MIN\nx1-x2 quantitative 1\nX2 quantitative 0\n", &["x1", "x2"]),
+        ("NAME TYPE MIN\nX2 quantitative 1\nabsent binary\n", &[]),
+    ] {
+        let table = with("dictionary.tsv", text).unwrap();
+        let problems = table.value_problems(&samples(&table));
+        assert_eq!(Vec::from_iter(problems.iter().map(|it| it.column())), columns, "{text}");
+    }
+}

@@ -284,7 +284,7 @@ impl PhenotypeFiles {
     pub fn paths(&self) -> Vec<PathBuf> {
         let (mut all, recode) = paths(&self.path);
         let offsets = crate::offsets::files(cofit_core::durable::folder_of(&self.path));
-        all.extend(recode.into_iter().chain(dictionary_path(&self.path)));
+        all.extend(recode.into_iter().chain(find_dictionary(&self.path, DICTIONARY_NAME)));
         all.extend(offsets.into_iter().flat_map(|files| files.into_values().flatten()));
         all
     }
@@ -324,13 +324,23 @@ fn paths(path: &Path) -> (Vec<PathBuf>, Option<PathBuf>) {
 
 /// Reads the dictionary beside the phenotype file at `path`. In a consortium's data folder, where that
 /// file is `DATA/sites/SITE/phenotypes.tsv`, the sites may share `DATA/dictionary.tsv` instead.
+///
+/// It fails if there is none, but a valid one has a name that a spreadsheet gives it.
 fn read_dictionary(path: &Path) -> Result<Option<FileContents>, TableError> {
-    dictionary_path(path).map(read).transpose()
+    if let Some(found) = find_dictionary(path, DICTIONARY_NAME) {
+        return read(found).map(Some);
+    }
+    let names = ["dictionary.txt", "dictionary.csv", "dictionary.tsv.txt"].into_iter();
+    let mut others = names.filter_map(|name| read(find_dictionary(path, name)?).ok());
+    match others.find_map(|(other, bytes)| Dictionary::read(&other, bytes).ok()) {
+        Some(other) => Err(TableError::new(&other.path, TableErrorKind::MisnamedDictionary)),
+        None => Ok(None),
+    }
 }
 
-fn dictionary_path(path: &Path) -> Option<PathBuf> {
+fn find_dictionary(path: &Path, name: &str) -> Option<PathBuf> {
     let sites = path.ancestors().nth(2).filter(|folder| folder.ends_with("sites"));
-    let mut paths = [path].into_iter().chain(sites).map(|it| it.with_file_name(DICTIONARY_NAME));
+    let mut paths = [path].into_iter().chain(sites).map(|it| it.with_file_name(name));
     paths.find(|path| is_there(path))
 }
 

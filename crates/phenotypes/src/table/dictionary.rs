@@ -6,6 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
+use cofit_core::expand_column_range;
+
 use super::cell::{is_missing, label_of, lost_labels, number};
 use super::decimal_mark::with_point;
 use super::file::{header_of, unquoted};
@@ -156,6 +158,14 @@ impl Dictionary {
         if column("NAME").and(column("TYPE")).is_none() {
             return Err(error(line, "the header lacks NAME or TYPE"));
         }
+        let is_miswritten = |name: &str| {
+            let is_like =
+                |cell: &&str| cell.to_ascii_uppercase().starts_with(name.trim_end_matches('S'));
+            column(name).is_none() && header.iter().any(is_like)
+        };
+        if ["MIN", "MAX", "LEVELS"].into_iter().any(is_miswritten) {
+            return Err(error(line, "a heading may be meant for MIN, MAX or LEVELS"));
+        }
         let (mut entries, mut names) = (Vec::<(String, Entry)>::new(), BTreeSet::new());
         let mut formulas = BTreeMap::new();
         for (line, row) in rows.filter(|(_, row)| !row[0].starts_with('#')) {
@@ -201,6 +211,16 @@ impl Dictionary {
     /// Returns whether a line has the column's own name, and not only a pattern for it.
     pub(super) fn names(&self, column: &str) -> bool {
         self.entries.iter().any(|(name, _)| name == column)
+    }
+
+    /// Iterates over the names of lines that may be meant for `column`, in another case or as a range.
+    pub(super) fn names_like(&self, column: &str) -> impl Iterator<Item = &String> {
+        let names = self.entries.iter().map(|(name, _)| name);
+        names.filter(move |&name| {
+            let range = expand_column_range(name).unwrap_or_default();
+            !self.formulas.contains_key(name)
+                && range.iter().chain([name]).any(|it| it.eq_ignore_ascii_case(column))
+        })
     }
 
     /// Returns a column's entry: that with its exact name, or else the longest pattern that fits.

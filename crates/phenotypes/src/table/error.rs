@@ -72,6 +72,8 @@ pub(crate) enum TableErrorKind {
         "line {line}: {problem}. The columns are NAME TYPE MIN MAX LEVELS UNIT FORMULA, between tabs"
     )]
     NotAnEntry { line: usize, problem: &'static str },
+    #[error("is a dictionary, which is read only as dictionary.tsv. Rename it, or move it away")]
+    MisnamedDictionary,
     #[error(
         "has a column named {0}, and the scan has the range of columns that this name could stand \
          for. Give the column another name, or list the range's columns in another order"
