@@ -218,6 +218,7 @@ They also list some that have no page.
 - [Declaring an unknown sex holds the scan that asked for it](declared-sex-holds-scan.md)
 - [A declining site's timeout stood still while the pass waited for admissions](decline-uncounted-while-pass-waits.md)
 - [Each scan that a site declined delayed every sound scan by a second](declined-scans-delay-sound-ones.md)
+- [A miswritten dictionary is ignored without a word](dictionary-bounds-ignored.md)
 - [Men who are diploid beside haploid ones are read as women](diploid-men-read-as-women.md)
 - [A scan that had lost its slot blamed a site that was back](displaced-scan-blames-sound-site.md)
 - [An approval of the distance check outlived its data](distance-approval-outlives-data.md)
@@ -551,6 +552,7 @@ They also list some that have no page.
 - [One provisional indel costs a file its mirrored indels](provisional-indel-costs-mirrors.md)
 - [A proxy replaces a withheld variant that the lead masks](proxy-replaces-masked-variant.md)
 - [`--chr PAR1` scanned all of X](pseudoautosomal-name-selects-all-of-x.md)
+- [Python's `Study.wait()` succeeds for half a study](python-accepts-half-a-study.md)
 - [The Python package misreads four outcomes](python-misreads-outcomes.md)
 - [Python reads no result while an event is damaged](python-needs-list-of-scans.md)
 - [Python showed a notice only for the first scan of a loop](python-warns-once.md)
