@@ -81,17 +81,26 @@ impl CharterChain {
 
     /// Returns the name of the site that used `key` until it was removed, with the index of the
     /// edition that removed it.
+    ///
+    /// A former site connects under that name, so a departure counts only until the name returns, or
+    /// the key returns or is revoked. From then on the later editions say what the key is worth.
     pub fn former_site(&self, key: &PublicKey) -> Option<(SiteName, usize)> {
         let editions = self.editions();
+        let site_at =
+            |at: usize| editions[at].charter.sites.iter().find(|s| s.keys().any(|k| k == key));
         let leaves_after = |at: usize| {
-            let site = editions[at].charter.sites.iter().find(|s| s.keys().any(|k| k == key))?;
+            let site = site_at(at)?;
             let name = SiteName::from(site.name.as_str());
             let leaves = editions[at + 1].charter.site(&name).is_none()
                 && self.keys_in_use(at, site.key, &site.former_keys).contains(key);
             leaves.then_some((at, name))
         };
         let (at, name) = (0..editions.len() - 1).rev().find_map(leaves_after)?;
-        self.user_of(key).is_none().then_some((name, at + 1))
+        let mut later = editions[at + 1..].iter().map(|edition| &edition.charter);
+        let has_returned = later.any(|it| it.site(&name).is_some() || it.holder_of(key).is_some());
+        // A site that got a new name and a new key in one edition still lists the old key.
+        let is_revoked = site_at(at + 1).is_some() && site_at(editions.len() - 1).is_none();
+        (!has_returned && !is_revoked && self.user_of(key).is_none()).then_some((name, at + 1))
     }
 
     /// Returns the name of the site that used `key` until it was removed, if readers may still need

@@ -310,6 +310,51 @@ fn a_site_that_leaves_is_heard_only_while_readers_need_it() {
     assert!(is_heard("bc") && !is_heard("ab") && !is_heard("bcd"));
 }
 
+/// Returns the name and the edition of departure of the former site that had the key of `holder`.
+fn former_site(chain: &CharterChain, holder: char) -> Option<(String, usize)> {
+    chain.former_site(&key(holder).public()).map(|(name, removal)| (name.to_string(), removal))
+}
+
+#[test]
+fn only_the_key_with_which_a_site_last_left_is_that_of_a_former_site() {
+    let left = amended(&first(), "", only_sites("bcdef"));
+    assert_eq!(former_site(&amended(&left, "", renamed("later")), 'a'), Some(("a".into(), 1)));
+    let back = amended(&left, "", only_sites("abcdef"));
+    let retired = amended(&back, "A", rotate_first_site(&key('A')));
+    let revoked = amended(&retired, "", |charter| charter.sites[0].former_keys.clear());
+    let back_with_new_key = amended(&left, "", |charter| {
+        only_sites("abcdef")(charter);
+        charter.sites[0].key = key('A').public();
+    });
+    for (chain, last_key) in [(back, 'a'), (retired, 'A'), (revoked, 'A'), (back_with_new_key, 'A')]
+    {
+        assert_eq!(former_site(&chain, 'a'), None);
+        let left_again = amended(&chain, "", only_sites("bcdef"));
+        for holder in ['a', 'A'] {
+            let departure = (holder == last_key).then(|| ("a".into(), chain.editions().len()));
+            assert_eq!(former_site(&left_again, holder), departure);
+        }
+    }
+}
+
+#[test]
+fn a_renamed_sites_retired_or_revoked_key_is_not_that_of_a_former_site() {
+    let rename = |charter: &mut Charter| {
+        (charter.sites[0].name, charter.groups) = ("z".into(), vec![set("zbcdef")]);
+    };
+    let revoke = |charter: &mut Charter| charter.sites[0].former_keys.clear();
+    let retired = amended(&amended(&first(), "", rename), "A", rotate_first_site(&key('A')));
+    assert_eq!(former_site(&retired, 'a'), None);
+    assert_eq!(former_site(&amended(&retired, "", revoke), 'a'), None);
+
+    let both_at_once = amended(&first(), "", |charter| {
+        rename(charter);
+        rotate_first_site(&key('A'))(charter);
+    });
+    assert_eq!(former_site(&both_at_once, 'a'), Some(("a".into(), 1)));
+    assert_eq!(former_site(&amended(&both_at_once, "", revoke), 'a'), None);
+}
+
 #[test]
 fn another_branchs_revocations_are_made_once_and_its_additions_are_not() {
     let kept = amended(&first(), "", renamed("kept"));

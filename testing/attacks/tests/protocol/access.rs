@@ -2,15 +2,15 @@
 //!
 //! `tests/e2e/test_access.py` tests the real listeners.
 
-use cofit_protocol::Signed;
 use cofit_protocol::analyst::{Request, RequestError, Response, ScanControl};
 use cofit_protocol::site::{FromSite, ToSite};
+use cofit_protocol::{Charter, Signed};
 use cofit_transport::{Link, handshake};
 
 use crate::attacker::MaliciousCoordinator;
 use crate::cancels::control;
 use crate::run;
-use crate::testbed::{Testbed, identity};
+use crate::testbed::{Testbed, identity, site_set};
 
 pub(crate) async fn connect(testbed: &Testbed, name: &str) -> Option<Link> {
     let dialer = testbed.network.dialer(identity(name).public());
@@ -32,6 +32,24 @@ fn only_current_members_pass_the_handshake() {
         ] {
             assert_eq!(connect(&testbed, name).await.is_some(), is_member, "{name}");
         }
+    });
+}
+
+#[test]
+fn a_site_that_has_left_and_rejoined_does_not_connect_with_its_revoked_key() {
+    run(None, async {
+        let mut testbed = Testbed::without_admission();
+        let with_site = Charter::clone(&testbed.charter);
+        testbed.amend(|charter| charter.change_sites(Vec::new(), &site_set(&["a"])));
+        testbed.amend(|charter| *charter = with_site);
+        testbed.amend(|charter| {
+            let site = &mut charter.sites[0];
+            site.former_keys.push(std::mem::replace(&mut site.key, identity("successor").public()));
+        });
+        testbed.amend(|charter| charter.sites[0].former_keys.clear());
+        let _coordinator = testbed.honest_coordinator();
+        assert!(connect(&testbed, "successor").await.is_some());
+        assert!(connect(&testbed, "a").await.is_none());
     });
 }
 
