@@ -29,7 +29,7 @@ pub(crate) struct ScanControls {
     /// The [`identify`] digest of each, in the order of their numbers.
     applied: Vec<Digest>,
     /// The latest cancel or resume by somebody with authority, which the sites obey too, with the
-    /// signature that shows them who owns the scan.
+    /// signature that shows them who owns the scan. It is never a cancel that has been undone.
     latest: Option<Box<(DetachedSignature, Signed<ControlRequest>)>>,
 }
 
@@ -179,6 +179,10 @@ impl RegisteredScan {
             self.controls.latest.as_ref().map_or_else(|| self.request.detached(), |it| it.0);
         if is_for_sites && request.authority(&owner, charter).is_some() {
             self.controls.latest = Some(Box::new((owner, request)));
+        } else if matches!(control, ScanControl::Resume) {
+            // Its signer may have lost their authority since. No site would then take this resume, so
+            // none may be shown the cancel that it undid.
+            self.controls.latest.take_if(|it| matches!(it.1.body.control, ScanControl::Cancel));
         }
     }
 

@@ -66,6 +66,31 @@ fn a_request_that_arrives_again_or_late_changes_nothing() {
 }
 
 #[test]
+fn a_resume_holds_at_a_site_that_missed_the_cancel_after_its_approver_is_revoked() {
+    run(None, async {
+        let (mut testbed, ledger) = (Testbed::without_admission(), Arc::new(MemoryLedger::new()));
+        let coordinator = testbed.honest_coordinator_on(ledger.clone());
+        let id = waiting_scan(&mut testbed).await;
+        testbed.analyst("analyst").control(&id, Cancel).await.unwrap();
+        testbed.analyst("approver").control(&id, Resume).await.unwrap();
+        // The clock is paused, so this ends only once the other sites have nothing left to do.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        drop(coordinator);
+
+        testbed.amend(|charter| {
+            charter.analysts.retain(|analyst| analyst.name != "approver");
+            charter.approvers = vec!["colleague".into()];
+        });
+        let _coordinator = testbed.honest_coordinator_on(ledger);
+        SITES.into_iter().for_each(|site| testbed.restart(site));
+        let mut analyst = testbed.analyst("analyst");
+        let _ = tokio::time::timeout(Duration::from_secs(600), analyst.wait(&id, |_| {})).await;
+        let status = analyst.status(&id).await.unwrap();
+        assert_eq!(status.state, ScanState::Complete, "{:?}", status.reason);
+    });
+}
+
+#[test]
 fn a_cancel_fences_a_driver_that_has_not_heard_of_it() {
     run(None, async {
         let (mut testbed, ledger) = (Testbed::without_admission(), Arc::new(MemoryLedger::new()));
