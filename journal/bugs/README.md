@@ -589,6 +589,7 @@ They also list some that have no page.
 - [A refused conditioning variant blocked its near copies](refused-variant-blocks-copies.md)
 - [A newly registered covariate fails scans](register-fails-scans.md)
 - [A registered site covariate can give one site's own scan of it](registered-site-covariate-shows-site.md)
+- [The revoked key of a site that had left and rejoined connected again](rejoined-sites-old-key-connects.md)
 - [Three remedies for genotype files did not work](remedies-for-x-did-not-work.md)
 - [The remedy for the withdrawal `0 IID` did not work](remedy-for-family-zero-undone.md)
 - [A removal that waited for rows blocked every freeze and amendment](removal-blocks-freeze.md)
@@ -661,6 +662,7 @@ They also list some that have no page.
 - [An indel that PLINK 1 reversed supplies its mirror image](reversed-indel-feeds-its-mirror.md)
 - [A revocation does not reach the other coordinators while the amended one cannot write to the ledger](revocation-misses-other-coordinator.md)
 - [A revocation on an old copy of the charter was ignored](revocation-on-another-branch.md)
+- [Revoking an approver brought back a cancel that they had undone](revocation-revives-cancel.md)
 - [Revoking a lost key brought a mistaken key back](revocation-revives-mistaken-key.md)
 - [Revoking a key revived the one before it](revocation-revives-retired-key.md)
 - [A revoked approver's approval counted once another lifted a later hold](revoked-approval-carried-on.md)
