@@ -1,16 +1,27 @@
 """If every site has lost its copy too, a newer backup or an approver ends the refusal to serve."""
 
 import shutil
+import subprocess
 from contextlib import ExitStack
 from types import SimpleNamespace
 
 import pytest
-from e2e.cluster import NO_ADMISSION, paused, synth, until
+from e2e.cluster import COFIT, NO_ADMISSION, paused, synth, until
 from operating.support import doctor
 
 from .plain_postgres import Server
 from .test_ledger_damage import failure, stop_coordinator
 from .test_rollbacks import DISEASE, GATEWAYS, HEIGHT, HUB, Consortium
+
+
+def show_position(cluster, scan):
+    """Returns once the coordinator, which still lacks the sites, has heard the analyst's position."""
+    words = [COFIT, "scan", "wait", scan, "--profile", cluster.profile]
+    with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as wait:
+        try:
+            assert any("not ready: " in line for line in wait.stderr)
+        finally:
+            wait.kill()
 
 
 @pytest.fixture(params=["embedded", "postgres"])
@@ -40,7 +51,10 @@ def loss(request, tmp_path):
         cluster.ledger("restore", tmp_path / "old", at=url, check=True)
         shutil.copytree(cluster.copy_at(GATEWAYS[0]), tmp_path / "disk")
         cluster.forget(*GATEWAYS)
-        cluster.launch(HUB, *GATEWAYS)
+        # If the sites came before the analyst, the coordinator would go on with the scan `lost`.
+        cluster.start(HUB)
+        show_position(cluster, kept)
+        cluster.launch(*GATEWAYS)
         assert "rolled back" in cluster.refusal()
         yield SimpleNamespace(
             cluster=cluster, url=url, kept=kept, rows=rows, lost=lost, exported=exported
