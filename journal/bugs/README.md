@@ -793,6 +793,7 @@ They also list some that have no page.
 - [A test failed for want of twelve free ports in a row](test-ports-run-out.md)
 - [A test swapped a gateway's folder while the gateway made it again](test-raced-a-gateways-import.md)
 - [The tests' relay stalled while a coordinator was dead](test-relay-stalled-by-retries.md)
+- [A test of a lost ledger needed its analyst to be quicker than the sites](test-sites-came-before-the-analyst.md)
 - [A test of elections could fail while it collected its logs](test-walked-a-running-ledger.md)
 - [One test depended on the order of tests, and six on the date](tests-depended-on-order-and-date.md)
 - [A third allele beside an indel is counted where nothing shows which allele is REF](third-allele-beside-indel.md)
