@@ -38,7 +38,35 @@ pub(crate) struct Matches {
     is_found: bool,
 }
 
-/// Searches the scans of every freeze, the newest first. That freeze decides which variant is meant.
+/// The one variant that a query names.
+struct MeantVariant {
+    /// Its position and alleles, as a query.
+    place: String,
+    reference: String,
+    alternate: String,
+}
+
+impl MeantVariant {
+    fn new(Variant { chromosome, position, reference, alternate, .. }: Variant) -> Self {
+        let place = format!("{chromosome}:{position}:{reference}:{alternate}");
+        Self { place, reference: reference.into(), alternate: alternate.into() }
+    }
+
+    /// Finds it in any freeze's list: at its place, or else by the name that was `asked` for.
+    fn find_in(&self, list: &VariantList, asked: &str) -> Option<VariantIndex> {
+        let find = |query| variants_matching(list, query).filter(|it| it.1).map(|it| it.0.start);
+        let named = find(asked).filter(|&variant| {
+            let Variant { reference, alternate, .. } = list.get(variant);
+            reference == self.reference && alternate == self.alternate
+        });
+        // With its alleles the other way round, a variant's effect would have the other sign.
+        let at_place = find(&self.place).filter(|&it| list.get(it).alternate == self.alternate);
+        let unmoved = named.filter(|&variant| Self::new(list.get(variant)).place == self.place);
+        unmoved.or(at_place).or(named)
+    }
+}
+
+/// Searches the scans of every freeze. The newest one that knows the query decides which variant is meant.
 pub(crate) async fn find(
     state: &Arc<AppState>,
     mut client: LocalClient,
@@ -53,26 +81,30 @@ pub(crate) async fn find(
     freezes.sort_by_key(|(_, (age, _))| *age);
 
     let gene_region = state.genes.region_of(&query);
-    let (mut matches, mut query) = (Matches { gene_region, ..Matches::default() }, query);
-    for (freeze, (_, scans)) in freezes {
-        let list = state.cache.list(freeze, client.clone()).await?;
-        let asked = matches.gene_region.as_ref().unwrap_or(&query).clone();
-        let searched = list.clone();
+    let asked = gene_region.clone().unwrap_or(query);
+    let mut matches = Matches { gene_region, ..Matches::default() };
+    let mut meant = None;
+    for (freeze, (_, scans)) in &freezes {
+        let list = state.cache.list(*freeze, client.clone()).await?;
+        let (searched, asked) = (list.clone(), asked.clone());
         let found = state.compute(move || variants_matching(&searched, &asked)).await?;
         let Some((variants, is_one_variant)) = found else { continue };
-        if matches.variant.is_none() && (matches.is_found || !is_one_variant) {
-            matches.add_strongest(state, scans, list, variants).await?;
-        } else {
-            let Variant { chromosome, position, reference, alternate, .. } =
-                list.get(variants.start);
-            let unasked = || row(&list, variants.start, VariantStatus::Unasked);
-            // With its alleles the other way round, a variant's effect would have the other sign.
-            if matches.variant.get_or_insert_with(unasked)["alternate"] == alternate {
-                query = format!("{chromosome}:{position}:{reference}:{alternate}");
-                matches.add_rows(state, &client, scans, &list, variants.start).await?;
+        let is_first = !std::mem::replace(&mut matches.is_found, true);
+        if is_first && is_one_variant {
+            matches.variant = Some(row(&list, variants.start, VariantStatus::Unasked));
+            meant = Some(MeantVariant::new(list.get(variants.start)));
+            break;
+        }
+        matches.add_strongest(state, scans.clone(), list, variants).await?;
+    }
+    if let Some(meant) = meant.map(Arc::new) {
+        for (freeze, (_, scans)) in freezes {
+            let list = state.cache.list(freeze, client.clone()).await?;
+            let (searched, meant, asked) = (list.clone(), meant.clone(), asked.clone());
+            if let Some(variant) = state.compute(move || meant.find_in(&searched, &asked)).await? {
+                matches.add_rows(state, &client, scans, &list, variant).await?;
             }
         }
-        matches.is_found = true;
     }
     matches.variant.iter_mut().for_each(|variant| state.genes.annotate(variant));
     Ok(matches)
