@@ -1,0 +1,30 @@
+"""A coordinator does not wait for a site that its charter no longer has."""
+
+import shutil
+
+from e2e.cluster import NO_ADMISSION, synth, until
+from e2e.settings import amend
+from faults.test_rollbacks import GATEWAYS, HUB, Consortium
+
+from .marker import known_issue, require
+
+
+@known_issue("the first voters are those of the charter with which the coordinator started")
+def test_a_restored_coordinator_does_not_wait_for_a_site_that_has_left(tmp_path):
+    data = synth(tmp_path / "data", sites=4, people=1200, variants=30)
+    with Consortium(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        backup = cluster.backup()
+        old = shutil.copy(cluster.state / "charter.toml", tmp_path / "old.toml")
+        cluster.stop(HUB, *GATEWAYS, "site04-gateway")
+        cluster.roll_back(backup)
+        cluster.forget(*GATEWAYS)
+        cluster.forget_position()
+        amend(cluster.config(HUB), charter=str(old))
+        cluster.start(HUB)
+        is_waiting = lambda: "not ready: site01" in cluster.run("doctor", check=False).stdout
+        until(is_waiting, "the election among the old charter's sites")
+        cluster.amend_charter("remove", "--site", "site04")
+        cluster.launch(*GATEWAYS)
+        done = cluster.run("scan", "list", check=False)
+    assert done.returncode == 0 or "site04" in done.stderr, done.stderr
+    require(done.returncode == 0, done.stderr)
