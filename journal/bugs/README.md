@@ -42,6 +42,7 @@ They also list some that have no page.
 - [No report can be replaced during a long refill](refill-refuses-overwrites.md)
 - [A replaced coordinator serves an analyst who was revoked since](replaced-coordinator-serves-revoked-analyst.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
+- [A restored coordinator waits for a site that has left](restored-coordinator-awaits-removed-site.md)
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
 - [Two rounds of a rare variant's fit can differ by one site's approximation error](rounds-differ-by-one-sites-error.md)
 - [A run of refused variants stops a scan](run-of-refusals-stops-scan.md)
