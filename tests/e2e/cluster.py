@@ -98,6 +98,21 @@ def paused(pid):
         os.kill(pid, signal.SIGCONT)
 
 
+def take_turns(stopped, running, condition, what):
+    """Lets a stopped process and a running one work in turns until `condition` holds, and leaves
+    the first stopped. They never run together, so each turn is at most one round trip."""
+
+    def turn():
+        with paused(running):
+            if condition():
+                return True
+            os.kill(stopped, signal.SIGCONT)
+            time.sleep(0.02)
+            pause(stopped)
+
+    until(turn, what)
+
+
 def processes_under(folder):
     """The ids of the live processes whose command lines name something in this folder."""
     found, wanted = [], os.fsencode(folder)
@@ -257,16 +272,7 @@ class Cluster:
         """
         node, coordinator = self.node(name=name)["pid"], self.node(role="coordinator")["pid"]
         before, published = self._batches_in_ledger(scan_id), self.scan_status(scan_id)["published"]
-
-        def take_turns():
-            with paused(coordinator):
-                if self._batches_in_ledger(scan_id) > before:
-                    return True
-                os.kill(node, signal.SIGCONT)
-                time.sleep(0.02)
-                pause(node)
-
-        until(take_turns, "a batch to reach the ledger")
+        take_turns(node, coordinator, lambda: self._batches_in_ledger(scan_id) > before, "a batch")
         until(lambda: self.scan_status(scan_id)["published"] > published, "its rows")
         status = self.scan_status(scan_id)
         assert status["state"] == "running" and status["published"] < status["variants"], status

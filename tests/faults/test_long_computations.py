@@ -3,8 +3,9 @@
 import os
 import shutil
 import subprocess
+from pathlib import Path
 
-from e2e.cluster import COFIT, NO_ADMISSION, Cluster, paused, synth, until
+from e2e.cluster import COFIT, NO_ADMISSION, Cluster, paused, synth, take_turns, until
 from e2e.genetic_cohort import GeneticCohort
 
 from .test_blocking import background
@@ -19,12 +20,17 @@ def test_a_restart_repeats_neither_the_source_scan_nor_a_finished_fit(tmp_path):
     with Cluster(tmp_path / "data", tmp_path / "state", NO_ADMISSION) as cluster:
         cohort.cluster = cluster
         fits = lambda: cluster.log("a-gateway").count("fitted its own polygenic predictor")
-        scan = cohort.submit("height --polygenic")
-        until(fits, "the small site's fit")
-        with paused(cluster.node(name="b-worker-1")["pid"]):
+        worker, gateway = (cluster.node(name=name) for name in ("b-worker-1", "b-gateway"))
+        slow_log = Path(gateway["state_dir"], "node.log").read_text
+        with paused(worker["pid"]):
+            scan = cohort.submit("height --polygenic")
+            has_source = lambda: "finished a step of its source" in slow_log()
+            take_turns(worker["pid"], gateway["pid"], has_source, "the source scan")
+            until(fits, "the small site's fit")
             until(lambda: len(cohort.kept("a", f"columns/{scan}*-{32 * '?'}")) == 2, "its offsets")
             cluster.kill("a-gateway")
             cluster.start("a-gateway")
+            assert "fitted its own" not in slow_log()
         rows = cohort.rows(scan)
         assert fits() == 1 and cluster.log("a-gateway").count("finished a step of its source") == 1
         assert rows.equals(cohort.scan("height --polygenic"))
