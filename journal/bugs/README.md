@@ -793,6 +793,7 @@ They also list some that have no page.
 - [Tests held a scan part done by timing](test-held-scan-by-time.md)
 - [A test failed for want of twelve free ports in a row](test-ports-run-out.md)
 - [A test swapped a gateway's folder while the gateway made it again](test-raced-a-gateways-import.md)
+- [A test had 0.3 seconds to pause a worker](test-raced-a-polygenic-fit.md)
 - [The tests' relay stalled while a coordinator was dead](test-relay-stalled-by-retries.md)
 - [A test of a lost ledger needed its analyst to be quicker than the sites](test-sites-came-before-the-analyst.md)
 - [A test of elections could fail while it collected its logs](test-walked-a-running-ledger.md)
