@@ -13,6 +13,13 @@ from .test_blocking import background
 HEIGHT = ("--pheno", "height", "--site-intercepts")
 
 
+def has_saved_offsets(cohort, site, scan):
+    """Whether the checkpoint has the digest of a kept file of columns. It is written after that file."""
+    kept = cohort.kept(site, f"columns/{scan}*-{32 * '?'}")
+    checkpoints = [path.read_bytes() for path in cohort.kept(site, f"columns/{scan}*.scores")]
+    return any(bytes.fromhex(path.name[-32:]) in saved for path in kept for saved in checkpoints)
+
+
 def test_a_restart_repeats_neither_the_source_scan_nor_a_finished_fit(tmp_path):
     cohort = GeneticCohort(tmp_path, a=500, b=8000, c=500)
     for site in cohort.sizes:
@@ -27,7 +34,7 @@ def test_a_restart_repeats_neither_the_source_scan_nor_a_finished_fit(tmp_path):
             has_source = lambda: "finished a step of its source" in slow_log()
             take_turns(worker["pid"], gateway["pid"], has_source, "the source scan")
             until(fits, "the small site's fit")
-            until(lambda: len(cohort.kept("a", f"columns/{scan}*-{32 * '?'}")) == 2, "its offsets")
+            until(lambda: has_saved_offsets(cohort, "a", scan), "its offsets")
             cluster.kill("a-gateway")
             cluster.start("a-gateway")
             assert "fitted its own" not in slow_log()
