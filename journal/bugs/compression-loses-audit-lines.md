@@ -13,6 +13,6 @@ The manual now says to rename the file first.
 
 A second hard link would also outlast a crash. We did not add one, because gzip and xz refuse a file with two links, and so would refuse a stopped or idle gateway's last file.
 
-**Cost.** One copy of each file that is deleted while in use, which the operator must remove. The gateway sends nothing while it makes the copy.
+**Cost.** One copy of each file that is deleted while in use, which the operator must remove. An outside test found that an idle gateway also copies a file that was renamed first, since it sees only that the file is gone. The manual says so. The gateway sends nothing while it makes the copy.
 
 **Test.** `a_line_between_a_files_compression_and_its_deletion_is_kept` in `crates/site` passes. `a_line_of_a_deleted_file_outlives_a_gateway_that_stops_before_its_next_line` is expected to fail.
