@@ -4,6 +4,7 @@ use cofit_core::Policy::{self, Standard, Strict};
 use cofit_disclosure::checks::{CheckVerdict, RebuildScans};
 
 use crate::cohort::Model;
+use crate::combinations::derive;
 use crate::damage::files_under;
 use crate::network::Network;
 use crate::six_sites;
@@ -229,4 +230,40 @@ fn a_stray_file_beside_the_values_is_left_alone() {
     std::fs::write(&stray, []).unwrap();
     assert_eq!(network.check(&Model::of("height")), "admitted");
     assert!(stray.exists());
+}
+
+#[test]
+fn a_lost_trait_holds_its_multiples_until_a_rebuild() {
+    for lacking in [0, 40] {
+        let mut network = six_sites(Standard);
+        network.add("kg", |r, _, _| 70.0 + 10.0 * r.normal());
+        network.add("other", |r, _, _| r.normal());
+        assert_eq!(network.check_all(&["kg", "other"].map(Model::of)), ["admitted"; 2]);
+        network.column(2, "kg")[0] += 15.0;
+        std::fs::remove_dir_all(network.sites[2].directory.join("values")).unwrap();
+        network.sites[2].restart();
+        derive(&mut network, "pounds", [0; 6], |it| 2.2 * it["kg"]);
+        derive(&mut network, "doubled", [0; 6], |it| 2.0 * it["other"]);
+        network.add("new", |r, _, _| r.normal());
+        // Enough people whom only one scan has hide the correction.
+        (0..6).for_each(|site| network.column(site, "pounds")[1..][..lacking].fill(f64::NAN));
+        let expected = if lacking == 0 { "distance pounds" } else { "admitted" };
+        assert_eq!(network.check(&Model::of("pounds")), expected);
+        assert_eq!(network.check_all(&["doubled", "new"].map(Model::of)), ["admitted"; 2]);
+        network.rebuild(&[]);
+        assert_eq!(network.check(&Model::of("pounds")), "admitted");
+    }
+}
+
+#[test]
+fn a_lost_trait_holds_a_multiple_that_lacks_some_controls() {
+    let mut network = six_sites(Standard);
+    (0..6).for_each(|site| network.column(site, "y")[..9].fill(0.0));
+    assert_eq!(network.check(&Model::of("y")), "admitted");
+    network.flip(2, "y", 20);
+    std::fs::remove_dir_all(network.sites[2].directory.join("values")).unwrap();
+    network.sites[2].restart();
+    derive(&mut network, "tripled", [0; 6], |it| 3.0 * it["y"]);
+    (0..6).for_each(|site| network.column(site, "tripled")[..9].fill(f64::NAN));
+    assert_eq!(network.check(&Model::of("tripled")), "distance tripled");
 }

@@ -71,7 +71,10 @@ pub(super) async fn remainders(
         let (unit, people) = (job.columns[column].summary.scale.unit, evaluator.withdrawn().len());
         let both = own[&column].as_ref().zip(read(target));
         let left = both.map(|(ours, theirs)| ours.remainder_after(&theirs, unit, people));
-        Ok((column, left.transpose()?.unwrap_or_default()))
+        let is_lost = left.is_none()
+            && job.stored_digest(target).is_some_and(|it| evaluator.stored(it).is_none());
+        let unread = if is_lost { Remainder::UNKNOWN } else { Remainder::default() };
+        Ok((column, left.transpose()?.unwrap_or(unread)))
     };
     alike.into_iter().map(|it| regress(it.pair)).collect()
 }

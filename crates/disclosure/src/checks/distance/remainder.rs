@@ -34,6 +34,12 @@ pub(super) struct Remainder {
     pub(super) share_left: Option<f64>,
 }
 
+impl Remainder {
+    /// That of a site which has lost a term. It counts as one person, so the column fails if the other sites cancel.
+    pub(super) const UNKNOWN: Self =
+        Self { people: 1, cancels: false, squares: 1.0, largest_square: 1.0, share_left: None };
+}
+
 /// Does what [`remainders_of`] does for the last of `length` columns, which have no factor yet.
 pub(super) fn remainder_of_last(
     length: usize,

@@ -192,8 +192,8 @@ impl Regressions<'_> {
                 };
                 let cancels = left.people == 0 || left.people < alone()?.people;
                 remainders[place] = Remainder { cancels, ..left };
-            } else if lost.is_empty() {
-                remainders[place] = left;
+            } else {
+                remainders[place] = if lost.is_empty() { left } else { Remainder::UNKNOWN };
             }
         }
         Ok(remainders)
