@@ -1,17 +1,22 @@
 # Everyone less each privacy group can be one person
 
-**Status.** Open.
+**Status.** Open if the last scan lacks the group that differs. Fixed for the other four orders.
 
 **Found by.** An outside test of the history of scans.
 
 **How it showed.** A trait with missing values was scanned on all sites, and then on each of two privacy groups, by `--sites` or by two outages under `--on-site-loss reduce`.
 The last scan lacked one person, who had no covariate or had just withdrawn. The allele counts gave that person's dosages at 335 of 335 variants. All six orders passed, and so did 60 people of one site. Release 0.3.0 has the case of the covariate too.
 
-**Cause.** A job on one group compares no set of people that has sites outside it, and the pair check counts those sites as differing. The cause of the orders that end with all sites was not traced.
+**Cause.** A job on one group compares no set of people that has sites outside it, and the pair check counts those sites as differing. In a job on all sites, no site can propose the sum of two groups' scans, since it sees only one.
 
-**Fix.** None was built. The sites could compare two sets at the sites that both have, [as they do for traits](last-stratum-lacks-the-site.md). But unrelated traits' people are often close within one group.
+**Fix.** Two sets on different sites are now compared at the sites that both have, once a third scan has the rest of the larger one. They must differ in nobody, or in ten people at three sites. Otherwise the distance check holds the scan.
+If the third scan's sites are absent, it is recognised by its recipe. So one of the same people under another recipe is missed.
+
+We did not compare the two without a third scan, [as for traits](last-stratum-lacks-the-site.md). Unrelated traits' people are often close within one group.
 Any earlier trait that lacks one of the group's sites would then hold every complete trait's rerun on that group.
 
-Only the third scan should be held. If it runs without the group that differs, nobody in its job can tell. So the history would have to record which earlier sets are close within each group.
+If the last scan runs without the group that differs, nobody in its job can tell. The history would have to record which earlier sets are close within each group. That has not been tried.
 
-**Test.** `everyone_less_each_group_is_not_one_person` in `crates/disclosure` is expected to fail.
+**Cost.** One round, in a job that completes three such scans. A pending withdrawal now holds a trait's rerun on one group, if it has run on all sites and on the other.
+
+**Test.** `other_sites.rs` in `crates/disclosure`. Its `the_last_scan_is_held_although_it_lacks_the_group_that_differs` is expected to fail.

@@ -14,6 +14,7 @@ mod holds;
 mod membership;
 mod network;
 mod one_person;
+mod other_sites;
 mod ranks;
 mod sequences;
 mod shared_people;

@@ -118,17 +118,3 @@ fn a_covariate_does_not_differ_in_one_person_of_a_cohort_of_women() {
     let verdicts = [second.of_sex(0), first.of_sex(1)].map(|model| network.check(&model));
     assert_ne!(verdicts, ["admitted"; 2], "the three scans leave one person's covariate");
 }
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "the three scans leave one person")]
-fn everyone_less_each_group_is_not_one_person() {
-    let mut network = in_two_groups([0; 6]);
-    network.add("weight", |r, site, at| if (site, at) == (3, 0) { f64::NAN } else { r.normal() });
-    network.column(3, "height")[0] = 170.0;
-    let height = Model::of("height");
-    assert_eq!(network.check_on("abcdef", &height), "admitted");
-    assert_eq!(network.check_on("abc", &height), "admitted");
-    let verdict = network.check_on("def", &height.and("weight"));
-    assert_ne!(verdict, "admitted", "the three scans leave one person");
-}

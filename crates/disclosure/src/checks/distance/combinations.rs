@@ -4,6 +4,7 @@
 //! a trait at all but one or two sites.
 //! Each site regresses it on the columns of the [same people](super::same_people), and a Cox model's
 //! hazards on their [risk sets](super::risk_sets). A trait is also regressed on single ones of [other people](other_people).
+//! Sets of people are compared with those on [other sites](other_sites).
 //!
 //! Each site has its own coefficients, so none is opened. The sites open how many of them find that most
 //! people cancel, and only then roughly how much remains, and of how many people.
@@ -16,7 +17,7 @@ use cofit_core::SecureSum;
 
 use super::remainder::Remainder;
 use super::same_people::Regressions;
-use super::{MIN_DIFFERING_PEOPLE, other_people, risk_sets};
+use super::{MIN_DIFFERING_PEOPLE, other_people, other_sites, risk_sets};
 use crate::MIN_SITES;
 use crate::checks::column::{ColumnSpec, Role};
 use crate::checks::coverage::repeated_entries;
@@ -51,7 +52,7 @@ pub(crate) struct Combinations {
     pub(crate) terms: Vec<usize>,
 }
 
-/// Tests the sorted `columns`, in up to six rounds.
+/// Tests the sorted `columns`, in up to seven rounds.
 pub(crate) async fn isolating(
     job: &CheckJob<'_>,
     pairs: &Pairs,
@@ -93,7 +94,11 @@ pub(crate) async fn isolating(
         let remainders = risk_sets::remainders(job, hazards, &sets, &tested, values)?;
         found.extend(tested.into_iter().zip(remainders));
     }
-    Ok(Combinations { terms: columns.into(), ..judge(job, found, sum).await })
+    let mut results = Combinations { terms: columns.into(), ..judge(job, found, sum).await };
+    let of_sites = other_sites::isolating(job, pairs, columns, &new, values, sum).await;
+    results.explained.extend(&of_sites);
+    results.failed.extend(of_sites);
+    Ok(results)
 }
 
 /// Finds the columns of which one of the remainders `found` is nearly a few people's own, or a site's.
@@ -126,7 +131,7 @@ async fn judge(
         }
         weighed.extend(
             (telling >= MIN_SITES && differing > 0 && unrelated == 0)
-                .then_some((column, left.squares)),
+                .then_some((column, left.share_left.map_or(0.0, |_| left.squares))),
         );
     }
     if !counted.is_empty() {

@@ -14,6 +14,7 @@ mod called;
 pub(crate) mod combinations;
 mod factor;
 mod other_people;
+mod other_sites;
 mod people;
 pub(crate) mod polygenic;
 mod remainder;
