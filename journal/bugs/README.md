@@ -453,6 +453,7 @@ They also list some that have no page.
 - [One scan's lost rows blocked every look-up](lost-rows-block-look-ups.md)
 - [Under `standard`, a lost set of people counts as far from every other](lost-set-counts-as-far.md)
 - [A store that an idle site has lost fails every freeze](lost-store-blocks-freeze.md)
+- [A site that had lost a trait let its multiple pass](lost-trait-counts-nobody.md)
 - [A file or panel with the major allele first loses some sound indels](major-first-loses-indels.md)
 - [A site loses a sound SNP whose third allele is the major one](major-third-allele-costs-snp.md)
 - [`--males sex=1` takes a site's men for women if it writes `M` and `F`](males-under-another-label.md)
