@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use cofit_core::{LedgerPosition, SiteSet};
 use cofit_ledger::LedgerError;
-use cofit_ledger::maintenance::{restored_positions, unfinished_replacement};
+use cofit_ledger::maintenance::{
+    end_to_remember, missing_end, restored_positions, unfinished_replacement,
+};
 use cofit_protocol::log::MAX_PIECE_BYTES;
 use cofit_protocol::{LedgerGeneration, WitnessedPosition};
 use cofit_replication::Status;
@@ -99,7 +101,12 @@ impl Replicator<'_> {
             self.links.states().map(|state| (state.generation, state.published.sequence)).max();
         let has_copy = best.sequence > 0 || view.ledger.witnessed().await == Ok(0);
         if has_copy && best.sequence >= known.map_or(0, |(_, published)| published) {
-            return self.set_aside(&error).await;
+            let end = end_to_remember(&*view.ledger, best).await;
+            self.set_aside(&error).await?;
+            if let Some(end) = end {
+                end.write(&*view.ledger).await?;
+            }
+            return Ok(());
         }
         view.invalidate(format!(
             "{error}. The sites have no whole copy of it yet, so nothing is served until it is \
@@ -120,7 +127,7 @@ impl Replicator<'_> {
         while after < upto {
             after += ledger.log(after, upto, MAX_PIECE_BYTES).await?.len().max(1) as u64;
         }
-        Ok(())
+        missing_end(&**ledger).await?.map_or(Ok(()), Err)
     }
 
     pub(super) async fn set_aside(&mut self, reason: &str) -> Result<(), LedgerError> {
@@ -156,6 +163,11 @@ impl Replicator<'_> {
         holders: &SiteSet,
     ) -> Result<(), LedgerError> {
         let view = &self.coordinator.view;
+        if let Some(damage) = missing_end(&*view.ledger).await? {
+            view.suspend();
+            self.damage.error = Some(damage.to_string());
+            return Ok(());
+        }
         let is_given_up = view.registry.borrow().given_up == Some(head);
         if let Some(decision) = self.unrecorded_decision()
             && let Some(keep) = decision.keep
@@ -198,7 +210,7 @@ impl Replicator<'_> {
         }
         for published in restored_positions(&*view.ledger).await? {
             if !view.has_position(published).await? {
-                let witness = "the backup whose restore has not finished".into();
+                let witness = "the backup or database whose restore has not finished".into();
                 self.coordinator.replication.evidence.add(view.witnessed_form(published), witness);
             }
         }

@@ -15,6 +15,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use cofit_core::{Digest, LedgerPosition};
 use cofit_ledger::LedgerError;
+use cofit_ledger::maintenance::lacks_hash;
 use cofit_protocol::log::{Claim, Proof};
 use cofit_protocol::{CharterChain, DatedPosition, LedgerGeneration, Signed, WitnessedPosition};
 use cofit_replication::SiteState;
@@ -145,6 +146,7 @@ impl Evidence {
         };
         let choice = match seen.position {
             LedgerPosition { sequence: 0, .. } => String::new(),
+            position if lacks_hash(position) => String::new(),
             LedgerPosition { hash, .. } => format!(
                 ". If such a site is back, but other entries have been published since, `--keep \
                  {hash:.16}` gives up those instead"
@@ -184,8 +186,11 @@ impl LedgerView {
     /// Returns whether the ledger has `known`, or gives it up.
     async fn settles(&self, known: Publication) -> Result<bool, LedgerError> {
         let (seen, generation) = (known.seen, self.registry.borrow().generation);
+        let is_reached =
+            lacks_hash(seen.position) && self.head.borrow().sequence >= seen.position.sequence;
         Ok(self.gives_up(known)
-            || seen.generation == generation && self.has_position(seen.position).await?)
+            || seen.generation == generation
+                && (is_reached || self.has_position(seen.position).await?))
     }
 }
 

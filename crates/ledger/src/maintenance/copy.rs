@@ -8,7 +8,7 @@ use std::path::Path;
 use cofit_core::{LedgerPosition, LogEntry};
 
 use super::check::check_database;
-use super::marks::{RestoreMark, mark_as_current, restored_length};
+use super::marks::{RestoreMark, mark_as_current, restored_length, unfinished_restore};
 use super::mend::mend;
 use super::set_aside::{coverage, require_finished};
 use super::walk::{MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, Walk};
@@ -56,7 +56,8 @@ pub async fn backup(source: &LedgerCopy, directory: &Path) -> Result<LedgerPosit
         target.witnessed().await?.max(published).max(1)..target.head().await?.sequence;
     if lost_entries.end == 0 {
         // A first backup that is interrupted must not pass for a whole one.
-        record_head(directory, head)?;
+        let published = source.published_end().await?;
+        record_head(directory, published.filter(|it| it.sequence > head.sequence).unwrap_or(head))?;
     }
     if !lost_entries.contains(&head.sequence) || !target.contains(head).await? {
         replay(source, &*target).await?;
@@ -138,9 +139,15 @@ pub async fn repair(url: &str, source: &LedgerCopy) -> Result<(usize, CheckRepor
     let location = Location::parse(url)?;
     let damaged = LedgerCopy::open_at(location).await?;
     let found = check_database(&damaged).await?;
-    let mut unfinished = Vec::new();
+    let (mut unfinished, is_marked) = (Vec::new(), unfinished_restore(&damaged).await?.is_some());
     for old in set_aside_databases(&damaged).await? {
-        let (Coverage::Unfinished(_), Some(copy)) = (old.coverage, old.copy) else { continue };
+        let Some(copy) = old.copy else { continue };
+        match old.coverage {
+            Coverage::Unfinished(_) => {}
+            // Only the mark shows that entries are missing which the old database cannot read.
+            Coverage::Unknown if is_marked && matches!(copy.lost_end().await, Ok(Some(_))) => {}
+            _ => continue,
+        }
         if coverage(source, &copy).await == Ok(Coverage::Forked) {
             return Err(LedgerError::Unsuitable(format!(
                 "the backup and the database in {} have different histories; if the loss of that \
@@ -192,6 +199,11 @@ async fn finish_rebuild(
 ) -> Result<()> {
     let sources = Vec::from_iter(old.iter().chain([source]));
     RestoreMark::default().write(target).await?;
+    for old in old {
+        if let Some(end) = old.lost_end().await? {
+            RestoreMark::ending_at(end).write(target).await?;
+        }
+    }
     let held = target.head().await?;
     if Chain::for_repair(&sources, held).await?.copy_to(target).await? != held {
         mark_as_current(target).await?;
@@ -199,7 +211,8 @@ async fn finish_rebuild(
     fill(target, &target.missing_bodies(0, usize::MAX).await?, &sources).await
 }
 
-/// Returns whether the entries of both copies make a chain that reaches the damaged one's `head`.
+/// Returns whether the entries of both copies make a chain that reaches the damaged one's `head`, and
+/// has all that it had published.
 async fn can_rebuild(
     damaged: &LedgerCopy,
     head: LedgerPosition,
@@ -210,7 +223,9 @@ async fn can_rebuild(
     let recorded = unless_damaged(damaged.0.recorded_head().await)?.unwrap_or_default().sequence;
     // If the head cannot be read, only the watermark or a backup's record says how far the ledger went.
     let is_end_known = witnessed.is_some() || recorded > 0;
-    let recorded = recorded.max(restored_length(damaged).await?);
+    // Without a watermark the end is the head, whose number may be damaged.
+    let published = damaged.published_end().await?.filter(|&end| end != head).unwrap_or_default();
+    let end = recorded.max(restored_length(damaged).await?).max(published.sequence);
     let (own, mut has_head) = (damaged.record(head.sequence).await?, false);
     while let Some(record) = chain.next().await? {
         // Either the head's hash or its number may be what is damaged.
@@ -218,8 +233,7 @@ async fn can_rebuild(
             && own.as_ref().is_none_or(|own| own.previous == record.previous);
         has_head |= record.position.hash == head.hash || is_in_its_place;
     }
-    let reaches_end = is_end_known && chain.last.sequence >= witnessed.unwrap_or(0);
-    Ok((has_head || (head.sequence == 0 && reaches_end)) && chain.last.sequence >= recorded)
+    Ok((has_head || (head.sequence == 0 && is_end_known)) && chain.last.sequence >= end)
 }
 
 /// Returns whether `backup` ends in unpublished entries, and `source` has published others instead.

@@ -57,9 +57,9 @@ pub async fn require_current(copy: &LedgerCopy) -> Result<()> {
     Ok(())
 }
 
-/// What a restore is to give a database.
+/// What a restore, a repair or a refill is to give a database.
 #[derive(Default)]
-pub(super) struct RestoreMark {
+pub struct RestoreMark {
     length: u64,
     published: LedgerPosition,
 }
@@ -67,15 +67,17 @@ pub(super) struct RestoreMark {
 impl RestoreMark {
     /// Describes `backup`, even if its end is damaged.
     pub(super) async fn of(backup: &LedgerCopy) -> Result<Self> {
-        let (head, recorded) = (backup.0.head().await?, backup.0.recorded_head().await);
-        let end =
-            unless_damaged(recorded)?.filter(|it| it.sequence > head.sequence).unwrap_or(head);
-        let published = match unless_damaged(backup.0.witnessed().await)? {
-            Some(0) => LedgerPosition::default(),
-            Some(sequence) => backup.record(sequence).await?.map_or(end, |it| it.position),
-            None => end,
-        };
-        Ok(Self { length: head.sequence, published })
+        let published = backup.published_end().await?.unwrap_or_default();
+        let length = backup.0.head().await?.sequence.max(backup.recorded_end().await?.sequence);
+        Ok(Self { length: length.max(published.sequence), published })
+    }
+
+    pub(super) fn ending_at(published: LedgerPosition) -> Self {
+        Self { length: published.sequence, published }
+    }
+
+    pub(super) fn published(&self) -> LedgerPosition {
+        self.published
     }
 
     fn name(&self) -> String {
@@ -90,7 +92,12 @@ impl RestoreMark {
         Some(Self { length, published })
     }
 
-    pub(super) async fn write(&self, ledger: &dyn Ledger) -> Result<()> {
+    /// Notes in `ledger` that it is not whole without these entries.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the database cannot be written.
+    pub async fn write(&self, ledger: &dyn Ledger) -> Result<()> {
         ledger.lease(&self.name(), "restore", Duration::ZERO).await.map(drop)
     }
 

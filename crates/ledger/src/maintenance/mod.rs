@@ -5,6 +5,7 @@
 
 mod check;
 mod copy;
+mod end;
 mod marks;
 mod mend;
 mod set_aside;
@@ -17,8 +18,10 @@ use cofit_core::{LedgerPosition, LogEntry};
 
 pub use check::{CheckReport, check, check_complete, scrub};
 pub use copy::{backup, repair, replay, restore};
+pub use end::{end_to_remember, lacks_hash, missing_end};
 pub use marks::{
-    forget_restores, mark_as_behind, mark_as_current, require_current, restored_positions,
+    RestoreMark, forget_restores, mark_as_behind, mark_as_current, require_current,
+    restored_positions,
 };
 pub use set_aside::{Coverage, SetAside, salvage, set_aside_databases, unfinished_replacement};
 
@@ -26,7 +29,7 @@ use crate::claims::StoredClaims;
 use crate::error::unless_damaged;
 use crate::postgres::PostgresCopy;
 use crate::sqlite::{SqliteCopy, in_thread};
-use crate::{LedgerError, LedgerRecord, Location, MissingBody, Result};
+use crate::{LedgerRecord, Location, MissingBody, Result};
 
 /// A ledger that was opened only for reading.
 pub struct LedgerCopy(Box<dyn CopyReader>);
@@ -100,24 +103,6 @@ impl LedgerCopy {
         Ok(page.unwrap_or_default().pop())
     }
 
-    /// Fails if the copy ends before its own watermark, or before the end that a backup recorded.
-    async fn require_its_end(&self) -> Result<()> {
-        // The head is read last, since a ledger in use grows.
-        let (witnessed, recorded) = (self.0.witnessed().await?, self.0.recorded_head().await?);
-        if witnessed > self.0.head().await?.sequence {
-            return Err(LedgerError::damaged(format!(
-                "the published entry {witnessed} is missing"
-            )));
-        }
-        if recorded.sequence > 0 && !self.contains(recorded).await? {
-            let entry = recorded.sequence;
-            return Err(LedgerError::damaged(format!(
-                "the backup's last entry, {entry}, is missing"
-            )));
-        }
-        Ok(())
-    }
-
     async fn contains(&self, position: LedgerPosition) -> Result<bool> {
         let record = self.record(position.sequence).await?;
         Ok(record.map(|record| record.position).unwrap_or_default() == position)
@@ -153,6 +138,11 @@ pub(crate) trait CopyReader: Send + Sync {
 
     /// Fails if the database's own structures are damaged, such as its indices.
     async fn check_structure(&self) -> Result<()>;
+
+    /// Returns whether [`Self::check_structure`] fails if damage has taken the table's last entries.
+    fn notices_lost_rows(&self) -> bool {
+        false
+    }
 
     /// Returns the position at which a backup was recorded to end, or that of the empty ledger.
     async fn recorded_head(&self) -> Result<LedgerPosition> {

@@ -76,10 +76,14 @@ async fn open_all(ledger: &LedgerCopy) -> Result<Vec<(String, Option<LedgerCopy>
 
 /// Returns how much `ledger` has of what `old` has published.
 pub(super) async fn coverage(ledger: &LedgerCopy, old: &LedgerCopy) -> Result<Coverage> {
-    let last = unless_damaged(old.0.head().await)?.map(|head| head.sequence);
-    let bounds = unless_damaged(old.0.witnessed().await)?.into_iter().chain(last);
-    let Some(published) = bounds.min() else { return Ok(Coverage::Unknown) };
-    let (newest, head) = (newest_sound(old, published).await?, ledger.0.head().await?);
+    let Some(published) = old.published_end().await?.map(|end| end.sequence) else {
+        return Ok(Coverage::Unknown);
+    };
+    let newest = match unless_damaged(newest_sound(old, published).await)? {
+        Some(newest) => newest,
+        None => newest_sound(old, published.min(old.0.head().await?.sequence)).await?,
+    };
+    let head = ledger.0.head().await?;
     let shared = newest_sound(old, newest.sequence.min(head.sequence)).await?;
     let in_its_place = newest_sound(ledger, shared.sequence).await?;
     Ok(if in_its_place.sequence != shared.sequence {

@@ -150,6 +150,10 @@ impl CopyReader for SqliteCopy {
         .await
     }
 
+    fn notices_lost_rows(&self) -> bool {
+        true
+    }
+
     async fn recorded_head(&self) -> Result<LedgerPosition> {
         let directory = self.directory.clone();
         in_thread(move || files::recorded_head(&directory)).await
