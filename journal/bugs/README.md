@@ -359,6 +359,7 @@ They also list some that have no page.
 - [A site's hang during another coordinator's admission goes unseen](hang-in-other-admission.md)
 - [A haploid DS beside ./. can get the wrong scale](haploid-ds-beside-double-dot.md)
 - [Haploid dosages are halved or doubled after bcftools has changed the calls](haploid-scale-after-bcftools.md)
+- [A ledger whose head was moved back by damage passed for a whole one](head-moved-back.md)
 - [The header of an `exclude` file left out all of X](header-x-excluded-chromosome.md)
 - [A changed stratum that is held lets the same stratum of another trait pass](held-stratum-excuses-another.md)
 - [A hold on `rint(PC1)` advises `rint()`](hold-advises-ranks-again.md)
