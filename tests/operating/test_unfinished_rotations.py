@@ -8,9 +8,18 @@ from pathlib import Path
 import pytest
 from e2e.cluster import COFIT, cofit, until
 from e2e.settings import amend, settings_of
-from known_issues.support import HEIGHT, backup, finish, new_key, public_key, roll_back
+from known_issues.support import (
+    HEIGHT,
+    backup,
+    finish,
+    kill,
+    new_key,
+    public_key,
+    roll_back,
+    start_nodes,
+)
 
-from .support import restart
+from .support import names, restart
 from .test_charter import charter, rotate
 from .test_charter_history import (
     COORDINATOR,
@@ -150,6 +159,17 @@ def test_a_strangers_refusals_do_not_make_a_coordinator_switch(cluster, tmp_path
         assert "wrong key" in cofit("doctor", stranger, check=False).stdout
         time.sleep(5.5)
     assert SWITCH not in cluster.log(COORDINATOR)
+
+
+def test_a_coordinator_without_sites_does_not_refuse_its_own_old_key(cluster):
+    begin_rotation(cluster, COORDINATOR)
+    kill(cluster, COORDINATOR, *(gateways := names(cluster, "gateway")))
+    cluster.start(COORDINATOR)
+    # In this time it dials its own address twice.
+    time.sleep(25)
+    assert SWITCH not in cluster.log(COORDINATOR) and copies(cluster, COORDINATOR)
+    start_nodes(cluster, *gateways)
+    finish(cluster, *HEIGHT)
 
 
 def test_a_gateway_whose_old_key_is_revoked_while_it_is_stopped_takes_its_new_key(cluster):

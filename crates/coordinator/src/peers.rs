@@ -63,7 +63,10 @@ impl Coordinator {
         dialer: &dyn Dial,
     ) -> Result<(), Box<dyn Error + Send + Sync>> {
         let charter = self.charter();
-        let mut link = dialer.dial_any(&peer.address, &charter.coordinator_keys(peer)).await?;
+        // Expecting any other key of itself would look like a member's refusal of the one in use.
+        let (mut keys, in_use) = (charter.coordinator_keys(peer), self.identity.get().public());
+        keys.sort_by_key(|key| *key != in_use);
+        let mut link = dialer.dial_any(&peer.address, &keys).await?;
         link.set_budget(&MemoryBudget::within(self.peer_memory_bytes(), &self.peers_memory));
         handshake(&mut link, Some(charter.root())).await?;
         let is_rival = peer.name != self.name;
