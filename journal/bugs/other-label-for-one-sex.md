@@ -10,6 +10,7 @@ There was none either if exactly half of the sites had the codes reversed.
 **Cause.** The sites voted on each label alone. Only the odd site voted on 0, and only the others on 2, so nobody was outvoted. Nor did a tie outvote anybody.
 
 **Fix.** From the same totals, a site now also sees which label each sex has elsewhere. It is named if another coding is at least as common as its own.
+An outside test found that the first fix accused a cohort of mostly women and one of mostly men, whose 0 for an unknown sex tied. A tie now counts only where the labels stand for both sexes, and never for a 0 beside a 2.
 
 **Cost.** Nothing more is opened. A tie names the sound sites too, and the notice comes even if the scan uses only the label on which all agree. As with every check between sites, the rows stay as they are.
 

@@ -8,7 +8,7 @@
 
 **Cause.** [The earlier check](replacement-misses-cells.md) looked only at a replacement's left side, knew only the hyphen as a sign, and compared numbers exactly.
 
-**Fix.** A replacement that matches no cell now also stops its column if it has another dash than a cell, or is the same fraction in single precision. So does one that gives somebody a label in single or curly quotes, unless the column has that label.
+**Fix.** A replacement that matches no cell now also stops its column if it has another dash than a cell, or is the same fraction in single precision. So does one that gives somebody a label in single or curly quotes, or one such as `(NA)`, `>NA` or `–1`, unless the column has that label.
 
 **Cost.** A line such as `1='never'`, whose label kept its quotes, must lose them.
 

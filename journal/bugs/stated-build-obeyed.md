@@ -11,7 +11,7 @@
 **Fix.** For `--build`, the sites compare a scan's halved variants with their list's file, and fail it if they differ.
 
 For `--assembly`, the sites sign the build's usual name in the freeze, whose format 3 ends in numbered fields. Whoever freezes states it, and each site with the list's file checks it in the read that it already made.
-An export is refused if it names another build than the newest freeze of its list. So a new freeze also covers the scans of earlier releases, and corrects a list that had the wrong name.
+An export is refused if it names another build than the newest freeze of its list that has one. So a new freeze also covers the scans of earlier releases, and corrects a list that had the wrong name.
 
 A comparison in the analyst's program alone was built first, and failed because the anchor never arrived there. Adding the anchor to the list's bytes would change the digest that every store and freeze has.
 

@@ -62,3 +62,8 @@ def test_a_later_freeze_of_the_same_list_gives_an_earlier_scan_its_build(start, 
     cluster.run("freeze", "--variants", listed)
     done = export(cluster, out, "GRCh37")
     assert done.returncode and "anchored to GRCh38" in done.stderr
+    cluster.down()
+    listed.write_text(anchored.replace("GRCh38", "genome.fa"))
+    cluster.up()
+    cluster.run("freeze", "--variants", listed)
+    assert "anchored to GRCh38" in export(cluster, out, "GRCh37").stderr

@@ -46,7 +46,7 @@ impl Analyst {
     }
 
     /// Returns the genome build of a freeze's list, if that is known. The newest freeze of that list
-    /// decides, since an earlier release did not record the build, and a list's may have been corrected.
+    /// that has one decides, since an earlier release recorded none, and a list's may have been corrected.
     ///
     /// # Errors
     ///
@@ -56,7 +56,7 @@ impl Analyst {
         let freezes = ask!(self, Request::Freezes, Freezes);
         for later in freezes.into_iter().rev().take_while(|other| *other != digest) {
             let later = freeze(self, later).await?;
-            if later.list == own.list {
+            if later.list == own.list && later.build.is_some() {
                 return Ok(later.build);
             }
         }

@@ -339,6 +339,10 @@ fn a_replacement_is_not_lost_to_quotes_dashes_or_single_precision() {
         ("Unknown", "Unknown='NA'", "Unknown=\"NA\""),
         ("Unknown", "Unknown=“NA”", "Unknown=NA Refused='NA'"),
         ("'a'", "'a'='b'", "'a'='a'"),
+        ("Unknown", "Unknown=´NA´", "Unknown=NA"),
+        ("Unknown", "Unknown=(NA)", "Unknown=(none)"),
+        ("old", "old=>NA", "old=>65"),
+        ("9", "9=–1", "9=-1"),
         ("-10", "−10=NA", "-10=NA"),
         ("-2", "–2=NA", "-2=NA"),
         ("−2", "-2=NA", "−2=NA"),
@@ -365,14 +369,26 @@ fn a_dictionarys_bounds_are_not_lost_to_a_heading_or_a_name() {
     assert!(error("dictionary.tsv", "NAME TYPE Minimum\nx quantitative 1\n").contains("heading"));
     assert!(error("dictionary.txt", "NAME TYPE MIN\nx quantitative 1\n").contains("Rename it"));
     assert_eq!(error("dictionary.tsv", "NAME TYPE MIN MIN_SEEN\nx quantitative 0 0\n"), "");
+    assert!(error("dictionary.tsv", "NAME TYPE VALUE_MIN\nx quantitative 1\n").contains("heading"));
+    assert_eq!(error("dictionary.tsv", "NAME TYPE LEVEL_OF_EVIDENCE MIN_AGE\nx binary A 9\n"), "");
     assert_eq!(error("dictionary.csv", "name,type\nx,integer\n"), "");
     for (text, columns) in [
         ("NAME TYPE MIN\nX quantitative 1\n", &["x"][..]),
         ("NAME TYPE MIN\nx1-x2 quantitative 1\nX2 quantitative 0\n", &["x1", "x2"]),
+        ("NAME TYPE MIN\nX1* quantitative 1\n", &["x1"]),
+        ("NAME TYPE MIN\nX* quantitative 1\n", &[]),
         ("NAME TYPE MIN\nX2 quantitative 1\nabsent binary\n", &[]),
     ] {
         let table = with("dictionary.tsv", text).unwrap();
         let problems = table.value_problems(&samples(&table));
         assert_eq!(Vec::from_iter(problems.iter().map(|it| it.column())), columns, "{text}");
     }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "a bound was ignored")]
+fn a_wider_pattern_does_not_hide_a_misspelt_line() {
+    let dictionary = ("dictionary.tsv", "NAME TYPE MIN\n* quantitative NA\nX quantitative 1\n");
+    assert_ne!(problem(&column(&["0", "5"], &[dictionary])), "", "a bound was ignored");
 }

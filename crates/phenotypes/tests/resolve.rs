@@ -319,5 +319,5 @@ fn levels_that_differ_only_in_their_decimal_mark_are_refused() {
     };
     let error = with(["0,5", "0.5", "0.5"]).unwrap_err();
     assert!(error.to_string().contains("may be one number"), "{error}");
-    assert!(with(["0,5", "0,5", "1.5"]).is_ok());
+    assert!(with(["0,5", "0,5", "1.5"]).is_ok() && with(["1", "1,0", "1,000"]).is_ok());
 }

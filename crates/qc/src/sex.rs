@@ -111,7 +111,13 @@ impl SexColumn {
     fn difference_from(&self, totals: &[[i64; 2]]) -> Option<&'static str> {
         let (ballot, shares) = (self.ballot(), self.male_shares());
         let own = || (0..LABELS.len()).filter_map(|at| Some((at, usize::from(ballot[at]?))));
-        if own().any(|(label, sex)| totals[label][1 - sex] >= totals[label][sex]) {
+        // Where most people have one sex, any common label goes with it, as PLINK's 0 for an unknown sex does.
+        let has_both_sexes = ballot.contains(&Some(false)) && ballot.contains(&Some(true));
+        let loses_ties = |label| has_both_sexes && (label != 0 || shares[2].is_none());
+        let is_outvoted = |(label, sex): (usize, usize)| {
+            totals[label][1 - sex] + i64::from(loses_ties(label)) > totals[label][sex]
+        };
+        if own().any(is_outvoted) {
             return Some("the other way round from");
         }
         // In a column that only mentions sex, chance may decide which of its labels go with X.
@@ -123,7 +129,8 @@ impl SexColumn {
             let mut rivals = (0..LABELS.len()).filter(is_rival);
             support.is_some_and(|support| rivals.any(|label| totals[label][sex] >= support))
         };
-        (0..2).any(has_rarer_label).then_some("with other labels than")
+        let records_sex = has_both_sexes || is_sex_column(&self.name);
+        (records_sex && (0..2).any(has_rarer_label)).then_some("with other labels than")
     }
 
     /// Returns a warning if the column has little to do with the X chromosomes.
@@ -204,6 +211,15 @@ mod tests {
             assert_eq!(named("sex", &[plink, odd, plink, odd]), [0, 1, 2, 3]);
         }
         assert_eq!(named("sex", &[biobank, &[(0, 50), (1, 100), (2, 0)], biobank]), [1]);
+    }
+
+    #[test]
+    fn a_cohort_of_mostly_women_and_one_of_mostly_men_are_not_named() {
+        let (nurses, veterans) =
+            (&[(0, 15), (1, 100), (2, 0)][..], &[(0, 90), (1, 100), (2, 0)][..]);
+        assert!(named("sex", &[nurses, veterans, &[(1, 100), (2, 0)]]).is_empty());
+        let others = &[(0, 50), (1, 75)][..];
+        assert!(named("same_sex", &[&[(0, 15)], &[(0, 90)], others, others]).is_empty());
     }
 
     #[test]

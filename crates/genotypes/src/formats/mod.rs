@@ -11,6 +11,7 @@ mod paths;
 mod pgen;
 mod plink_text;
 mod rivals;
+mod sample_columns;
 mod sample_ids;
 mod sexes;
 mod steps;

@@ -2,6 +2,7 @@
 
 use cofit_core::unquoted;
 
+use super::sample_columns::SampleColumns;
 use super::{
     SampleIds, Sex, VariantVisitor, next_number, parse_position, text, visit_alleles,
     without_byte_order_mark,
@@ -9,11 +10,6 @@ use super::{
 use crate::error::ParseError;
 use crate::input::{Compression, InputFile, InputStream};
 use crate::{InputError, Variant};
-
-/// The number of columns of a `.fam`.
-const FAM_COLUMNS: usize = 6;
-/// The place of the sex among the columns of a `.fam`, counted from 0.
-const FAM_SEX_COLUMN: usize = 4;
 
 /// Visits each line that is neither blank nor a `##` comment, with its number.
 fn for_each_line(
@@ -48,15 +44,6 @@ fn field(line: &str, column: usize) -> Result<&str, ParseError> {
     line.split_ascii_whitespace().nth(column).ok_or_else(|| ParseError::damaged("too few columns"))
 }
 
-/// Splits a sample's line in a file of `width` columns. Runs of white space would hide the empty cells
-/// that pandas and spreadsheets write, so single tabs or spaces are tried if those give too few.
-fn sample_cells(line: &str, width: usize) -> Vec<&str> {
-    let words = Vec::from_iter(line.split_ascii_whitespace());
-    let mut readings =
-        ['\t', ' '].into_iter().map(|it| Vec::from_iter(line.split(it).map(str::trim_ascii)));
-    readings.find(|cells| words.len() < width && cells.len() == width).unwrap_or(words)
-}
-
 /// Returns a line's FID and IID. The FID is in the first column, unless the IID is.
 fn ids<'a>(cells: &[&'a str], iid_column: usize) -> Result<[&'a str; 2], ParseError> {
     let id = cells.get(iid_column).filter(|id| !id.is_empty());
@@ -69,11 +56,15 @@ pub(super) fn read_psam(input: &InputFile) -> Result<SampleIds, InputError> {
     let (mut samples, mut column, mut has_header) = (SampleIds::default(), 1, false);
     // The first line's sex, while that is no code and no other line has it.
     let mut odd_sex = None;
-    let (mut sex_column, mut width) = (Some(FAM_SEX_COLUMN), FAM_COLUMNS);
+    let mut columns = SampleColumns::of_fam();
+    for_each_line(input, |line, _| {
+        columns.fit_fam_line(line);
+        Ok(())
+    })?;
     for_each_line(input, |line, number| {
         if !samples.ids.is_empty() || !line.starts_with('#') {
-            let cells = sample_cells(line, width);
-            let ([family, id], sex) = (ids(&cells, column)?, cells.get(FAM_SEX_COLUMN).copied());
+            let (cells, sex) = columns.split(line);
+            let [family, id] = ids(&cells, column)?;
             if samples.ids.is_empty() && !has_header {
                 let is_named = id.trim_matches('"').eq_ignore_ascii_case("IID");
                 odd_sex = sex
@@ -84,11 +75,10 @@ pub(super) fn read_psam(input: &InputFile) -> Result<SampleIds, InputError> {
                 odd_sex = None;
             }
             samples.push([family, id], "line", number)?;
-            samples.sexes.push(sex_in(&cells, sex_column));
+            samples.sexes.push(sex.and_then(Sex::parse));
         } else if line.starts_with("#FID") || line.starts_with("#IID") {
             (column, has_header) = (column_named(line, "IID")?, true);
-            sex_column = column_named(line, "SEX").ok();
-            width = line.split_ascii_whitespace().count();
+            columns = SampleColumns::of_header(line, column, |name| name == "SEX");
         }
         Ok(())
     })?;
@@ -98,10 +88,6 @@ pub(super) fn read_psam(input: &InputFile) -> Result<SampleIds, InputError> {
         return Err(InputError::new(&input.path, problem));
     }
     Ok(samples)
-}
-
-fn sex_in(cells: &[&str], column: Option<usize>) -> Option<Sex> {
-    Sex::parse(cells.get(column?)?)
 }
 
 fn is_sex_code(field: &str) -> bool {
@@ -116,7 +102,7 @@ fn is_sex_code(field: &str) -> bool {
 /// another name.
 pub(super) fn read_sample(input: &InputFile) -> Result<SampleIds, InputError> {
     let (mut samples, mut column, mut lines) = (SampleIds::default(), 0, 0u64);
-    let (mut sex_column, mut is_second_known, mut width) = (None, false, 0);
+    let (mut columns, mut is_second_known) = (SampleColumns::of_fam(), false);
     for_each_line(input, |line, number| {
         lines += 1;
         let has_id_type = |column| field(line, column).is_ok_and(|it| unquoted(it) == "0");
@@ -124,10 +110,10 @@ pub(super) fn read_sample(input: &InputFile) -> Result<SampleIds, InputError> {
             1 => {
                 let names = line.split_ascii_whitespace().map(|it| unquoted(it).to_lowercase());
                 let names = Vec::from_iter(names);
-                width = names.len();
                 let second = names.get(1).map_or("", String::as_str);
-                sex_column = names.iter().position(|name| name == "sex");
                 column = usize::from(matches!(second, "id_2" | "id2" | "iid"));
+                let is_sex = |name: &str| unquoted(name).eq_ignore_ascii_case("sex");
+                columns = SampleColumns::of_header(line, column, is_sex);
                 is_second_known = column == 1 || matches!(second, "missing" | "sex");
             }
             2 if has_id_type(0) && has_id_type(1) && !is_second_known => {
@@ -144,9 +130,9 @@ pub(super) fn read_sample(input: &InputFile) -> Result<SampleIds, InputError> {
                 ));
             }
             _ => {
-                let cells = sample_cells(line, width);
+                let (cells, sex) = columns.split(line);
                 samples.push(ids(&cells, column)?, "line", number)?;
-                samples.sexes.push(sex_in(&cells, sex_column));
+                samples.sexes.push(sex.and_then(Sex::parse));
             }
         }
         Ok(())

@@ -142,6 +142,30 @@ fn an_empty_cell_in_a_sidecar_file_shifts_no_column() {
 }
 
 #[test]
+fn spaces_and_stray_separators_in_a_sidecar_file_shift_no_column() {
+    let folder = Folder::new();
+    let records = ["1 1 A C GT 0/1 0/1 0/1", "X 5000000 A C GT 1/1 0/1 1/1"];
+    folder.write("in.vcf", small_vcf("a b c", &records));
+    folder.plink2("--vcf in.vcf --make-pgen --out in");
+    for text in [
+        "#IID,SEX,Y,POP\na,1,2,White British\nb,2,1,Other\nc,,1,White British\n",
+        "#IID,smoking status,SEX,Y\na,0,1,2\nb,1,2,1\nc,0,,1\n",
+        "#IID,BATCH,SEX\na,batch 2,1\nb,batch 1,2\nc,batch 2,NA\n",
+        "#IID,SEX,Y,\na,1,2,\nb,2,1,\nc,,1,\n",
+        "#IID,SEX,Y,Z\na,1,2\nb,2\nc,,1\n",
+        "#FID,IID,PAT MAT,SEX\n0,a,0,0,1\n0,b,0 0,2\n0 c 0 0 0\n",
+        "#IID,SEX\na,,1\n b  2\nc,0\n",
+        "0 a 0 0 1 2 5\n0 b 0 0 2 1 5\n0 c,0 0 ,1 5\n",
+        " 0 a 0 0 1\n0 b 0 0  2\n0 c 0 0 0\n",
+        "0,,a,,0,,0,,1,,2\n0,,b,,0,,0,,2,,1\n0,,c,,0,,0,,0,,1\n",
+    ] {
+        folder.write("in.psam", text.replace(',', "\t"));
+        let verdict = verdict(&folder, "in.pgen", "", &rows(&["1 1 1", "2 1 ."]));
+        assert_eq!(verdict, "right: unknown sex", "{text}");
+    }
+}
+
+#[test]
 fn ploidy_gives_no_sex_where_the_calls_leave_it_open() {
     let folder = Folder::new();
     // plink2 gave the second man no certain call.

@@ -330,7 +330,8 @@ fn read_dictionary(path: &Path) -> Result<Option<FileContents>, TableError> {
     if let Some(found) = find_dictionary(path, DICTIONARY_NAME) {
         return read(found).map(Some);
     }
-    let names = ["dictionary.txt", "dictionary.csv", "dictionary.tsv.txt"].into_iter();
+    let names =
+        ["dictionary.txt", "dictionary.csv", "dictionary.tsv.txt", "Dictionary.tsv"].into_iter();
     let mut others = names.filter_map(|name| read(find_dictionary(path, name)?).ok());
     match others.find_map(|(other, bytes)| Dictionary::read(&other, bytes).ok()) {
         Some(other) => Err(TableError::new(&other.path, TableErrorKind::MisnamedDictionary)),

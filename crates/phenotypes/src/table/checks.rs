@@ -107,7 +107,11 @@ impl PhenotypeTable {
             labels.iter().position(|label| label.as_deref().is_some_and(is_wanted))
         };
         let entry = self.entry(name);
-        if entry.is_none() && self.dictionary.names_like(name).any(|other| !self.has(other)) {
+        let is_unused = |line: &String| match line.strip_suffix('*') {
+            Some(prefix) => !self.names().iter().any(|it| it.starts_with(prefix)),
+            None => !self.has(line),
+        };
+        if entry.is_none() && self.dictionary.names_like(name).any(is_unused) {
             let mut samples = 0..matches.samples.len();
             return samples
                 .find_map(|it| self.locate(name, matches, it, BrokenRule::MissedByEntry));

@@ -15,6 +15,13 @@ use super::formulas::Formula;
 use super::separators::{Separator, is_named, with_tabs};
 use super::{TableError, TableErrorKind};
 
+/// The headings whose loss would let wrong values pass, each with the letters of others that may mean it.
+const OTHER_HEADINGS: [(&str, &str); 3] = [
+    ("MIN", "MINIMUM MINVALUE VALUEMIN LOWER LOWERBOUND LOWERLIMIT"),
+    ("MAX", "MAXIMUM MAXVALUE VALUEMAX UPPER UPPERBOUND UPPERLIMIT"),
+    ("LEVELS", "LEVEL"),
+];
+
 /// What the dictionary allows in one column.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Entry {
@@ -158,12 +165,12 @@ impl Dictionary {
         if column("NAME").and(column("TYPE")).is_none() {
             return Err(error(line, "the header lacks NAME or TYPE"));
         }
-        let is_miswritten = |name: &str| {
-            let is_like =
-                |cell: &&str| cell.to_ascii_uppercase().starts_with(name.trim_end_matches('S'));
+        let is_miswritten = |(name, others): (&str, &str)| {
+            let letters = |cell: &str| cell.replace(|c: char| !c.is_ascii_alphabetic(), "");
+            let is_like = |cell: &&str| others.split(' ').any(|it| is_named(&letters(cell), it));
             column(name).is_none() && header.iter().any(is_like)
         };
-        if ["MIN", "MAX", "LEVELS"].into_iter().any(is_miswritten) {
+        if OTHER_HEADINGS.into_iter().any(is_miswritten) {
             return Err(error(line, "a heading may be meant for MIN, MAX or LEVELS"));
         }
         let (mut entries, mut names) = (Vec::<(String, Entry)>::new(), BTreeSet::new());
@@ -217,9 +224,11 @@ impl Dictionary {
     pub(super) fn names_like(&self, column: &str) -> impl Iterator<Item = &String> {
         let names = self.entries.iter().map(|(name, _)| name);
         names.filter(move |&name| {
-            let range = expand_column_range(name).unwrap_or_default();
+            let range = expand_column_range(&name.replace([':', '–'], "-")).unwrap_or_default();
+            let start = name.strip_suffix('*').and_then(|it| Some((it, column.get(..it.len())?)));
             !self.formulas.contains_key(name)
-                && range.iter().chain([name]).any(|it| it.eq_ignore_ascii_case(column))
+                && (range.iter().chain([name]).any(|it| it.eq_ignore_ascii_case(column))
+                    || start.is_some_and(|(prefix, start)| prefix.eq_ignore_ascii_case(start)))
         })
     }
 

@@ -11,7 +11,7 @@ use super::cell::{code_of, is_fraction, label_of, lost_labels};
 use super::decimal_mark::with_point;
 use super::dictionary::{Entry, Levels};
 use super::problem::BrokenRule;
-use super::recode::{is_in_other_quotes, may_stand_for, replacement};
+use super::recode::{is_miswritten, may_stand_for, replacement};
 use super::{PhenotypeTable, SampleMatches, TableError, TableFile};
 use crate::limits::MAX_LEVELS;
 
@@ -115,7 +115,7 @@ impl PhenotypeTable {
         let rules = &self.recodings.columns[name];
         let is_misquoted = |cell: &str| {
             let label = replacement(rules, cell.as_bytes()).and_then(Option::as_deref);
-            label.is_some_and(|label| is_in_other_quotes(label) && !cells.contains_key(label))
+            label.is_some_and(|label| is_miswritten(label) && !cells.contains_key(label))
         };
         if let Some((_, &(sample, _))) = cells.iter().find(|(cell, _)| is_misquoted(cell)) {
             return Some((sample, BrokenRule::QuotedLabel));
@@ -191,9 +191,10 @@ impl PhenotypeTable {
     }
 }
 
-/// Returns whether two of the `levels` are one number, with a decimal comma and without.
+/// Returns whether two of the `levels` are one fraction, with a decimal comma and without.
 pub(crate) fn differ_in_decimal_mark(levels: &BTreeSet<String>) -> bool {
-    let mut respelt = levels.iter().filter_map(|level| with_point(level));
+    let mut respelt =
+        levels.iter().filter_map(|level| with_point(level)).filter(|it| is_fraction(it));
     respelt.any(|level| levels.contains(&level) || levels.contains(&code_of(level.as_bytes())))
 }
 

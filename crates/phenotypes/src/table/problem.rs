@@ -41,7 +41,7 @@ pub(super) enum BrokenRule {
     MissedByCode,
     /// A line of the dictionary that fits no column may be meant for this one.
     MissedByEntry,
-    /// The value's replacement is in quotes that would become part of its label.
+    /// The value's replacement has quotes or other marks that would become part of its label.
     QuotedLabel,
     /// The label has another decimal mark than the one that the scan asks for.
     OtherMark,
@@ -127,9 +127,9 @@ impl std::fmt::Display for ValueProblem {
             ),
             BrokenRule::QuotedLabel => write!(
                 f,
-                "column {name} has a replacement in recode.txt whose right side is in single or curly \
-                 quotes, which would become part of a label. The site removes them, as in \
-                 `{name} Unknown=NA`, or writes plain double quotes"
+                "column {name} has a replacement in recode.txt whose right side has quotes, brackets, an \
+                 arrow or a dash that would become part of a label. The site writes it plainly, as in \
+                 `{name} Unknown=NA 9=-1`, or in plain double quotes"
             ),
             BrokenRule::OtherMark => write!(
                 f,

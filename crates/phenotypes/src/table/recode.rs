@@ -13,7 +13,7 @@ use super::file::unquoted;
 use super::{TableError, TableErrorKind};
 
 /// The quotes that people put round a code, besides the double ones that the file takes.
-const OTHER_QUOTES: &str = "'`‘’‚“”„«»";
+const OTHER_QUOTES: &str = "'`´‘’‚“”„«»";
 /// What else they put round one.
 const BRACKETS: &str = " ()[]{}";
 /// What word processors and printed codebooks have for a minus sign.
@@ -102,10 +102,13 @@ pub(super) fn may_stand_for(code: &str, cell: &str) -> bool {
     })
 }
 
-/// Returns whether a `label` starts and ends with quotes that the file takes as part of it.
-pub(super) fn is_in_other_quotes(label: &str) -> bool {
+/// Returns whether a new `label` has quotes that the file takes as part of it, is `NA` in brackets or after
+/// an arrow, or is a number with a dash for its sign.
+pub(super) fn is_miswritten(label: &str) -> bool {
     let is_quote = |c| OTHER_QUOTES.contains(c);
     label.strip_prefix(is_quote).is_some_and(|rest| rest.ends_with(is_quote))
+        || label != "NA" && label.trim_matches(|c| c == '>' || BRACKETS.contains(c)) == "NA"
+        || label.strip_prefix(DASHES).is_some_and(|rest| rest.parse::<f64>().is_ok())
 }
 
 /// Makes one column's replacements from its `rules`, each with the number of its line. It fails with the
