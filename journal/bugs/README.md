@@ -11,6 +11,7 @@ They also list some that have no page.
 - [Compressing today's audit file lost its last lines](compression-loses-audit-lines.md)
 - [The rules on conditioning ignore earlier lists](conditioning-rules-ignore-earlier-lists.md)
 - [A standby's damaged database is not refilled before it takes over](damaged-standby-waits.md)
+- [A miswritten dictionary is ignored without a word](dictionary-bounds-ignored.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
 - [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)
 - [A dry run admits a scan that is then refused](dry-run-admits-refused-scan.md)
@@ -219,7 +220,6 @@ They also list some that have no page.
 - [Declaring an unknown sex holds the scan that asked for it](declared-sex-holds-scan.md)
 - [A declining site's timeout stood still while the pass waited for admissions](decline-uncounted-while-pass-waits.md)
 - [Each scan that a site declined delayed every sound scan by a second](declined-scans-delay-sound-ones.md)
-- [A miswritten dictionary is ignored without a word](dictionary-bounds-ignored.md)
 - [Men who are diploid beside haploid ones are read as women](diploid-men-read-as-women.md)
 - [A scan that had lost its slot blamed a site that was back](displaced-scan-blames-sound-site.md)
 - [An approval of the distance check outlived its data](distance-approval-outlives-data.md)
