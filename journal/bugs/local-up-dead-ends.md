@@ -13,5 +13,6 @@ Whenever a site joined, every site's folder needed genotype files, although a si
 It does not fail on such a key, since a gateway in the middle of a rotation may use either of two.
 
 A member or a returning site now needs no files while its store is current. If the variant list has changed, the command stops before it amends the charter.
+An outside test of that fix found that a new `exclude.txt` or `declarations.toml` was refused only after the amendment. The store is now judged with those two files.
 
-**Test.** `tests/operating/test_local_waits.py`, and in `test_local_returns.py` the two tests of a site without files.
+**Test.** `tests/operating/test_local_waits.py`, and in `test_local_returns.py` the three tests of a site without files.

@@ -109,3 +109,17 @@ def test_a_site_without_files_does_not_return_to_another_variant_list(cluster, t
     away.rename(folder)
     assert "site01: has no genotypes" in refusal(cluster, cluster.state)
     assert (cluster.state / "charter.toml").read_bytes() == charter
+
+
+def test_a_site_without_files_does_not_return_with_new_exclusions(cluster, tmp_path):
+    folder = cluster.data / "sites/site01"
+    remove_genotypes(away := folder.rename(tmp_path / "away"))
+    cluster.up()
+    charter = (cluster.state / "charter.toml").read_bytes()
+    chrom, pos, _, ref, alt = (
+        (cluster.state / "variants.tsv").read_text().splitlines()[-1].split()[:5]
+    )
+    (away / "exclude.txt").write_text(f"{chrom}:{pos}:{ref}:{alt}\n")
+    away.rename(folder)
+    assert "site01: has no genotypes" in refusal(cluster, cluster.state)
+    assert (cluster.state / "charter.toml").read_bytes() == charter

@@ -2,7 +2,7 @@
 //! that it never goes on scanning earlier ones in silence.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use cofit_core::Digest;
@@ -17,7 +17,7 @@ use super::inputs::{
 };
 use super::panel::find_haplotypes;
 use super::{LocalCluster, LocalNode, NodeRole};
-use crate::config::{self, CoordinatorConfig, GatewayConfig, Loaded};
+use crate::config::{self, CoordinatorConfig, GatewayConfig, GenotypesConfig, Loaded};
 
 /// A freeze that `cofit local up` made, with the digest of each gateway's store at that time.
 #[derive(Serialize, Deserialize)]
@@ -156,18 +156,13 @@ impl LocalCluster {
             )
         };
         let store = config.store();
-        let followed = |exclude: &Option<PathBuf>| {
-            let usual = folder.join("exclude.txt");
-            let own = exclude.clone().filter(|path| *path != usual);
-            own.or(Some(usual).filter(|path| path.exists()))
-        };
         if let Some(mut imputation) = config.settings.imputation.clone() {
             // Settings that somebody has pointed elsewhere are theirs to maintain.
             if imputation.file.starts_with(&folder) {
                 ensure!(found.is_none(), switched("only an array", "genotypes"));
                 let is_same = array.is_none_or(|array| array == imputation.file);
                 ensure!(is_same, switched("the earlier one", "an array of another name"));
-                let exclude = followed(&imputation.exclude);
+                let exclude = followed_exclusions(&folder, imputation.exclude.as_ref());
                 let declared = declared.unwrap_or(imputation.declarations());
                 if imputation.exclude != exclude || imputation.declarations() != declared {
                     imputation = imputation.declaring(declared);
@@ -184,8 +179,7 @@ impl LocalCluster {
             ensure!(found.is_some() || array.is_none(), switched("genotypes", "only an array"));
             let Some(files) = found else {
                 let before = genotypes.clone();
-                genotypes.exclude = followed(&genotypes.exclude).or(before.exclude.clone());
-                find_declarations(&folder)?.into_iter().for_each(|found| genotypes.declare(found));
+                follow_without_files(&folder, genotypes)?;
                 let is_new = *genotypes != before;
                 config.store_importer()?.as_deref().map(needs_import).transpose()?;
                 if is_new {
@@ -206,7 +200,7 @@ impl LocalCluster {
                 );
             }
             let before = genotypes.clone();
-            genotypes.exclude = followed(&genotypes.exclude);
+            genotypes.exclude = followed_exclusions(&folder, genotypes.exclude.as_ref());
             genotypes.set_files(&files);
             if let Some(declarations) = declared {
                 genotypes.declare(declarations);
@@ -283,6 +277,21 @@ impl LocalCluster {
         }
         Ok((!list.is_identical_to(&old_list)).then_some(list))
     }
+}
+
+/// Returns the `exclude.txt` in a site's folder, unless its settings have `named` another file.
+fn followed_exclusions(folder: &Path, named: Option<&PathBuf>) -> Option<PathBuf> {
+    let usual = folder.join("exclude.txt");
+    let own = named.filter(|path| **path != usual).cloned();
+    own.or(Some(usual).filter(|path| path.exists()))
+}
+
+/// Gives `genotypes` any exclusions and declarations in the folder of a site that has removed its files.
+pub(super) fn follow_without_files(folder: &Path, genotypes: &mut GenotypesConfig) -> Result<()> {
+    let named = genotypes.exclude.take();
+    genotypes.exclude = followed_exclusions(folder, named.as_ref()).or(named);
+    find_declarations(folder)?.into_iter().for_each(|found| genotypes.declare(found));
+    Ok(())
 }
 
 /// Returns whether a store is out of date. It fails if that store also lacks an input.

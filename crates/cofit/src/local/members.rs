@@ -11,6 +11,7 @@ use cofit_protocol::Charter;
 use cofit_site::StoreState;
 use rayon::prelude::*;
 
+use super::changes::follow_without_files;
 use super::inputs::{SiteInputs, site_folders};
 use super::ports::PortAllocator;
 use super::{LocalCluster, LocalNode, NodeRole, UpArgs};
@@ -103,13 +104,15 @@ impl LocalCluster {
 
     /// Returns the sites in the data. One that has removed its genotype files must still have their store.
     fn sites_with_genotypes(&self) -> Result<Vec<SiteInputs>> {
-        let has_current_store = |site: &SiteInputs| {
+        let state = |folder: &Path, site: &SiteInputs| {
             let config = Loaded::<GatewayConfig>::read(&self.config_path(&site.gateway().name));
-            let config = config.ok().filter(|config| config.store() == self.store(site));
-            let state = config.and_then(|config| config.store_importer().ok()??.state().ok());
-            state == Some(StoreState::Current)
+            let mut config = config.ok().filter(|config| config.store() == self.store(site))?;
+            follow_without_files(folder, config.settings.genotypes.as_mut()?).ok()?;
+            config.store_importer().ok()??.state().ok()
         };
-        let find = |folder: PathBuf| SiteInputs::find(&folder, has_current_store);
+        let find = |folder: PathBuf| {
+            SiteInputs::find(&folder, |site| state(&folder, site) == Some(StoreState::Current))
+        };
         site_folders(&self.node_list.data)?.into_par_iter().map(find).collect()
     }
 
