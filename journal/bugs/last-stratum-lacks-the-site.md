@@ -1,6 +1,6 @@
 # Everyone less two strata left a difference that the last scan's sites could not see
 
-**Status.** Open for covariates, for traits in other units, and for two ways of dividing people. Fixed for a trait on everyone and its version in one part.
+**Status.** Open. Fixed only for a trait and its version in one of two parts, if the site that differs has nobody in the other part, or has unrelated values.
 
 **Found by.** An outside test of the history of scans.
 
@@ -13,11 +13,16 @@ And a site with over half of a trait left was taken to lack a term.
 **Fix.** Two versions of a trait are now also compared among the people whom both scans analyse. The second is held if they differ there in under ten people or at under three sites, and a third scan would miss one of those sites.
 That is so if both scans have the same people there, or if its values are unrelated. A site that has consented to the difference counts nobody, so an approved scan can run again on one group.
 
+At first that also held related traits that only two sites both have, which an outside test found. The shared people must now be at three sites, since the pair check holds the third scan otherwise.
+
 Holding every such pair would be simpler. We did not, since after one correction it would hold each new stratum of the trait, although the distance check can judge those when the last one comes.
+
+An outside test showed that the leak remains if the site has up to twenty people in the last scan, who are too few for a regression, or if it lacks only the last of three strata.
+The second scan cannot know which stratum comes last, so that site would have to judge what is left without people of its own. That has not been tried.
 
 Covariates and multiples of a trait are not compared in this way. By reading, men and women of one version less the young and the old of another still pass too, if the last scan lacks the site.
 
 **Cost.** A corrected trait's first scan on one privacy group now waits for a rebuild or an approval, as a repeat on all sites does. A job without some sites takes about one more round.
 No further scan was held in [the runs for people with calls](values-among-people-with-calls.md), which have one group.
 
-**Test.** `shared_people.rs` in `crates/disclosure`. Its `a_covariate_does_not_differ_in_one_person_of_a_cohort_of_women` is expected to fail.
+**Test.** `shared_people.rs` in `crates/disclosure`. Three of its tests, for a covariate, five men and three strata, are expected to fail.

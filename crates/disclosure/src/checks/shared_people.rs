@@ -17,9 +17,9 @@ use super::pair::{Comparer, Pairs};
 use super::versions::{Measured, Pair, are_few_people, differing_values};
 use crate::MIN_SITES;
 
-/// What the sites add up for a pair: whether a third scan would miss their difference, whether they have one,
-/// and its [`Measured::counts`].
-pub(crate) type Counted = [usize; 5];
+/// What the sites add up for a pair: whether both scans share some of their people, whether a third scan would
+/// miss their difference, whether they have one, and its [`Measured::counts`].
+pub(crate) type Counted = [usize; 6];
 
 /// Why a pair fails.
 #[derive(PartialEq)]
@@ -43,28 +43,35 @@ pub(crate) fn is_candidate(job: &CheckJob, pairs: &Pairs, pair @ (column, target
         && job.people_in(target).is_some_and(has_other_people)
 }
 
-/// Returns this site's part, or `None` if it has lost a column, or does not object to the difference.
+/// Returns this site's part, or `None` if it has lost the people of a scan.
 pub(crate) fn count(
     job: &CheckJob,
     evaluator: &Evaluator,
     pair @ (column, target): Pair,
 ) -> Option<Counted> {
-    let [_, true, true] = Comparer::new(job, column).compare(target) else { return None };
     let people = |it| evaluator.values.as_ref()?.read_bits(job.stored_digest(job.people_in(it)?)?);
     let (ours, theirs) = (people(Target::Column(column))?, people(target)?);
     let shared = Vec::from_iter(ours.iter().zip(&theirs[..]).map(|(a, b)| a & b));
-    let [own, other] = differing_values(job, evaluator, pair)?.map(|it| among(&it, &shared));
+    let has_shared = shared.iter().any(|&byte| byte != 0).into();
+    // A difference to which this site has consented counts as none, and so does one with a lost trait.
+    let objects = Comparer::new(job, column).compare(target) == [true; 3];
+    let Some(both) = objects.then(|| differing_values(job, evaluator, pair)).flatten() else {
+        return Some([has_shared, 0, 0, 0, 0, 0]);
+    };
+    let [own, other] = both.map(|it| among(&it, &shared));
     let [people, weighted, large] = Measured::of(&own, &other, evaluator.withdrawn()).counts();
     let is_unrelated = people == MIN_DIFFERING_PEOPLE
         && !are_alike(&Vector::Reals(own), &Vector::Reals(other), evaluator.withdrawn().len());
     let is_missed = people > 0 && ours == theirs || is_unrelated;
-    Some([is_missed.into(), people.min(1), people, weighted, large])
+    Some([has_shared, is_missed.into(), people.min(1), people, weighted, large])
 }
 
 /// Judges a pair by its totals.
-pub(crate) fn judge([missed, sites, values @ ..]: Counted) -> Option<Isolates> {
+pub(crate) fn judge([sharing, missed, sites, values @ ..]: Counted) -> Option<Isolates> {
     match missed {
         0 => None,
+        // The third scan would differ from the first only at those sites, so the pair check holds it.
+        _ if sharing < MIN_SITES => None,
         _ if are_few_people(values) => Some(Isolates::FewPeople),
         _ => (sites < MIN_SITES).then_some(Isolates::FewSites),
     }

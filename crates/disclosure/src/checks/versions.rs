@@ -87,7 +87,7 @@ pub(crate) async fn isolating(
     let totals = sum.sum_i64(counts.collect()).await;
     let totals = Vec::from_iter(totals.into_iter().map(|it| it as usize));
     let (mut weighed, mut mine) = (Vec::new(), Vec::new());
-    let all = versions.iter().zip(measured).zip(totals.as_chunks::<9>().0);
+    let all = versions.iter().zip(measured).zip(totals.as_chunks::<10>().0);
     for ((version, (Measured { weight, .. }, _)), &totals) in all {
         let [approved, people, weighted, with_large, shared @ ..] = totals;
         let is_evident = version.is_evident && is_candidate(job, pairs, version.pair);

@@ -118,3 +118,41 @@ fn a_covariate_does_not_differ_in_one_person_of_a_cohort_of_women() {
     let verdicts = [second.of_sex(0), first.of_sex(1)].map(|model| network.check(&model));
     assert_ne!(verdicts, ["admitted"; 2], "the three scans leave one person's covariate");
 }
+
+#[test]
+fn related_traits_may_share_two_sites() {
+    let mut network = Network::new(Standard, &[1000; 8], 1);
+    network.add("level", |r, _, _| r.normal());
+    network.add("error", |r, _, _| 0.25 * r.normal());
+    derive(&mut network, "again", [0; 8], |it| it["level"] + it["error"]);
+    for site in 0..3 {
+        network.column(site, "again").fill(f64::NAN);
+        network.column(7 - site, "level").fill(f64::NAN);
+    }
+    assert_eq!(network.check_all(&["level", "again"].map(Model::of)), ["admitted"; 2]);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the scans leave one person")]
+fn a_cohort_with_five_men_does_not_differ_in_one_woman() {
+    let admitted = admitted_orders(|| {
+        let mut network = with_versions([0, 0, 1, 0, 0, 0]);
+        network.column(2, "sex").fill(0.0);
+        network.column(2, "sex")[1..6].fill(1.0);
+        network
+    });
+    assert_eq!(admitted, 0, "the scans leave one person");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the scans leave one person")]
+fn a_cohort_without_the_last_of_three_strata_does_not_differ_in_one_person() {
+    let mut network = with_versions([0, 0, 1, 0, 0, 0]);
+    network.add("band", |_, site, person| (person % if site == 2 { 2 } else { 3 }) as f64);
+    let band = |name, band: f64| Model::of(name).keep("band", band..band + 1.0);
+    let models = [Model::of("level"), band("again", 0.0), band("level", 1.0), band("level", 2.0)];
+    let verdicts = models.map(|model| network.check(&model));
+    assert_ne!(verdicts, ["admitted"; 4], "the scans leave one person");
+}
