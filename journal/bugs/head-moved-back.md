@@ -16,6 +16,6 @@ The watermark has no hash, so it may be what is damaged. It gives way if the dat
 PostgreSQL's structure alone shows nothing, since the rows of a zeroed page vanish from its indices too.
 
 **Cost.** Any other watermark that damage has raised cannot be told from a lost end, and needs an approver or a restore into an empty place. Examples are one beside an unpublished tail, or in a standby's PostgreSQL without data checksums.
-If damage takes both the watermark and the last entries of a database that is no backup, nothing shows the end, and only the sites and analysts can notice.
+If the watermark is lost too, an index of the entries shows the end, or in PostgreSQL the claims of the last batch. Entries of which no trace is left are remembered only by the sites and analysts.
 
 **Test.** `tests/faults/test_lost_end.py`.

@@ -37,7 +37,8 @@ def lose_end(study):
     """Returns how many entries were published. In PostgreSQL, a zeroed page's rows vanish like this."""
     whole = length(study.url)
     if study.server:
-        study.alter(f"DELETE FROM entries WHERE sequence > {whole - 2}")
+        last_batch = "SELECT max(sequence) FROM entries WHERE kind = 'batch'"
+        study.alter(f"DELETE FROM entries WHERE sequence >= ({last_batch})")
     else:
         lose_last_page(study.url)
     assert length(study.old_backup) < length(study.url) < whole
@@ -90,6 +91,14 @@ class TestWithTheSitesCopies:
         assert "not sound" in said and not study.set_aside()
         ledger(study.url, "repair", study.backup)
         assert json.loads(ledger(study.url, "check").stdout)["entries"] == whole
+
+    def test_without_a_watermark_the_other_tables_show_the_end(self, study):
+        study.alter("DROP TABLE watermark")
+        whole = lose_end(study)
+        failure(ledger(study.url, "repair", study.old_backup, check=False))
+        assert not study.set_aside()
+        ledger(study.url, "repair", study.backup)
+        assert length(study.url) == whole
 
     def test_a_repair_that_stops_at_the_damage_is_not_finished(self, study):
         whole, readable = lose_end(study), length(study.url)

@@ -2,7 +2,8 @@
 //!
 //! Damage can move the head back to an earlier entry that is sound. So the furthest evidence that can be
 //! read counts: the watermark, a backup's record of its end, or the mark of a restore. The watermark has no
-//! hash, and gives way only if something else shows that the head is the end.
+//! hash, and gives way only if something else shows that the head is the end. If it cannot be read, every
+//! entry of which there is a trace counts as published.
 
 use cofit_core::{Digest, LedgerPosition};
 
@@ -25,9 +26,16 @@ impl LedgerCopy {
         let watermark = unless_damaged(self.0.witnessed().await)?;
         let recorded = self.recorded_end().await?;
         let marks = RestoreMark::all_in(self).await?;
+        let listed = match watermark {
+            None => unless_damaged(self.0.last_listed().await)?,
+            Some(_) => None,
+        };
         let head = unless_damaged(self.0.head().await)?;
         let own = match (watermark, head) {
-            (None, _) => head,
+            (None, _) => head.map(|head| match listed.filter(|&it| it > head.sequence) {
+                Some(sequence) => LedgerPosition { sequence, hash: Digest::default() },
+                None => head,
+            }),
             (Some(watermark), Some(head)) if self.refutes(watermark, head, recorded).await? => {
                 Some(head)
             }

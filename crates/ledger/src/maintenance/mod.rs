@@ -127,6 +127,9 @@ pub(crate) trait CopyReader: Send + Sync {
 
     async fn witnessed(&self) -> Result<u64>;
 
+    /// Returns the newest sequence number that an index or another table lists, or zero.
+    async fn last_listed(&self) -> Result<u64>;
+
     /// Returns whether `location` is known to name this very copy.
     fn is_at(&self, location: Location) -> bool;
 

@@ -90,6 +90,11 @@ impl CopyReader for PostgresCopy {
         count(&self.connection.row(&sql, &[], 0).await?, 0)
     }
 
+    async fn last_listed(&self) -> Result<u64> {
+        let sql = format!("SELECT coalesce(max(sequence), 0) FROM {}.claims", self.schema);
+        count(&self.connection.row(&sql, &[], WHOLE_TABLE_BYTES).await?, 0)
+    }
+
     fn is_at(&self, location: Location) -> bool {
         matches!(location, Location::Postgres(url) if url == self.url)
     }

@@ -113,6 +113,11 @@ impl CopyReader for SqliteCopy {
         self.read(queries::witnessed).await
     }
 
+    async fn last_listed(&self) -> Result<u64> {
+        let sql = "SELECT coalesce(max(sequence), 0) FROM entries INDEXED BY entries_by_name";
+        self.read(|db| Ok(db.query_row(sql, [], |row| row.get(0))?)).await
+    }
+
     fn is_at(&self, location: Location) -> bool {
         let identity = |directory: &Path| {
             directory.join(DATABASE_FILE).metadata().ok().map(|file| (file.dev(), file.ino()))
