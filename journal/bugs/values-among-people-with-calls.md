@@ -1,6 +1,6 @@
 # Two versions of a trait can differ in one person at variants that others lack
 
-**Status.** Open for covariates, combinations and traits in other units. Fixed for two traits on one scale.
+**Status.** Open for covariates, combinations, traits in other units and one site's share. Fixed for a few people in two traits on one scale.
 
 **Found by.** An outside test of [the rules for people with calls](few-people-with-calls.md).
 
@@ -15,6 +15,9 @@ A pair is left alone where its analysed people differ in only a few, or where a 
 Where whole sites lack a variant, the rule for holders now counts versions of a trait beside sets of people, and withholds the same rows in every repeat.
 
 Covariates and combinations are not compared in this way, nor is a trait with a multiple of another. That would take a regression in each class, and has not been tried.
+
+An outside test then got one site's own sum on Y, since any difference counts another site, however tiny. The share check would find that, but we did not try it in each class.
+A class that one large site dominates would then hold sound scans, although only its rows need withholding. `last_digits_elsewhere_do_not_hide_one_sites_called_people` is expected to fail.
 
 **Cost.** No further scan was held in these runs. The workload is the example of `crates/disclosure`, with `batches` and seed 1. Its last job took as many rounds as before.
 
