@@ -12,10 +12,12 @@ and `doctor` advised deleting the only file that had those entries. A zeroed las
 **Fix.** `published_end` in `crates/ledger/src/maintenance/end.rs` takes the furthest evidence that can be read, and every tool asks it. If the entry there is lost, only its number is known. Such a position goes into the restore's mark or `backup-head`, and holds a coordinator like any lost position,
 until the ledger is that long or an approver accepts the loss. A coordinator does not lead with a database that ends before its watermark, and passes the mark on when it sets one aside.
 
-The watermark has no hash, so it may be what is damaged. It gives way if the database's structure is sound, and either the sites' log ends exactly at the head or, in SQLite, the head is the backup's recorded end or differs from the watermark in one bit.
+The watermark has no hash, so it may be what is damaged. It gives way if the database's structure is sound, and either the sites' log ends exactly at the head or, in SQLite, the database has the sites' log, or the head is the backup's recorded end or differs from the watermark in one bit.
 PostgreSQL's structure alone shows nothing, since the rows of a zeroed page vanish from its indices too.
 
-**Cost.** Any other watermark that damage has raised cannot be told from a lost end, and needs an approver or a restore into an empty place. Examples are one beside an unpublished tail, or in a standby's PostgreSQL without data checksums.
+An outside test of the first fix found three faults, which are mended. A restore copied nothing and left no mark if the head could not be read. A site that came back was not asked for a position without a hash. A flipped watermark beside an unpublished tail needed an approver in SQLite too.
+
+**Cost.** Any other watermark that damage has raised cannot be told from a lost end, and needs an approver or a restore into an empty place. In a PostgreSQL without data checksums, that is one in a standby's database or beside an unpublished tail.
 If the watermark is lost too, an index of the entries shows the end, or in PostgreSQL the claims of the last batch. Entries of which no trace is left are remembered only by the sites and analysts.
 
 **Test.** `tests/faults/test_lost_end.py`.

@@ -11,7 +11,15 @@ from e2e.cluster import until
 from e2e.settings import amend, settings_of
 from operating.support import doctor, names
 
-from .test_ledger_damage import COORDINATOR, PAGE, failure, ledger, new_study, stop_coordinator
+from .test_ledger_damage import (
+    COORDINATOR,
+    PAGE,
+    failure,
+    ledger,
+    new_study,
+    stop_coordinator,
+    wait_until_uploaded,
+)
 
 KINDS = ["embedded", "postgres"]
 
@@ -20,8 +28,8 @@ def length(url):
     return json.loads(ledger(url, "check", check=False).stdout)["entries"]
 
 
-def lose_last_page(folder):
-    """Points the entries' root at its last page but one, in place of the last."""
+def lose_last_page(folder, is_zeroed=False):
+    """Zeroes the entries' last page, or points their root at the one before in its place."""
     with closing(sqlite3.connect(file := folder / "ledger.sqlite")) as db:
         db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
         (root,) = db.execute("SELECT rootpage FROM sqlite_master WHERE name = 'entries'").fetchone()
@@ -29,7 +37,11 @@ def lose_last_page(folder):
     assert data[at] == 5, "the root must be an interior page"
     pointer = at + 12 + 2 * (int.from_bytes(data[at + 3 : at + 5], "big") - 1)
     cell = at + int.from_bytes(data[pointer : pointer + 2], "big")
-    data[at + 8 : at + 12] = data[cell : cell + 4]
+    if is_zeroed:
+        last = int.from_bytes(data[at + 8 : at + 12], "big")
+        data[(last - 1) * PAGE : last * PAGE] = bytes(PAGE)
+    else:
+        data[at + 8 : at + 12] = data[cell : cell + 4]
     file.write_bytes(data)
 
 
@@ -60,17 +72,48 @@ def await_refusal(cluster, words):
     until(refuses, f"the coordinator to say: {words}")
 
 
+def copy_at(cluster, gateway):
+    return Path(settings_of(cluster.config(gateway))["history_dir"], "ledger")
+
+
 @contextmanager
 def copies_at_rest(cluster):
     """Yields each site's copy of the ledger by its gateway's name, while the gateways are stopped."""
     gateways = names(cluster, "gateway")
     for gateway in gateways:
         cluster.kill(gateway)
-    yield {it: Path(settings_of(cluster.config(it))["history_dir"], "ledger") for it in gateways}
+    yield {gateway: copy_at(cluster, gateway) for gateway in gateways}
     for file in cluster.state.glob("*.position"):
         file.unlink()
     for gateway in gateways:
         cluster.start(gateway)
+
+
+def keep_copies(cluster, kept):
+    with copies_at_rest(cluster) as copies:
+        for gateway, folder in copies.items():
+            shutil.copytree(folder, kept / gateway)
+
+
+def put_back(study, kept):
+    with copies_at_rest(study.cluster) as copies:
+        for gateway, folder in copies.items():
+            shutil.rmtree(folder)
+            shutil.copytree(kept / gateway, folder)
+
+
+def scan_beyond_old_disks(study, keeps_mark=False):
+    """Keeps the sites' copies in the folder `disks`, and returns a later scan with its export."""
+    cluster = study.cluster
+    keep_copies(cluster, study.folder / "disks")
+    cluster.start(COORDINATOR)
+    cluster.wait(scan := cluster.submit("--pheno", "height", "--covar", "age"))
+    rows = cluster.results(scan).read_bytes()
+    wait_until_uploaded(cluster)
+    stop_coordinator(cluster)
+    ledger(study.url, "backup", study.backup)
+    publish_all(study, keeps_mark)
+    return scan, rows
 
 
 class TestWithTheSitesCopies:
@@ -171,24 +214,51 @@ def test_without_any_copy_only_an_approver_gives_up_the_end(tmp_path, kind):
 @pytest.mark.parametrize("kind, keeps_mark", [*((it, False) for it in KINDS), ("embedded", True)])
 def test_sites_on_old_disks_do_not_make_up_for_the_end(tmp_path, kind, keeps_mark):
     with new_study(tmp_path, kind) as study:
-        cluster = study.cluster
-        with copies_at_rest(cluster) as copies:
-            for gateway, folder in copies.items():
-                shutil.copytree(folder, tmp_path / gateway)
-        cluster.start(COORDINATOR)
-        cluster.wait(scan := cluster.submit("--pheno", "height", "--covar", "age"))
-        rows = cluster.results(scan).read_bytes()
-        stop_coordinator(cluster)
-        ledger(study.url, "backup", study.backup)
-        publish_all(study, keeps_mark)
+        cluster, (scan, rows) = study.cluster, scan_beyond_old_disks(study, keeps_mark)
         whole = lose_end(study)
-        with copies_at_rest(cluster) as copies:
-            for gateway, folder in copies.items():
-                shutil.rmtree(folder)
-                shutil.copytree(tmp_path / gateway, folder)
+        put_back(study, tmp_path / "disks")
         cluster.start(COORDINATOR)
         await_refusal(cluster, f"remembers entry {whole},")
         stop_coordinator(cluster)
         ledger(study.url, "restore", study.backup)
         cluster.start(COORDINATOR)
         assert cluster.results(scan).read_bytes() == rows
+
+
+def test_a_restore_copies_what_precedes_an_unreadable_last_page(tmp_path):
+    with new_study(tmp_path, "embedded") as study:
+        publish_all(study)
+        whole = length(study.url)
+        lose_last_page(study.url, is_zeroed=True)
+        failure(ledger(new := tmp_path / "new", "restore", study.url, check=False))
+        assert f"last entry, {whole}," in failure(ledger(new, "check", check=False))
+        assert length(study.old_backup) < length(new) < whole
+
+
+def test_a_damaged_watermark_beside_entries_that_the_sites_lack_needs_no_operator(tmp_path):
+    with new_study(tmp_path, "embedded") as study:
+        scan, rows = scan_beyond_old_disks(study)
+        study.alter("UPDATE watermark SET witnessed = witnessed + 4099")
+        put_back(study, tmp_path / "disks")
+        study.cluster.start(COORDINATOR)
+        until(study.set_aside, "the database to be set aside")
+        assert study.cluster.results(scan).read_bytes() == rows
+
+
+def test_a_site_that_returns_with_more_entries_gives_them_back(tmp_path):
+    """The watermark is put one entry beyond what any site knows to be published."""
+    with new_study(tmp_path, "embedded") as study:
+        cluster, newest = study.cluster, tmp_path / "newest"
+        scan_beyond_old_disks(study)
+        keep_copies(cluster, newest)
+        whole = lose_end(study)
+        study.alter(f"UPDATE watermark SET witnessed = {whole + 1}")
+        put_back(study, tmp_path / "disks")
+        cluster.start(COORDINATOR)
+        await_refusal(cluster, f"remembers entry {whole + 1},")
+        refilled = length(study.url)
+        cluster.kill(gateway := names(cluster, "gateway")[0])
+        shutil.rmtree(folder := copy_at(cluster, gateway))
+        shutil.copytree(newest / gateway, folder)
+        cluster.start(gateway)
+        until(lambda: length(study.url) > refilled, "the site's entries")

@@ -9,7 +9,7 @@ use std::time::Duration;
 use cofit_core::{LedgerPosition, SiteSet};
 use cofit_ledger::LedgerError;
 use cofit_ledger::maintenance::{
-    end_to_remember, missing_end, restored_positions, unfinished_replacement,
+    end_to_remember, lacks_hash, missing_end, restored_positions, unfinished_replacement,
 };
 use cofit_protocol::log::MAX_PIECE_BYTES;
 use cofit_protocol::{LedgerGeneration, WitnessedPosition};
@@ -127,7 +127,7 @@ impl Replicator<'_> {
         while after < upto {
             after += ledger.log(after, upto, MAX_PIECE_BYTES).await?.len().max(1) as u64;
         }
-        missing_end(&**ledger).await?.map_or(Ok(()), Err)
+        missing_end(&**ledger, LedgerPosition::default()).await?.map_or(Ok(()), Err)
     }
 
     pub(super) async fn set_aside(&mut self, reason: &str) -> Result<(), LedgerError> {
@@ -149,12 +149,33 @@ impl Replicator<'_> {
         if view.witnessed_form(lost.position) == lost {
             keep = keep.max(view.registry.borrow().generation_start);
         }
-        if has_news && self.refill(lost.position, &sites, keep).await? == Refill::Done {
-            self.restart();
-        } else if self.has_rivals() {
+        for target in if has_news { self.ways_to(lost) } else { Vec::new() } {
+            if self.refill(target, &sites, keep).await? == Refill::Done {
+                self.restart();
+                return Ok(());
+            }
+        }
+        if self.has_rivals() {
             self.yield_lead();
         }
         Ok(())
+    }
+
+    /// Returns the positions to fetch for `lost`, best first. Without its hash, those are the ends of
+    /// the sites' logs that are long enough, and then what the sites know to be published.
+    fn ways_to(&self, lost: WitnessedPosition) -> Vec<LedgerPosition> {
+        if !lacks_hash(lost.position) {
+            return vec![lost.position];
+        }
+        let own = self.coordinator.view.head.borrow().sequence;
+        let states = self.links.states().filter(|state| state.generation == lost.generation.0);
+        let mut targets = Vec::from_iter(states.map(|state| {
+            if state.head.sequence >= lost.position.sequence { state.head } else { state.published }
+        }));
+        targets.retain(|target| target.sequence > own);
+        targets.sort_by_key(|target| std::cmp::Reverse(target.sequence));
+        targets.dedup();
+        targets
     }
 
     async fn adopt_log(
@@ -163,7 +184,7 @@ impl Replicator<'_> {
         holders: &SiteSet,
     ) -> Result<(), LedgerError> {
         let view = &self.coordinator.view;
-        if let Some(damage) = missing_end(&*view.ledger).await? {
+        if let Some(damage) = missing_end(&*view.ledger, head).await? {
             view.suspend();
             self.damage.error = Some(damage.to_string());
             return Ok(());

@@ -107,7 +107,11 @@ pub async fn restore(backup: &LedgerCopy, url: &str) -> Result<LedgerPosition> {
 /// Returns [`LedgerError::Corrupt`] if the ledger has entries that the copy lacks, or at the first
 /// entry of the copy's log that is damaged.
 pub async fn replay(source: &LedgerCopy, target: &dyn Ledger) -> Result<LedgerPosition> {
-    let (head, held) = (source.0.head().await?, target.head().await?);
+    let (head, held) = (source.0.head().await, target.head().await?);
+    let upto = match unless_damaged(head.clone())? {
+        Some(head) => head.sequence,
+        None => source.published_end().await?.map_or_else(|| head.clone(), Ok)?.sequence,
+    };
     if !source.contains(held).await? {
         return Err(LedgerError::Corrupt(format!(
             "the destination's entry {} is not in the source, which is older, damaged or another \
@@ -115,8 +119,8 @@ pub async fn replay(source: &LedgerCopy, target: &dyn Ledger) -> Result<LedgerPo
             held.sequence
         )));
     }
-    match Chain::new(&[source], held, head.sequence).await?.copy_to(target).await? {
-        reached if reached == head => Ok(head),
+    match Chain::new(&[source], held, upto).await?.copy_to(target).await? {
+        reached if Ok(reached) == head => Ok(reached),
         reached => Err(LedgerError::Corrupt(format!(
             "entry {} of the source is damaged, so only the entries before it were copied",
             reached.sequence + 1

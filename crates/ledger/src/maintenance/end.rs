@@ -79,6 +79,15 @@ impl LedgerCopy {
             && unless_damaged(self.0.check_structure().await)?.is_some())
     }
 
+    /// Returns whether the sites' log, which ends at `best`, shows together with the copy's structure that
+    /// no entry is lost. Only indices that notice lost rows allow for an unpublished tail.
+    async fn agrees_with_sites(&self, best: LedgerPosition) -> bool {
+        let has_tail = self.0.notices_lost_rows() && self.contains(best).await == Ok(true);
+        best.sequence > 0
+            && (has_tail || self.0.head().await == Ok(best))
+            && self.0.check_structure().await.is_ok()
+    }
+
     /// Returns the published end, if the copy has lost that entry.
     pub(super) async fn lost_end(&self) -> Result<Option<LedgerPosition>> {
         let end = self.published_end().await?;
@@ -112,22 +121,25 @@ impl LedgerCopy {
 }
 
 /// Returns the damage, if `ledger` can be read but ends before its own watermark. Nobody may lead with it
-/// then, or the sites would take its head for the end.
+/// then, or the sites would take its head for the end. A tail beyond their log, which ends at `best`, is
+/// given to them first if only the watermark is damaged.
 ///
 /// # Errors
 ///
 /// Fails if the database cannot be reached.
-pub async fn missing_end(ledger: &dyn Ledger) -> Result<Option<LedgerError>> {
+pub async fn missing_end(ledger: &dyn Ledger, best: LedgerPosition) -> Result<Option<LedgerError>> {
     let Some(location) = ledger.location() else { return Ok(None) };
-    Ok(unless_damaged(LedgerCopy::open_at(location).await?.missing_end().await)?.flatten())
+    let copy = LedgerCopy::open_at(location).await?;
+    let Some(damage) = unless_damaged(copy.missing_end().await)?.flatten() else { return Ok(None) };
+    let may_lead = copy.0.head().await != Ok(best) && copy.agrees_with_sites(best).await;
+    Ok((!may_lead).then_some(damage))
 }
 
 /// Returns the mark that the successor of a damaged `ledger` needs, if that had published entries which
 /// can neither be read nor are in the sites' log. That log ends at `best`.
 pub async fn end_to_remember(ledger: &dyn Ledger, best: LedgerPosition) -> Option<RestoreMark> {
     let copy = LedgerCopy::open_at(ledger.location()?).await.ok()?;
-    // The sites, too, can show that the head is the end.
-    if copy.0.head().await == Ok(best) && copy.0.check_structure().await.is_ok() {
+    if copy.agrees_with_sites(best).await {
         return None;
     }
     copy.lost_end()

@@ -67,8 +67,11 @@ pub struct RestoreMark {
 impl RestoreMark {
     /// Describes `backup`, even if its end is damaged.
     pub(super) async fn of(backup: &LedgerCopy) -> Result<Self> {
-        let published = backup.published_end().await?.unwrap_or_default();
-        let length = backup.0.head().await?.sequence.max(backup.recorded_end().await?.sequence);
+        // A backup that shows nothing had at least one entry.
+        let first = LedgerPosition { sequence: 1, ..LedgerPosition::default() };
+        let published = backup.published_end().await?.unwrap_or(first);
+        let head = unless_damaged(backup.0.head().await)?.unwrap_or_default();
+        let length = head.sequence.max(backup.recorded_end().await?.sequence);
         Ok(Self { length: length.max(published.sequence), published })
     }
 
