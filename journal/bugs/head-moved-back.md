@@ -18,6 +18,7 @@ PostgreSQL's structure alone shows nothing, since the rows of a zeroed page vani
 An outside test of the first fix found three faults, which are mended. A restore copied nothing and left no mark if the head could not be read. A site that came back was not asked for a position without a hash. A flipped watermark beside an unpublished tail needed an approver in SQLite too.
 
 **Cost.** Any other watermark that damage has raised cannot be told from a lost end, and needs an approver or a restore into an empty place. In a PostgreSQL without data checksums, that is one in a standby's database or beside an unpublished tail.
+In SQLite, an approver is also needed if the check of the database runs before the sites have stored such a tail. That order was read in the code and not seen, and is older than this fix.
 If the watermark is lost too, an index of the entries shows the end, or in PostgreSQL the claims of the last batch. Entries of which no trace is left are remembered only by the sites and analysts.
 
 **Test.** `tests/faults/test_lost_end.py`.

@@ -1,6 +1,7 @@
 """Damage that moves the ledger's head back to a sound entry hides nothing that was published."""
 
 import json
+import re
 import shutil
 import sqlite3
 from contextlib import closing, contextmanager
@@ -235,14 +236,20 @@ def test_a_restore_copies_what_precedes_an_unreadable_last_page(tmp_path):
         assert length(study.old_backup) < length(new) < whole
 
 
-def test_a_damaged_watermark_beside_entries_that_the_sites_lack_needs_no_operator(tmp_path):
+def test_a_coordinator_leads_with_a_tail_beside_a_damaged_watermark(tmp_path):
     with new_study(tmp_path, "embedded") as study:
-        scan, rows = scan_beyond_old_disks(study)
+        cluster = study.cluster
+        scan_beyond_old_disks(study)
+        whole = length(study.url)
         study.alter("UPDATE watermark SET witnessed = witnessed + 4099")
         put_back(study, tmp_path / "disks")
-        study.cluster.start(COORDINATOR)
-        until(study.set_aside, "the database to be set aside")
-        assert study.cluster.results(scan).read_bytes() == rows
+
+        def lengths_led():
+            return re.findall(r"leads the ledger.*entries=(\d+)\s", cluster.log(COORDINATOR))
+
+        before = len(lengths_led())
+        cluster.start(COORDINATOR)
+        assert until(lambda: lengths_led()[before:], "the election")[0] == str(whole)
 
 
 def test_a_site_that_returns_with_more_entries_gives_them_back(tmp_path):
