@@ -166,6 +166,14 @@ class TestWithTheSitesCopies:
             ledger(tmp_path / name, "restore", study.backup)
         ledger(study.backup, "backup", tmp_path / "backup")
 
+    def test_a_backup_forgets_an_end_that_only_a_damaged_watermark_showed(self, study, tmp_path):
+        study.alter("UPDATE watermark SET witnessed = witnessed + 4099")
+        failure(ledger(study.url, "backup", tmp_path, check=False))
+        study.check_healing()
+        stop_coordinator(study.cluster)
+        ledger(study.url, "backup", tmp_path)
+        ledger(tmp_path, "check")
+
     def test_the_sites_give_the_end_back(self, study):
         lose_end(study)
         study.check_healing()
@@ -269,3 +277,20 @@ def test_a_site_that_returns_with_more_entries_gives_them_back(tmp_path):
         shutil.copytree(newest / gateway, folder)
         cluster.start(gateway)
         until(lambda: length(study.url) > refilled, "the site's entries")
+
+
+def test_an_accepted_loss_does_not_come_back_with_the_damaged_database(tmp_path):
+    with new_study(tmp_path, "embedded") as study:
+        cluster = study.cluster
+        scan_beyond_old_disks(study)
+        whole = lose_end(study)
+        shutil.copytree(study.url, damaged := tmp_path / "damaged")
+        put_back(study, tmp_path / "disks")
+        cluster.start(COORDINATOR)
+        await_refusal(cluster, f"remembers entry {whole},")
+        cluster.as_approver("ledger", "accept-loss", "--reason", "no copy has the end")
+        stop_coordinator(cluster)
+        study.empty()
+        damaged.rename(study.url)
+        cluster.start(COORDINATOR)
+        cluster.run("scan", "list")

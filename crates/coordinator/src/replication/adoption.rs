@@ -101,7 +101,10 @@ impl Replicator<'_> {
             self.links.states().map(|state| (state.generation, state.published.sequence)).max();
         let has_copy = best.sequence > 0 || view.ledger.witnessed().await == Ok(0);
         if has_copy && best.sequence >= known.map_or(0, |(_, published)| published) {
-            let end = end_to_remember(&*view.ledger, best).await;
+            let end = match self.predates_acceptance().await {
+                true => None,
+                false => end_to_remember(&*view.ledger, best).await,
+            };
             self.set_aside(&error).await?;
             if let Some(end) = end {
                 end.write(&*view.ledger).await?;
@@ -118,6 +121,16 @@ impl Replicator<'_> {
             self.yield_lead();
         }
         Ok(())
+    }
+
+    /// Returns whether the sites have a decision that was made after anybody led with this database. That
+    /// gave up whatever it alone has. Damage may hide the database's generation, so its term dates it.
+    async fn predates_acceptance(&self) -> bool {
+        let view = &self.coordinator.view;
+        let last_led_s = view.ledger.term().await.unwrap_or_default() / 1000;
+        let own = view.registry.borrow().generation.0;
+        let mut generations = self.links.states().map(|state| state.accepted.generation);
+        generations.any(|generation| generation > own && generation >= last_led_s)
     }
 
     async fn read_whole_log(&self) -> Result<(), LedgerError> {

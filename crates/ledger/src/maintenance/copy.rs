@@ -13,8 +13,8 @@ use super::mend::mend;
 use super::set_aside::{coverage, require_finished};
 use super::walk::{MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, Walk};
 use super::{
-    CheckReport, Coverage, LedgerCopy, check_complete, find_body, require_current, salvage,
-    set_aside_databases,
+    CheckReport, Coverage, LedgerCopy, check_complete, find_body, lacks_hash, require_current,
+    salvage, set_aside_databases,
 };
 use crate::error::unless_damaged;
 use crate::record::BATCH;
@@ -61,6 +61,11 @@ pub async fn backup(source: &LedgerCopy, directory: &Path) -> Result<LedgerPosit
     }
     if !lost_entries.contains(&head.sequence) || !target.contains(head).await? {
         replay(source, &*target).await?;
+        // An end that only a watermark showed counts no longer than the source shows it.
+        let recorded = LedgerCopy::open_at(destination).await?.recorded_end().await?;
+        if lacks_hash(recorded) && source.lost_end().await?.is_none() {
+            forget_head(directory)?;
+        }
     }
     record_head(directory, target.head().await?)?;
     let head = fill_and_check(source, &*target, destination, "the backup").await;

@@ -1,0 +1,14 @@
+# A kill just after a damaged database is set aside forgets where it ended
+
+**Status.** Open.
+
+**Found by.** An outside test of [the fix for a head that was moved back](head-moved-back.md).
+
+**How it showed.** The page with a confirmed cancel, entry 48, was zeroed, and every site was on a disk with 47 entries. The coordinator was killed as soon as it had set the database aside. After its restart the scan was queued again, no loss was recorded, and `ledger check` passed.
+Killed a second later, it waited for an approver.
+
+**Cause.** The mark that names the lost end is written into the new database in a second step. The old one still has its watermark, but its coverage is `Unknown`, which holds no coordinator.
+
+**Fix.** None was tried. Reading the end from the old database at every election would also revive a damaged watermark that the sites had refuted, since that verdict is stored nowhere. Both back ends would have to create the new database with the mark in it.
+
+**Test.** `test_a_kill_just_after_setting_a_database_aside_forgets_no_published_entry` in `tests/known_issues/test_ledger.py`, which is expected to fail.
