@@ -22,6 +22,7 @@ They also list some that have no page.
 - [Two scans can still differ in a few people at variants that others lack](few-people-with-calls.md)
 - [Everyone less each privacy group can be one person](groups-leave-one-person.md)
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
+- [A kill just after a damaged database is set aside forgets where it ended](kill-forgets-lost-end.md)
 - [Everyone less two strata left a difference that the last scan's sites could not see](last-stratum-lacks-the-site.md)
 - [LDSC finds no rows in a quantitative trait's TSV](ldsc-drops-quantitative-rows.md)
 - [A list of answers has a sound column with three decimals refused](list-of-answers-doubts-column.md)
