@@ -4,7 +4,7 @@ import shutil
 import subprocess
 
 from disclosure.cohort import wait_for_sites
-from e2e.cluster import COFIT, until
+from e2e.cluster import COFIT, cofit, until
 from e2e.settings import amend
 from faults.test_keepers import (
     copy_of,
@@ -15,7 +15,14 @@ from faults.test_keepers import (
 )
 from faults.test_last_copies import lose_all_rows
 from faults.test_ledger_damage import COORDINATOR, batch_of, damage, new_study, stop_coordinator
-from faults.test_lost_end import await_refusal, keep_copies, lose_end, publish_all, put_back
+from faults.test_lost_end import (
+    await_refusal,
+    keep_copies,
+    lose_end,
+    publish_all,
+    put_back,
+    scan_beyond_old_disks,
+)
 from upgrade.consortia import ARCHIVES, stored_consortium
 
 from .marker import inconclusive, known_issue, require
@@ -153,3 +160,20 @@ def test_a_kill_just_after_setting_a_database_aside_forgets_no_published_entry(t
         cluster.start(COORDINATOR)
         listed = cluster.run("scan", "list", check=False)
         require(listed.returncode != 0, "the ledger is served without a published entry")
+
+
+@known_issue("a coordinator takes no entries from a database that it has set aside")
+def test_an_unreadable_watermark_beside_a_tail_needs_no_operator(tmp_path):
+    """Old disks at the sites stand for a tail that a kill left unpublished."""
+    with new_study(tmp_path, "embedded") as study:
+        cluster = study.cluster
+        scan_beyond_old_disks(study)
+        study.alter("DROP TABLE watermark")
+        put_back(study, tmp_path / "disks")
+        cluster.start(COORDINATOR)
+        listed = cluster.run("scan", "list", check=False)
+        stop_coordinator(cluster)
+        cofit("ledger", "repair", "--ledger", study.url)
+        cluster.start(COORDINATOR)
+        cluster.run("scan", "list")
+        require(listed.returncode == 0, "nothing is served until a repair")

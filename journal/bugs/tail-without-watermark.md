@@ -1,0 +1,13 @@
+# An unreadable watermark beside an unpublished tail stops the coordinator
+
+**Status.** Open.
+
+**Found by.** An outside test of [the fix for a head that was moved back](head-moved-back.md). It is older than that fix.
+
+**How it showed.** A coordinator was killed with 25 entries, of which 23 were published, and its watermark's page was zeroed. It set the database aside, and then served nothing for lack of entry 25, although every site had its whole copy.
+
+**Cause.** Without a watermark, every entry counts as published. A coordinator demands those of a database that it has set aside, but fetches entries only from the sites. `ledger repair` does copy them.
+
+**Fix.** None was tried. The coordinator would have to continue the sites' log from the old database, as a repair does.
+
+**Test.** `test_an_unreadable_watermark_beside_a_tail_needs_no_operator` in `tests/known_issues/test_ledger.py`, which is expected to fail.
