@@ -50,6 +50,7 @@ They also list some that have no page.
 - [A run of refused variants stops a scan](run-of-refusals-stops-scan.md)
 - [A study can need a second approval](second-approval.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
+- [An unreadable watermark beside an unpublished tail stops the coordinator](tail-without-watermark.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
