@@ -1,6 +1,6 @@
 # Everyone less each privacy group can be one person
 
-**Status.** Open if the last scan lacks the group that differs, or has everyone in a group that any scan has run on. Otherwise fixed for the other four orders.
+**Status.** Open if the last scan lacks the group that differs. Fixed for the other four orders.
 
 **Found by.** An outside test of the history of scans.
 
@@ -17,9 +17,9 @@ Any earlier trait that lacks one of the group's sites would then hold every comp
 
 If the last scan runs without the group that differs, nobody in its job can tell. The history would have to record which earlier sets are close within each group. That has not been tried.
 
-An outside test then found that a complete trait passes once any scan has run on its group. By reading, that job entered the group's set of everyone, and a repeat of an entry is not tested.
-Exempting only repeats of a scan's entry should close that, but has not been tried.
+An outside test then found that a complete trait passes once any scan has run on its group. That job entered the group's set of everyone, and a repeat of an entry was not tested.
+Now only a repeat of a scan's own entry is exempt from this comparison.
 
 **Cost.** One round, in a job that completes three such scans. A pending withdrawal now holds a trait's rerun on one group, if it has run on all sites and on the other.
 
-**Test.** `other_sites.rs` in `crates/disclosure`. Its `the_last_scan_is_held_although_it_lacks_the_group_that_differs` and `an_unrelated_scan_of_the_group_does_not_excuse_a_complete_trait` are expected to fail.
+**Test.** `other_sites.rs` in `crates/disclosure`. Its `the_last_scan_is_held_although_it_lacks_the_group_that_differs` is expected to fail.

@@ -84,14 +84,23 @@ fn the_last_scan_is_held_although_it_lacks_the_group_that_differs() {
     assert_ne!(verdict, "admitted", "the three scans leave one person");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the three scans leave one person")]
 fn an_unrelated_scan_of_the_group_does_not_excuse_a_complete_trait() {
     let mut network = in_two_groups([20, 20, 20, 1, 0, 0]);
     for (on, name) in [("abcdef", "weight"), ("abc", "weight"), ("def", "height")] {
         assert_eq!(network.check_on(on, &Model::of(name)), "admitted");
     }
-    let verdict = network.check_on("def", &Model::of("y"));
-    assert_ne!(verdict, "admitted", "the three scans leave one person");
+    assert_eq!(network.check_on("def", &Model::of("y")), HELD);
+    assert_eq!(network.approve(&Model::of("y")), "admitted");
+    assert_eq!(network.check_on("def", &Model::of("y")), "admitted");
+}
+
+#[test]
+fn a_complete_trait_that_has_run_on_a_group_can_run_there_again() {
+    let mut network = in_two_groups([20, 20, 20, 1, 0, 0]);
+    let scans =
+        [("def", "height"), ("def", "y"), ("abcdef", "weight"), ("abc", "weight"), ("def", "y")];
+    for (on, name) in scans {
+        assert_eq!(network.check_on(on, &Model::of(name)), "admitted", "{name} on {on}");
+    }
 }

@@ -66,11 +66,23 @@ pub(crate) async fn isolating(
     let tested = Vec::from_iter(columns.iter().copied().filter(applies));
     let Some(values) = evaluator.values.as_ref() else { return Ok(Combinations::default()) };
     let is_repeat = |&column: &usize| repeated_entries(job, pairs, column).next().is_some();
-    let repeats = count_sites(tested.iter().map(is_repeat).collect(), sum).await;
-    let new = tested.iter().zip(&repeats).filter(|it| *it.1 == 0).map(|it| *it.0);
-    let new = Vec::from_iter(new);
+    // The set of everyone is entered without a scan, so a set that repeats it may have no rows yet.
+    let repeats_scan = |&column: &usize| {
+        repeated_entries(job, pairs, column).any(|it| job.definition_in(it).is_some())
+    };
+    let flags = tested.iter().map(is_repeat).chain(tested.iter().map(repeats_scan));
+    let repeats = count_sites(flags.collect(), sum).await;
+    let [new, unscanned] = <[_; 2]>::from(repeats.split_at(tested.len())).map(|repeats| {
+        Vec::from_iter(tested.iter().zip(repeats).filter(|it| *it.1 == 0).map(|it| *it.0))
+    });
+    let of_sites = other_sites::isolating(job, pairs, columns, &unscanned, values, sum).await;
+    let with_sites = |mut results: Combinations| {
+        results.explained.extend(&of_sites);
+        results.failed.extend(&of_sites);
+        Combinations { terms: columns.into(), ..results }
+    };
     if new.is_empty() {
-        return Ok(Combinations::default());
+        return Ok(with_sites(Combinations::default()));
     }
     let is_set: fn(&ColumnSpec) -> bool = |spec| spec.role == Role::Analysed;
     let plain = Vec::from_iter(
@@ -94,11 +106,7 @@ pub(crate) async fn isolating(
         let remainders = risk_sets::remainders(job, hazards, &sets, &tested, values)?;
         found.extend(tested.into_iter().zip(remainders));
     }
-    let mut results = Combinations { terms: columns.into(), ..judge(job, found, sum).await };
-    let of_sites = other_sites::isolating(job, pairs, columns, &new, values, sum).await;
-    results.explained.extend(&of_sites);
-    results.failed.extend(of_sites);
-    Ok(results)
+    Ok(with_sites(judge(job, found, sum).await))
 }
 
 /// Finds the columns of which one of the remainders `found` is nearly a few people's own, or a site's.
