@@ -8,7 +8,7 @@
 
 **Cause.** Unknown headings, lines that fit no column, and other files were all passed over. Sites share one dictionary, so a line without a column is usual.
 
-**Fix.** A usual synonym of an absent `MIN`, `MAX` or `LEVELS` is an error. So is a valid dictionary with a spreadsheet's ending, if there is no `dictionary.tsv`. A column without an entry stops its scans if an unused line or pattern names it in another case, or within a range.
+**Fix.** A usual synonym of an absent `MIN`, `MAX` or `LEVELS` is an error, as is a heading whose first word names an absent bound. So is a valid dictionary with a spreadsheet's ending, if there is no `dictionary.tsv`. A column without an entry stops its scans if an unused line or pattern names it in another case, or within a range.
 
 Taking every heading that starts alike was built first, and refused a sound `LEVEL_OF_EVIDENCE`. Wider rules for names were not built, since they would refuse lines that are meant for other sites' columns.
 

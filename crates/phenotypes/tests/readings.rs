@@ -370,7 +370,10 @@ fn a_dictionarys_bounds_are_not_lost_to_a_heading_or_a_name() {
     assert!(error("dictionary.txt", "NAME TYPE MIN\nx quantitative 1\n").contains("Rename it"));
     assert_eq!(error("dictionary.tsv", "NAME TYPE MIN MIN_SEEN\nx quantitative 0 0\n"), "");
     assert!(error("dictionary.tsv", "NAME TYPE VALUE_MIN\nx quantitative 1\n").contains("heading"));
-    assert_eq!(error("dictionary.tsv", "NAME TYPE LEVEL_OF_EVIDENCE MIN_AGE\nx binary A 9\n"), "");
+    assert_eq!(error("dictionary.tsv", "NAME TYPE LEVEL_OF_EVIDENCE MINOR\nx binary A 9\n"), "");
+    for text in ["NAME,TYPE,Min.\n", "NAME,TYPE,MAX_ALLOWED\n", "NAME,TYPE,Minimum value\n"] {
+        assert!(error("dictionary.tsv", text).contains("heading"), "{text}");
+    }
     assert_eq!(error("dictionary.csv", "name,type\nx,integer\n"), "");
     for (text, columns) in [
         ("NAME TYPE MIN\nX quantitative 1\n", &["x"][..]),

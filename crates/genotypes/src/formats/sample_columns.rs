@@ -61,6 +61,10 @@ impl SampleColumns {
         let at_tabs = at_tabs.filter(|(cells, Layout { width, .. })| {
             cells.len() == *width || cells.len() < *width && lacks_words && cells.contains(&"")
         });
+        // Words that fit outrank tabs that would leave the first id empty, or give it a space.
+        let at_tabs = at_tabs.filter(|(cells, _)| {
+            words.len() != self.of_words.width || words.first() == cells.first()
+        });
         let (cells, layout) = at_tabs.unwrap_or_else(|| {
             let cells = Vec::from_iter(line.split(['\t', ' ']).map(str::trim_ascii));
             let has_empty_cells = lacks_words && cells.len() == self.of_words.width;

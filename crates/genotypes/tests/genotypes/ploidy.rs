@@ -156,6 +156,10 @@ fn spaces_and_stray_separators_in_a_sidecar_file_shift_no_column() {
         "#FID,IID,PAT MAT,SEX\n0,a,0,0,1\n0,b,0 0,2\n0 c 0 0 0\n",
         "#IID,SEX\na,,1\n b  2\nc,0\n",
         "0 a 0 0 1 2 5\n0 b 0 0 2 1 5\n0 c,0 0 ,1 5\n",
+        "0 a,0,0,1,-9,\n0 b,0,0,2,-9,\n0 c,0,0,0,-9,\n",
+        ",0,a,0,0,1\n,0,b,0,0,2\n,0,c,0,0,0\n",
+        "#FID,IID,SEX,P\n0 a,1,2,\n0 b,2,2,\n0 c,0,2,\n",
+        "#IID,BATCH,SEX\na,batch 2,1\nb,batch 1,2\nc,batch 2,\n",
         " 0 a 0 0 1\n0 b 0 0  2\n0 c 0 0 0\n",
         "0,,a,,0,,0,,1,,2\n0,,b,,0,,0,,2,,1\n0,,c,,0,,0,,0,,1\n",
     ] {

@@ -17,9 +17,9 @@ use super::{TableError, TableErrorKind};
 
 /// The headings whose loss would let wrong values pass, each with the letters of others that may mean it.
 const OTHER_HEADINGS: [(&str, &str); 3] = [
-    ("MIN", "MINIMUM MINVALUE VALUEMIN LOWER LOWERBOUND LOWERLIMIT"),
-    ("MAX", "MAXIMUM MAXVALUE VALUEMAX UPPER UPPERBOUND UPPERLIMIT"),
-    ("LEVELS", "LEVEL"),
+    ("MIN", "MIN MINIMUM MINVALUE VALUEMIN LOWER LOWERBOUND LOWERLIMIT"),
+    ("MAX", "MAX MAXIMUM MAXVALUE VALUEMAX UPPER UPPERBOUND UPPERLIMIT"),
+    ("LEVELS", "LEVELS LEVEL"),
 ];
 
 /// What the dictionary allows in one column.
@@ -166,8 +166,12 @@ impl Dictionary {
             return Err(error(line, "the header lacks NAME or TYPE"));
         }
         let is_miswritten = |(name, others): (&str, &str)| {
-            let letters = |cell: &str| cell.replace(|c: char| !c.is_ascii_alphabetic(), "");
-            let is_like = |cell: &&str| others.split(' ').any(|it| is_named(&letters(cell), it));
+            let is_like = |cell: &&str| {
+                let words = Vec::from_iter(cell.split(|c: char| !c.is_ascii_alphabetic()));
+                // A bound's word may have others after it, as in `Min (incl.)`.
+                let is_start = |other| name != "LEVELS" && is_named(words[0], other);
+                others.split(' ').any(|it| is_named(&words.concat(), it) || is_start(it))
+            };
             column(name).is_none() && header.iter().any(is_like)
         };
         if OTHER_HEADINGS.into_iter().any(is_miswritten) {
