@@ -1,6 +1,6 @@
-# A site with another label for women is not named
+# A site with another label for women gives wrong rows
 
-**Status.** Fixed.
+**Status.** Open for the rows. The site is now named.
 
 **Found by.** An outside test of the input files.
 
@@ -13,5 +13,6 @@ There was none either if exactly half of the sites had the codes reversed.
 An outside test found that the first fix accused a cohort of mostly women and one of mostly men, whose 0 for an unknown sex tied. A tie now counts only where the labels stand for both sexes, and never for a 0 beside a 2.
 
 **Cost.** Nothing more is opened. A tie names the sound sites too, and the notice comes even if the scan uses only the label on which all agree. As with every check between sites, the rows stay as they are.
+Stopping the scan would need the vote before its first row, and a way to run for a sound site that is named by a tie. That has not been tried.
 
-**Test.** `test_a_site_that_has_another_label_for_women_is_named` in `tests/e2e/test_sound_sites.py`, and the tests in `crates/qc/src/sex.rs`.
+**Test.** `test_a_site_that_has_another_label_for_women_is_named` in `tests/e2e/test_sound_sites.py`, and the tests in `crates/qc/src/sex.rs`. `test_no_estimate_rests_on_another_label_for_women_at_one_site` is expected to fail.
