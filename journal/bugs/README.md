@@ -34,6 +34,7 @@ They also list some that have no page.
 - [One party's word was taken in three places](one-partys-word.md)
 - [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)
 - [Two strata could differ by one carrier among cases, or by one site's term of heterogeneity](options-in-overlapping-strata.md)
+- [A site with another label for women gives wrong rows](other-label-for-one-sex.md)
 - [Several coordinators serve nothing while too few sites count](outage-blocks-complete-scans.md)
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
@@ -519,7 +520,6 @@ They also list some that have no page.
 - [The only copy of a removed genotype file is still replaced in four ways](only-store-still-replaced.md)
 - [With `--polygenic`, options such as `--info` moved `BETA`](options-moved-polygenic-offsets.md)
 - [A person gets another family's line](other-familys-phenotype.md)
-- [A site with another label for women is not named](other-label-for-one-sex.md)
 - [After an outage, a sound site was accused of mismatched people](outage-accuses-sound-site.md)
 - [An outage withheld variants for good](outage-withholds-variants.md)
 - [A scan of an old freeze waited out its timeout](outdated-scan-waits-for-timeout.md)
