@@ -1,6 +1,7 @@
 """Damage that moves the ledger's head back to a sound entry hides nothing that was published."""
 
 import json
+import os
 import re
 import shutil
 import sqlite3
@@ -8,7 +9,7 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 
 import pytest
-from e2e.cluster import until
+from e2e.cluster import cofit, until
 from e2e.settings import amend, settings_of
 from operating.support import doctor, names
 
@@ -294,3 +295,29 @@ def test_an_accepted_loss_does_not_come_back_with_the_damaged_database(tmp_path)
         damaged.rename(study.url)
         cluster.start(COORDINATOR)
         cluster.run("scan", "list")
+
+
+def test_an_accepted_loss_does_not_cover_the_end_of_the_database_that_records_it(tmp_path):
+    """The approver's clock is ahead, so the acceptance seems newer than every later term."""
+    (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    ahead = {"LD_PRELOAD": str(library), "FAKETIME": "+1h", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+    with new_study(tmp_path, "embedded") as study:
+        cluster = study.cluster
+        scan_beyond_old_disks(study)
+        whole = lose_end(study)
+        put_back(study, tmp_path / "disks")
+        cluster.start(COORDINATOR)
+        await_refusal(cluster, f"remembers entry {whole},")
+        words = ("--reason", "no copy has the end", "--profile", cluster.state / "approver.toml")
+        cofit("ledger", "accept-loss", *words, env=os.environ | ahead)
+        cluster.confirm_lists(cluster.submit("--pheno", "age"))
+        wait_until_uploaded(cluster)
+        keep_copies(cluster, tmp_path / "later")
+        cluster.wait(cluster.submit("--pheno", "height", "--covar", "sex"))
+        stop_coordinator(cluster)
+        study.alter("UPDATE watermark SET witnessed = (SELECT max(sequence) FROM entries)")
+        whole = length(study.url)
+        lose_last_page(study.url, is_zeroed=True)
+        put_back(study, tmp_path / "later")
+        cluster.start(COORDINATOR)
+        await_refusal(cluster, f"remembers entry {whole},")

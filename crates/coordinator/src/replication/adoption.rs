@@ -127,10 +127,14 @@ impl Replicator<'_> {
     /// gave up whatever it alone has. Damage may hide the database's generation, so its term dates it.
     async fn predates_acceptance(&self) -> bool {
         let view = &self.coordinator.view;
-        let last_led_s = view.ledger.term().await.unwrap_or_default() / 1000;
+        let Ok(last_led_ms @ 1..) = view.ledger.term().await else { return false };
         let own = view.registry.borrow().generation.0;
-        let mut generations = self.links.states().map(|state| state.accepted.generation);
-        generations.any(|generation| generation > own && generation >= last_led_s)
+        // A generation is dated by the approver's clock, so the sites must have a later term too.
+        self.links.states().map(|state| state.accepted).any(|term| {
+            term.generation > own
+                && term.generation >= last_led_ms / 1000
+                && term.number > last_led_ms
+        })
     }
 
     async fn read_whole_log(&self) -> Result<(), LedgerError> {
