@@ -11,4 +11,6 @@ Killed a second later, it waited for an approver.
 
 **Fix.** None was tried. Reading the end from the old database at every election would also revive a damaged watermark that the sites had refuted, since that verdict is stored nowhere. Both back ends would have to create the new database with the mark in it.
 
+By reading, the end is also forgotten if a loss was accepted earlier, and the damaged database has never led and cannot show its generation. Treating such a database as newer than the acceptance was tried, and asked for a second acceptance of the same loss.
+
 **Test.** `test_a_kill_just_after_setting_a_database_aside_forgets_no_published_entry` in `tests/known_issues/test_ledger.py`, which is expected to fail.

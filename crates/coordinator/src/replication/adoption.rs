@@ -127,7 +127,7 @@ impl Replicator<'_> {
     /// gave up whatever it alone has. Damage may hide the database's generation, so its term dates it.
     async fn predates_acceptance(&self) -> bool {
         let view = &self.coordinator.view;
-        let Ok(last_led_ms @ 1..) = view.ledger.term().await else { return false };
+        let Ok(last_led_ms) = view.ledger.term().await else { return false };
         let own = view.registry.borrow().generation.0;
         // A generation is dated by the approver's clock, so the sites must have a later term too.
         self.links.states().map(|state| state.accepted).any(|term| {
