@@ -59,4 +59,13 @@ And after the last fixes to the fit and to the disclosure checks:
 | bytes up for each row and site | 41.1 | 73.8 |
 | CPU of admissions and null fits, s | 143 (140–161) | 180 (175–181) |
 
+And after the checks of traits among the people with calls, and of scans on each group:
+
+| median, and range | f9afd1f4 | 18b97654 |
+|---|---|---|
+| CPU for each dosage, ns | 2.80 (2.78–2.81) | 3.87 (3.77–3.98) |
+| the workers' part, ns | 2.10 (2.08–2.11) | 3.05 (2.98–3.15) |
+| bytes up for each row and site | 41.7 | 72.7 |
+| CPU of admissions and null fits, s | 147 (146–168) | 184 (178–188) |
+
 The whole genome was not run again. If its 105 minutes grow by the largest of these ratios, 1.8, they become 190. That leaves out the latency of the added rounds.
