@@ -72,7 +72,8 @@ def save(root, fixture):
         path.write_text(text)
     for path in files_under(fixture):
         # A kept table and a store's warnings name their sources, but only for messages.
-        if path.suffix != ".table" and path.name != "index":
+        # A store's source has a checksum, so a restored store looks as if it had been moved.
+        if path.suffix != ".table" and path.name not in ("index", "imported-from"):
             assert os.fsencode(root) not in path.read_bytes(), f"{path} holds an absolute path"
     # A stopped ledger keeps most entries in SQLite's write-ahead log, which repeats many pages.
     for path in files_under(fixture / "state/ledger"):

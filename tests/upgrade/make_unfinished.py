@@ -1,6 +1,6 @@
 """Has an earlier build plan scans and stop before their last rows, for `test_earlier_plans.py`.
 
-    python tests/upgrade/make_unfinished.py path/to/cofit a648cea
+    python tests/upgrade/make_unfinished.py path/to/cofit 0.4.0-unfinished
 
 Never edit or remake a committed fixture. Its keys are only for tests.
 """
@@ -17,6 +17,7 @@ import numpy as np
 import pandas as pd
 from e2e import separations
 from e2e.cluster import NO_ADMISSION, Cluster, pause, until
+from e2e.cohorts import declare_true_values
 from e2e.rounding_cohort import write_sites
 from oracle.separation import exactly_separated
 
@@ -29,6 +30,7 @@ def make_fixture(program, fixture, root):
     table = pd.DataFrame({"y": drawn.trait, **drawn.covar, **drawn.site_covar})
     table["height"] = np.round(random.normal(170, 9, len(table)))
     write_sites(root / "data", drawn.site, table, random.binomial(2, 0.3, (2, len(table))))
+    declare_true_values(root / "data", ["code"])
     logistic = ["--pheno", "y", "--site-intercepts", "--covar", ",".join(drawn.covar)]
     logistic += ["--site-covar", ",".join(drawn.site_covar)] * bool(drawn.site_covar)
     with Cluster(root / "data", root / "state", NO_ADMISSION, program, workers=1) as cluster:
