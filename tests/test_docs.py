@@ -6,10 +6,12 @@ import subprocess
 from functools import cache
 from pathlib import Path
 
+import pytest
 from e2e.cluster import COFIT
 
 ROOT = Path(__file__).resolve().parents[1]
 REFERENCES = runpy.run_path(ROOT / "docs/build/references.py")
+KNOWN_ISSUES = runpy.run_path(ROOT / "docs/build/known_issues.py")
 
 
 def files(*patterns):
@@ -19,6 +21,32 @@ def files(*patterns):
 def test_the_references_are_current():
     for path, text in REFERENCES["pages"](COFIT):
         assert path.read_text() == text, "run python docs/build/references.py target/release/cofit"
+
+
+def test_the_known_issues_are_current():
+    for path, text in KNOWN_ISSUES["pages"]():
+        assert path.read_text() == text, "run python docs/build/known_issues.py"
+
+
+def test_the_known_issues_name_tests_that_exist():
+    sources = files("crates/**/*.rs", "testing/**/*.rs", "tests/**/*.py")
+    defined = set(re.findall(r"(?:fn|def) (\w+)", "".join(path.read_text() for path in sources)))
+    cells = re.findall(r"(?m)([^|]*)\|$", (ROOT / "docs/known-issues.md").read_text())
+    named = set(re.findall(r"`(\w+)`", "".join(cells)))
+    assert named and not named - defined
+
+
+ISSUE = "\n## Known issue: Lost data, rank 1\n\n**Gone.**\n\n**Meanwhile.** Wait.\n\n**Shown by.** none\n"
+
+
+@pytest.mark.parametrize(
+    "status, issue",
+    [("Open.", ""), ("Fixed.", ISSUE), ("Open.", ISSUE.replace("Lost data", "Other"))],
+)
+def test_no_open_bug_can_miss_the_known_issues(status, issue):
+    assert KNOWN_ISSUES["parse_bug"]("a.md", f"# A\n\n**Status.** Open.\n{ISSUE}").issues
+    with pytest.raises(ValueError, match="a.md"):
+        KNOWN_ISSUES["parse_bug"]("a.md", f"# A\n\n**Status.** {status}\n{issue}")
 
 
 def test_the_metrics_that_are_described_are_those_that_are_recorded():

@@ -2,10 +2,13 @@
 
 Each page says who found a bug, how it showed, what caused it, how it was fixed and which test shows it. Bugs with one cause share a
 page. [The known issues](../../docs/known-issues.md) give the open ones in order of harm, with what to do meanwhile.
-They also list some that have no page.
+That list and this one are generated from the pages, by [a script](../../docs/build/known_issues.py) that also gives an open bug's form.
+
+<!-- docs/build/known_issues.py generates the rest. -->
 
 ## Open
 
+- [Some allowances of the error bound are measured and not proved](allowances-are-measured.md)
 - [Calls that plink2 made from stale dosages are used](calls-from-stale-dosages.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [Compressing today's audit file lost its last lines](compression-loses-audit-lines.md)
@@ -16,16 +19,17 @@ They also list some that have no page.
 - [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)
 - [A dry run admits a scan that is then refused](dry-run-admits-refused-scan.md)
 - [An earlier release's ledger with a damaged entry is not served](earlier-ledger-with-damaged-entry.md)
-- [A few people who left before the first event held a Cox scan](early-leaver-held-cox-scan.md)
 - [A sound Cox scan can be held](early-leavers-hold-cox-scan.md)
 - [Under `standard`, some differences of scans still isolate a few people](few-people-in-other-differences.md)
 - [Two scans can still differ in a few people at variants that others lack](few-people-with-calls.md)
 - [Everyone less each privacy group can be one person](groups-leave-one-person.md)
+- [An import and an online verification need memory for every variant](import-and-verify-memory.md)
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
 - [A kill just after a damaged database is set aside forgets where it ended](kill-forgets-lost-end.md)
 - [Everyone less two strata left a difference that the last scan's sites could not see](last-stratum-lacks-the-site.md)
 - [LDSC finds no rows in a quantitative trait's TSV](ldsc-drops-quantitative-rows.md)
 - [A list of answers has a sound column with three decimals refused](list-of-answers-doubts-column.md)
+- [The ledger's log can take a site past its quota](log-exceeds-quota.md)
 - [A cancel that the ledger has lost strands its scan](lost-cancel-strands-scan.md)
 - [Rows that nobody has any more cannot be given up](lost-rows-cannot-be-given-up.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
@@ -51,6 +55,9 @@ They also list some that have no page.
 - [A run of refused variants stops a scan](run-of-refusals-stops-scan.md)
 - [A study can need a second approval](second-approval.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
+- [Some scans cost more CPU with the shared pass](shared-pass-costs-more.md)
+- [A takeover reads the whole ledger](slow-takeover.md)
+- [A keeper never deletes a surplus copy of rows](surplus-copies-stay.md)
 - [An unreadable watermark beside an unpublished tail stops the coordinator](tail-without-watermark.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)

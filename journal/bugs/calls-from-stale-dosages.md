@@ -16,3 +16,11 @@ Stopping at every imputed file of calls with such a header was built twice, and 
 **Cost.** A sound conversion of `GT` after such a step stops if a tool that the header does not record made calls missing. It needs `accept = ["calls"]`.
 
 **Test.** `a_missing_call_shows_that_plink_made_an_imputed_files_calls_from_stale_dosages` in `crates/genotypes`. `best_guesses_that_plink_made_from_stale_dosages_are_not_used` is expected to fail.
+
+## Known issue: Wrong answers, rank 20
+
+**Calls that plink2 made from dosages which bcftools had left stale are used, if the dosages were erased and no missing call shows it,** as with best guesses or merged batches.
+
+**Meanwhile.** Import imputed files as they were written, or keep the dosages.
+
+**Shown by.** `best_guesses_that_plink_made_from_stale_dosages_are_not_used` in `crates/genotypes`

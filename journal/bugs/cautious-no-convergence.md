@@ -39,3 +39,11 @@ Smaller margins had failed. On 600 rows of proxies and ordinary variants, they g
 
 **Test.** `test_close_proxies_that_a_site_lacks_keep_their_estimates`, `test_faint_dosages_near_two_keep_their_estimates` and `test_firths_fit_of_a_proxy_is_right_where_a_site_lacks_it`
 in `tests/e2e/test_uncounted_rounding.py`. `test_close_proxies_with_six_decimals_keep_their_estimates` is expected to fail.
+
+## Known issue: Smaller broken promises, rank 40
+
+**Some rows get `NO_CONVERGENCE` although float64 can give them,** if a site's dosages are floats (over four decimals, or 16-bit BGEN) or males' are halved. They have an `SE` of several hundred or more, as close proxies of a conditioning variant do. So can Firth's fits of faint dosages.
+
+**Meanwhile.** Rescale the trait, or pass `--site-intercepts`.
+
+**Shown by.** `test_close_proxies_with_six_decimals_keep_their_estimates`

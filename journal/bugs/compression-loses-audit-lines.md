@@ -16,3 +16,11 @@ A second hard link would also outlast a crash. We did not add one, because gzip 
 **Cost.** One copy of each file that is deleted while in use, which the operator must remove. An outside test found that an idle gateway also copies a file that was renamed first, since it sees only that the file is gone. The manual says so. The gateway sends nothing while it makes the copy.
 
 **Test.** `a_line_between_a_files_compression_and_its_deletion_is_kept` in `crates/site` passes. `a_line_of_a_deleted_file_outlives_a_gateway_that_stops_before_its_next_line` is expected to fail.
+
+## Known issue: Lost data, rank 10
+
+**Compressing today's audit file in place can lose its last lines,** if the gateway then stops before it writes another.
+
+**Meanwhile.** Rename the file first.
+
+**Shown by.** `a_line_of_a_deleted_file_outlives_a_gateway_that_stops_before_its_next_line` in `crates/site`

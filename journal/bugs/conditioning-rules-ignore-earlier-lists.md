@@ -26,3 +26,11 @@ After a new list, it reads the list's file once. No row is withheld.
 Each new conditioning variant beside an unlisted one needs an approval, as after a change of the genome's build.
 
 **Test.** `tests/disclosure/test_earlier_variants.py` and `test_a_near_copy_is_refused_after_the_list_has_lost_the_earlier_variant`. `test_a_conditioning_variant_is_compared_with_a_sum_of_covariates` is expected to fail.
+
+## Known issue: One person's data, rank 50
+
+**A conditioning variant is not compared with sums of variants and covariates,** nor with an earlier one that is still listed but has left the sites' files.
+
+**Meanwhile.** Allow no column that is made from genotypes, and keep conditioning variants in the files.
+
+**Shown by.** `test_a_conditioning_variant_is_compared_with_a_sum_of_covariates`

@@ -11,3 +11,11 @@
 **Fix.** The advice now says when a standby is refilled. We did not try to heal it earlier, since its database may hold the only copy of [another history](standbys-history-cannot-be-kept.md).
 
 **Test.** `test_a_standby_heals_its_damaged_database` is expected to fail.
+
+## Known issue: The ledger, rank 60
+
+**A standby's damaged database is refilled only when it takes over.** `cofit doctor` fails there until then.
+
+**Meanwhile.** Stop the standby, move its database away, and start it.
+
+**Shown by.** `test_a_standby_heals_its_damaged_database`

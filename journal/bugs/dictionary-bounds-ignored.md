@@ -15,3 +15,11 @@ Taking every heading that starts alike was built first, and refused a sound `LEV
 **Cost.** A column whose name resembles an unrelated line's needs a line of its own.
 
 **Test.** `a_dictionarys_bounds_are_not_lost_to_a_heading_or_a_name` in `crates/phenotypes`. `a_wider_pattern_does_not_hide_a_misspelt_line` is expected to fail.
+
+## Known issue: Wrong answers, rank 30
+
+**A misspelt line of the dictionary can be ignored, so that its bounds stop no value,** as `bmi1-2` is, or `BMI` beside a pattern that fits `bmi`.
+
+**Meanwhile.** Give each column's exact name, or a pattern with `*`.
+
+**Shown by.** `a_wider_pattern_does_not_hide_a_misspelt_line` in `crates/phenotypes`

@@ -26,3 +26,11 @@ One part is fixed. If a column differs from an earlier one at only some of the a
 **Cost.** Such scans lose the rare variants that one or two of those sites carry.
 
 **Test.** `test_a_stratum_does_not_show_the_other_carriers_at_one_site` in `tests/known_issues/test_disclosure.py`. `test_the_sites_at_which_a_trait_differs_must_carry_a_variant` shows the fixed part.
+
+## Known issue: One site's data, rank 30
+
+**The carriers by whom two scans differ can all be at one site.** Nothing says at which.
+
+**Meanwhile.** None is known.
+
+**Shown by.** `test_a_stratum_does_not_show_the_other_carriers_at_one_site`

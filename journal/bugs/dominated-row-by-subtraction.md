@@ -23,3 +23,11 @@ in `bench/difference_carriers.py`, one site dominated a fifth of other ancestrie
 their other people, even if everyone is never scanned. That is 1 of 30 rows in the test, and none where all sites hold a variant. The site can consent.
 
 **Test.** `test_a_dominated_row_is_not_the_difference_of_two_published_ones` in `tests/disclosure/test_shares.py`, and `test_a_row_that_a_large_site_lacks_is_not_everyone_less_one_stratum`. `test_a_dominated_row_is_not_everyone_less_one_stratum` is expected to fail.
+
+## Known issue: One site's data, rank 10
+
+**A founder variant's row that is withheld in one stratum can be the difference of two published rows,** those of everyone and of the other stratum.
+
+**Meanwhile.** Before you share two such scans, drop the rows that the remaining stratum's scan withholds.
+
+**Shown by.** `test_a_dominated_row_is_not_everyone_less_one_stratum`

@@ -30,3 +30,11 @@ Five of the six such refusals in [a trial](../a-study-as-a-new-user.md) were of 
 **Cost.** A dry run computes its columns once more, and takes one more round.
 
 **Test.** `test_a_dry_run_refuses_a_covariate_that_varies_at_two_sites` passes. `tests/known_issues/test_dry_runs.py::test_a_dry_run_does_not_admit_a_scan_that_is_refused` is expected to fail.
+
+## Known issue: Smaller broken promises, rank 70
+
+**A dry run admits a scan that is then refused as "not shared",** if enough sites have the column, but one or two hold nearly all of its information.
+
+**Meanwhile.** Follow the refusal's advice, and submit the scan again.
+
+**Shown by.** `test_a_dry_run_does_not_admit_a_scan_that_is_refused`

@@ -15,3 +15,11 @@
 **Cost.** None so far.
 
 **Test.** `test_one_damaged_entry_of_an_earlier_ledger_costs_no_earlier_scan` in `tests/known_issues` is expected to fail. `tests/upgrade/test_flipped_bits.py` shows the repair.
+
+## Known issue: The ledger, rank 90
+
+**An earlier release's ledger with a damaged entry is neither served nor uploaded.** Without a backup, a repair mends only single flipped bits.
+
+**Meanwhile.** Run `cofit ledger check` before the upgrade, and `cofit ledger repair` with a backup.
+
+**Shown by.** `test_one_damaged_entry_of_an_earlier_ledger_costs_no_earlier_scan`

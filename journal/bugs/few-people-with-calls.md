@@ -23,3 +23,11 @@ If some site lacks a variant, an admission takes one more round, and three if it
 **Test.** `test_only_the_rows_of_holders_that_differ_in_a_few_people_are_withheld`, `tests/known_issues/test_missing_calls.py`, and `controls_are_also_compared_among_the_people_who_have_calls` in `crates/disclosure`.
 
 The refusal to condition on a variant that is withheld for this reason used to name only too few carriers. It now names both causes.
+
+## Known issue: One person's data, rank 40
+
+**Two scans can still differ in a few people at variants that others lack.** A batch goes unseen if it lacks only one variant, or is much smaller than the gaps of chance. Where whole sites lack a variant, neither controls nor combinations of scans are compared.
+
+**Meanwhile.** Have each site `exclude` the variants that many of its people lack.
+
+**Shown by.** `test_chance_does_not_hide_a_batch_of_four_at_each_site`, `test_a_batch_that_lacks_a_single_variant_is_found`, `test_a_row_does_not_lack_three_controls_where_two_sites_lack_the_variant`

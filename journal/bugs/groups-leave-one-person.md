@@ -23,3 +23,11 @@ Now only a repeat of a scan's own entry is exempt from this comparison.
 **Cost.** One round, in a job that completes three such scans. A pending withdrawal now holds a trait's rerun on one group, if it has run on all sites and on the other.
 
 **Test.** `other_sites.rs` in `crates/disclosure`. Its `the_last_scan_is_held_although_it_lacks_the_group_that_differs` is expected to fail.
+
+## Known issue: One person's data, rank 10
+
+**A scan on all sites, less one on each privacy group, can be one person or one site.** It happens if one group's scan lacks somebody who has no covariate or has just withdrawn, and the other group's comes last or has another model. Two outages under `--on-site-loss reduce` can cause that.
+
+**Meanwhile.** Form one privacy group, or use `strict`.
+
+**Shown by.** `the_last_scan_is_held_although_it_lacks_the_group_that_differs` in `crates/disclosure`

@@ -21,3 +21,11 @@ before the new key is installed and carry through every exchange. That was not t
 
 **Test.** `test_a_correction_ends_the_mistaken_replacement_of_a_revoked_key` and `test_a_revoked_keys_replacement_that_is_in_use_outlasts_the_next_rotation` in `tests/operating/test_second_rotations.py`.
 `test_a_lost_keys_replacement_connects_although_its_endorsement_was_missed` is expected to fail.
+
+## Known issue: Access and keys, rank 30
+
+**After a lost or revoked key, a second rotation can misjudge the key in between, unless it is made in the file of a coordinator that serves.** A mistaken key can then work until the right one is in use, and a sound one can be refused by a member that has missed its endorsement.
+
+**Meanwhile.** Rotate while the coordinator serves results. Install a refused node's newest key, and restart it.
+
+**Shown by.** `test_a_lost_keys_replacement_connects_although_its_endorsement_was_missed`

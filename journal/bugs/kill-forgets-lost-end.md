@@ -14,3 +14,11 @@ Killed a second later, it waited for an approver.
 By reading, the end is also forgotten if a loss was accepted earlier, and the damaged database has never led and cannot show its generation. Treating such a database as newer than the acceptance was tried, and asked for a second acceptance of the same loss.
 
 **Test.** `test_a_kill_just_after_setting_a_database_aside_forgets_no_published_entry` in `tests/known_issues/test_ledger.py`, which is expected to fail.
+
+## Known issue: Lost data, rank 20
+
+**A coordinator that is killed just as it sets a damaged database aside can forget that database's last published entries,** if they cannot be read and every site is on an old disk that lacks them.
+
+**Meanwhile.** Keep any database that `cofit doctor` says to keep. Analysts who saw those entries still notice.
+
+**Shown by.** `test_a_kill_just_after_setting_a_database_aside_forgets_no_published_entry`

@@ -14,3 +14,11 @@ After a second cancel, a resume completed the scan. If the site's phenotypes had
 If a resume overruled a cancel with the same number, a coordinator could run a cancelled scan with a resume that had lost the race for that number. A sound fix has the site report its number, and lets the next request skip past it.
 
 **Test.** `test_a_scan_can_be_resumed_after_its_unconfirmed_cancel_was_lost` is expected to fail.
+
+## Known issue: Hangs and dead ends, rank 20
+
+**A scan waits for a site that has seen a cancel which the ledger then lost.** The cancel was never confirmed. The status advises `scan resume`, which does nothing.
+
+**Meanwhile.** Cancel the scan again, and then resume it. Submit it again if that site's phenotypes have changed.
+
+**Shown by.** `test_a_scan_can_be_resumed_after_its_unconfirmed_cancel_was_lost`

@@ -11,3 +11,11 @@
 **Fix.** None was tried. It needs a new kind of decision that names the entries, and that checks, backups and keepers honour.
 
 **Test.** `test_a_backup_succeeds_once_lost_rows_are_given_up` is expected to fail.
+
+## Known issue: The ledger, rank 80
+
+**Once every copy of some rows is lost, `ledger backup`, `ledger check` and the coordinator's `doctor` keep failing,** and `ledger accept-loss` refuses. New scans still run.
+
+**Meanwhile.** Run `cofit ledger repair` with an earlier backup. Without one, submit the scan again, and check that the errors name no further entries.
+
+**Shown by.** `test_a_backup_succeeds_once_lost_rows_are_given_up`

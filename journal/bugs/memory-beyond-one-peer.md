@@ -23,3 +23,11 @@ a limit on the traces would refuse a cancel, so both need a way to shorten what 
 **Test.** `several_members_together_stay_near_the_limit` in `testing/attacks` passes, where ten analysts took seven times the limit of one.
 So do `several_sites_together_stay_near_the_limit` and `several_coordinators_together_stay_near_a_gateways_limit`. `two_coordinators_together_leave_a_gateway_some_memory` is expected to fail. The growth of the history and of the traces has no test, and only a run at full size
 shows the memory of thirty scans.
+
+## Known issue: Memory, disk and speed, rank 10
+
+**Some memory counts against no peer's limit.** The history of scans grows with every admitted scan, peers can together take twice `peer_memory_mb`, which by default fills a node, and thirty ordinary scans need [several gigabytes](../../docs/scale.md#sizing).
+
+**Meanwhile.** Leave memory to spare, and revoke the key of an analyst who floods the sites.
+
+**Shown by.** `two_coordinators_together_leave_a_gateway_some_memory` in `testing/attacks`

@@ -16,3 +16,11 @@ We did not try the other case. The store does not say which file supplied a dosa
 **Cost.** The comparison takes about as long as an import of those files. It is repeated only while they differ.
 
 **Test.** `an_earlier_store_that_lacks_a_file_is_current_after_another_was_copied` in `crates/site`. `an_earlier_store_that_lacks_a_batch_is_current_after_another_was_copied` is expected to fail.
+
+## Known issue: Hangs and dead ends, rank 50
+
+**A site declines every freeze if an earlier release's store lacks a batch or part of a chromosome, and another file got a new date before the upgrade.**
+
+**Meanwhile.** Put the file back, or restore the date that `imported-files` in the store gives.
+
+**Shown by.** `an_earlier_store_that_lacks_a_batch_is_current_after_another_was_copied` in `crates/site`

@@ -15,3 +15,11 @@ There the copy would have to be encrypted under a second secret, which the node 
 **Cost.** An empty file stays.
 
 **Test.** `tests/operating/test_old_key_copies.py`. `test_no_old_key_stays_where_a_node_can_write_nothing` is expected to fail.
+
+## Known issue: Access and keys, rank 20
+
+**A node whose key is on a read-only mount keeps the encrypted copies of its old keys,** which its present key opens. Only its log warns.
+
+**Meanwhile.** Delete `key-before-*` once the node has switched.
+
+**Shown by.** `test_no_old_key_stays_where_a_node_can_write_nothing`

@@ -20,3 +20,11 @@ Each row has five keepers for that reason, and the threat model assumes that sit
 
 **Test.** `a_first_polygenic_scan_cannot_fix_where_the_chromosomes_end` and `a_coordinator_cannot_choose_the_substitute_for_a_refused_variant` in `testing/attacks`.
 `a_keeper_that_only_claims_its_rows_is_not_counted` there is expected to fail.
+
+## Known issue: Access and keys, rank 50
+
+**A keeper that runs a modified program can claim rows that it lacks.**
+
+**Meanwhile.** Back up the ledger.
+
+**Shown by.** `a_keeper_that_only_claims_its_rows_is_not_counted` in `testing/attacks`

@@ -28,3 +28,11 @@ In 96 scans of other cohorts with codes, no scan took over 2,700 rounds.
 **Cost.** None so far, since nothing has changed.
 
 **Test.** `tests/known_issues/test_codes.py::test_one_variant_does_not_keep_a_small_scan_running` is expected to fail. It now has codes of 999, counts rounds and not seconds, and is strict. The first cohort is kept as a test that passes.
+
+## Known issue: Hangs and dead ends, rank 60
+
+**With `--firth`, one variant can keep its scan running for minutes,** or longer between distant sites. Other rows and scans do not wait for it. It was seen with very few cases and extreme site covariates.
+
+**Meanwhile.** Leave out `--firth`, or use fewer site covariates.
+
+**Shown by.** `test_one_variant_does_not_keep_a_small_scan_running`

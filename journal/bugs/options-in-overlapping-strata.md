@@ -22,3 +22,11 @@ Once a complete trait has had `--coding`, every other set of people needs one ap
 **Test.** `test_an_option_runs_in_men_and_in_women_and_is_then_held_in_everyone`. It replaces the two tests that computed the leaks, since their second scans no longer run.
 Other traits have `test_a_coding_is_held_on_another_trait_only_if_one_has_all_the_people_of_the_other`, and strata have `test_some_strata_do_not_give_the_homozygotes_of_another`.
 `test_many_other_strata_do_not_hide_the_three_that_give_a_fourth` is expected to fail.
+
+## Known issue: One person's data, rank 70
+
+**With `--coding` in over 48 strata, three can give the few homozygotes of a fourth,** as the young plus the old less the women do. Only the latest 48 are combined. Nothing says who they are.
+
+**Meanwhile.** Use `--coding` with one way of dividing people.
+
+**Shown by.** `test_many_other_strata_do_not_hide_the_three_that_give_a_fourth`

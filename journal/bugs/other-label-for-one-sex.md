@@ -16,3 +16,11 @@ An outside test found that the first fix accused a cohort of mostly women and on
 Stopping the scan would need the vote before its first row, and a way to run for a sound site that is named by a tie. That has not been tried.
 
 **Test.** `test_a_site_that_has_another_label_for_women_is_named` in `tests/e2e/test_sound_sites.py`, and the tests in `crates/qc/src/sex.rs`. `test_no_estimate_rests_on_another_label_for_women_at_one_site` is expected to fail.
+
+## Known issue: Wrong answers, rank 40
+
+**If one site codes sex differently, as 0 and 1 for 2 and 1, a scan that uses the column publishes wrong rows.** A notice names the site only once the scan has all its rows.
+
+**Meanwhile.** Read a scan's notices before you use it. Correct the column, and scan again.
+
+**Shown by.** `test_no_estimate_rests_on_another_label_for_women_at_one_site`

@@ -12,3 +12,11 @@
 An outside test then replaced both of two coordinators, revoked an analyst and brought the old pair back. They heard each other, and served that analyst. We undid the change.
 
 **Test.** `test_two_coordinators_serve_a_complete_scan_while_most_sites_are_away` and `test_two_coordinators_say_why_a_scan_waits_while_most_sites_are_away` are expected to fail.
+
+## Known issue: The ledger, rank 20
+
+**With several coordinators, nothing is served while too few sites count,** as when one of three is away and another has restarted since. An only coordinator then serves finished scans, but its lists and look-ups fail.
+
+**Meanwhile.** Bring back the absent site.
+
+**Shown by.** `test_two_coordinators_serve_a_complete_scan_while_most_sites_are_away`

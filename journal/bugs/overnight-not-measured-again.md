@@ -16,3 +16,11 @@ closely](firth-other-maximum.md) wherever a site has very few cases.
 
 **Test.** None can exist. The promise is about hours on given machines at 620,000 people, and a test must pass on two cores and
 may not assert how long anything takes. `bench/week.py` measures it.
+
+## Known issue: Memory, disk and speed, rank 50
+
+**A week's scans and a lone scan take about twice as long as [their targets](../../docs/scale.md).** Rare traits' last rows come minutes after the rest. A common trait also takes up to 2.5 times as long beside a rare one, and the week and lone scans miss [their targets for CPU](../../docs/performance.md).
+
+**Meanwhile.** Measure with `bench/week.py`, and add workers.
+
+**Shown by.** none; `bench/consortium`, `bench/rare_trait.py` and `bench/week.py week lone` time them

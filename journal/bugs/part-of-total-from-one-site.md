@@ -24,3 +24,11 @@ Withholding such variants would remove every variant of a consortium in which on
 **Test.**
 `tests/known_issues/test_disclosure.py::test_a_row_does_not_show_the_fractional_part_of_one_sites_sum`, which is
 expected to fail.
+
+## Known issue: One site's data, rank 50
+
+**An exact total shows a part that only one site has,** such as the fractional part of its dosages' sum, or its number of missing calls.
+
+**Meanwhile.** Have three or more sites supply each kind of data.
+
+**Shown by.** `test_a_row_does_not_show_the_fractional_part_of_one_sites_sum`

@@ -18,3 +18,11 @@ With a timeout of 300 s, the last of 12 scans ended after 908 s, where `a_queue_
 
 **Test.** `a_queued_scan_does_not_give_up_over_hung_work_that_it_does_not_need` in `testing/attacks`.
 `a_queued_scan_waits_for_workers_that_are_slow_to_start_it` in `crates/coordinator` is expected to fail.
+
+## Known issue: Hangs and dead ends, rank 10
+
+**A scan that was queued behind hung work for its whole timeout gives up if the site's workers need over ten seconds to answer it.**
+
+**Meanwhile.** Run `cofit scan resume`.
+
+**Shown by.** `a_queued_scan_waits_for_workers_that_are_slow_to_start_it` in `crates/coordinator`

@@ -14,3 +14,11 @@ That needs a new kind of signature in the charter's file and in the ledger.
 **Cost.** None so far, since nothing has changed.
 
 **Test.** `test_a_reader_leaves_a_branch_that_every_site_has_left` is expected to fail.
+
+## Known issue: Hangs and dead ends, rank 40
+
+**An analyst or custodian stays on a branch of the charter that the sites have left,** if half of them had accepted it. No later amendment reaches them, and `cofit doctor` tells an analyst so.
+
+**Meanwhile.** Send them the new charter.
+
+**Shown by.** `test_a_reader_leaves_a_branch_that_every_site_has_left`

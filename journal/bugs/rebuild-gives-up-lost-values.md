@@ -21,3 +21,19 @@ Three cases remain, and we built no remedy for them:
 
 **Test.** `a_set_that_the_disk_and_the_files_have_lost_holds_scans_until_the_files_are_back` and `a_rebuild_does_not_take_an_edited_set_for_the_lost_one_that_was_scanned` in `crates/disclosure`.
 `a_near_copy_of_a_trait_that_all_sites_have_erased_is_held` and `test_a_stratum_that_an_earlier_rebuild_dropped_holds_its_complement` are expected to fail.
+
+## Known issue: One person's data, rank 100
+
+**After a rebuild, no scan is compared with trait values that the sites have erased or lost,** so a near copy can pass. Nor is any with people whose digest a site has lost too.
+
+**Meanwhile.** Keep scanned columns in the files, under their names.
+
+**Shown by.** `a_near_copy_of_a_trait_that_all_sites_have_erased_is_held` in `crates/disclosure`
+
+## Known issue: One person's data, rank 110
+
+**No scan is compared with people whom a rebuild of 0.3.0 or earlier gave up or replaced,** as it did once a scanned column was dropped or edited.
+
+**Meanwhile.** Put dropped columns back, and rebuild.
+
+**Shown by.** `test_a_stratum_that_an_earlier_rebuild_dropped_holds_its_complement`

@@ -12,3 +12,11 @@
 Only fetching the rows shows that they exist, so we undid that.
 
 **Test.** `test_a_report_can_be_replaced_during_a_long_refill`, which holds the refill at a pause point, is expected to fail.
+
+## Known issue: The ledger, rank 70
+
+**While a coordinator fetches its rows back, no report or table may replace a file.** The error wrongly says that rows are lost.
+
+**Meanwhile.** Choose another name, or wait for the refill.
+
+**Shown by.** `test_a_report_can_be_replaced_during_a_long_refill`

@@ -16,3 +16,11 @@ It could refuse the analyst only by refusing every export during every outage, w
 **Cost.** After five seconds without its sites, a coordinator keeps one idle link, usually to itself, and [renews it](replaced-coordinator-listened-to-itself.md).
 
 **Test.** `test_a_replaced_coordinator_hears_of_a_revocation_from_its_replacement`. `test_a_replaced_coordinator_that_reaches_nobody_refuses_a_revoked_analyst` is expected to fail.
+
+## Known issue: Access and keys, rank 40
+
+**A replaced coordinator that is left running gives its old rows to an analyst who was revoked since,** if it is the charter's only one and cannot reach its replacement at the address and key that it knows.
+
+**Meanwhile.** Stop the old machine, or list a second coordinator in the charter.
+
+**Shown by.** `test_a_replaced_coordinator_that_reaches_nobody_refuses_a_revoked_analyst`

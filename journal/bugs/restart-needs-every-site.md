@@ -24,3 +24,11 @@ which is expected to fail.
 of their connecting. By the audit logs, the coordinators were still competing for the lead, so probably no site had caught up, and the next election needed all three.
 An answer to `scan list` had not ruled that out. Such an answer now [needs a round of the sites](former-primary-denies-scans.md), so the test is as it was.
 Its error also misled, since it named all three sites as awaited although two were connected.
+
+## Known issue: The ledger, rank 10
+
+**After all of six or fewer sites restart, one that stays away blocks all results.** Of 14 sites, [two may stay away](../../docs/protocol.md#the-ledgers-log).
+
+**Meanwhile.** Use `skip_witnesses`, which ends the unfinished scans and records a possible loss. Each site then confirms its withdrawal list.
+
+**Shown by.** `test_results_are_served_after_a_power_cut_that_one_site_does_not_survive`

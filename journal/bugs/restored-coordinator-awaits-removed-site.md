@@ -12,3 +12,11 @@ It served after a restart. The finder saw it three times of three. Nothing is lo
 **Fix.** None was tried. Following the charter file during an election would let an unpublished edition shrink the quorum, which needs more simulation than there was time for.
 
 **Test.** `test_a_restored_coordinator_does_not_wait_for_a_site_that_has_left` is expected to fail.
+
+## Known issue: The ledger, rank 30
+
+**A coordinator that is restored with a charter from before a site left waits for that site,** if the other sites have lost their copies too. It advises `skip_witnesses`.
+
+**Meanwhile.** Restart it once its charter file has the removal.
+
+**Shown by.** `test_a_restored_coordinator_does_not_wait_for_a_site_that_has_left`

@@ -24,3 +24,11 @@ Refusing every folder below another user's would stop root in a container whose 
 may write there only through a further group or an access control list.
 
 **Test.** `tests/operating/test_planted_links.py`. `test_root_follows_no_link_that_replaces_a_running_gateways_folder` in `tests/known_issues` is expected to fail.
+
+## Known issue: Access and keys, rank 10
+
+**Root can write elsewhere if another user plants a link while cofit runs.** That user must be able to change a folder that root writes, or one above it. A node refuses only a folder that another user owns.
+
+**Meanwhile.** Run cofit as the folder's owner.
+
+**Shown by.** `test_root_follows_no_link_that_replaces_a_running_gateways_folder`

@@ -13,3 +13,11 @@
 **Cost.** None so far, since nothing has changed.
 
 **Test.** `two_rounds_do_not_differ_by_one_sites_error` in `crates/kernels/tests/pooled` is expected to fail. It compares the workers' reads, and does not decode the totals.
+
+## Known issue: One site's data, rank 40
+
+**Two rounds of a rare variant's fit can differ by one site's approximation error,** which weakly follows its score.
+
+**Meanwhile.** Pass `--full-newton`, which is slower.
+
+**Shown by.** `two_rounds_do_not_differ_by_one_sites_error` in `crates/kernels`

@@ -17,3 +17,11 @@ or three weeks for ten million variants. A site that gets everything wrong would
 
 **Test.** `a_faulty_region_costs_a_long_scan_no_other_row` and `a_run_of_faulty_variants_leaves_the_sound_ones_among_them_their_rows` in `crates/coordinator` pass.
 `a_sound_variant_among_ten_thousand_faulty_ones_gets_its_row` is expected to fail.
+
+## Known issue: Hangs and dead ends, rank 30
+
+**A scan with thousands of variants left stops after 32 refused ones in a row,** which can refuse sound ones too. If none has been fitted, 513 are enough. No input is known to cause it.
+
+**Meanwhile.** Scan the rest with `--extract`.
+
+**Shown by.** `a_sound_variant_among_ten_thousand_faulty_ones_gets_its_row` in `crates/coordinator`

@@ -25,3 +25,11 @@ A near copy of an earlier trait with an outlier is held for the outlier first, a
 
 Comparing traits of unlike people added a case, which an outside test found. After a logistic scan of 50 events, a Cox scan that lacked one of them needed two approvals: one for its events, and one for the same person in its martingale residuals.
 Those residuals are no longer regressed on a trait beside which the events already need consent. `test_one_approval_covers_a_case_without_a_time` shows that.
+
+## Known issue: Smaller broken promises, rank 10
+
+**A study can need a second approval,** if a held scan then fails a check that could not run before the first.
+
+**Meanwhile.** Read `study status`, and approve again.
+
+**Shown by.** `test_one_hold_names_a_lacking_site_and_an_outlier_in_the_trait`

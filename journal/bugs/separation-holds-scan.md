@@ -20,3 +20,11 @@ other person would pass the distance check, while the two fits differ in one. So
 
 **Test.** `test_a_scan_is_held_since_it_would_show_the_people_whom_a_batch_separates` shows the subtraction.
 `tests/known_issues/test_stuck_scans.py::test_a_site_covariate_that_separates_people_does_not_hold_a_scan` is expected to fail.
+
+## Known issue: Smaller broken promises, rank 50
+
+**A scan of a rare trait with a site covariate can be held.** It happens if the covariate separates people at one or two sites, and the trait was scanned without it. A rebuild does not help.
+
+**Meanwhile.** Merge the levels that have no cases, or have the scan approved.
+
+**Shown by.** `test_a_site_covariate_that_separates_people_does_not_hold_a_scan`

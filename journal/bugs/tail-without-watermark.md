@@ -11,3 +11,11 @@
 **Fix.** None was tried. The coordinator would have to continue the sites' log from the old database, as a repair does.
 
 **Test.** `test_an_unreadable_watermark_beside_a_tail_needs_no_operator` in `tests/known_issues/test_ledger.py`, which is expected to fail.
+
+## Known issue: The ledger, rank 50
+
+**A coordinator serves nothing if it was killed during a scan and its database's table `watermark` is then unreadable.** It asks for entries that only the database it has set aside has.
+
+**Meanwhile.** Stop it, and run `cofit ledger repair`, which needs no backup for this.
+
+**Shown by.** `test_an_unreadable_watermark_beside_a_tail_needs_no_operator`

@@ -27,3 +27,11 @@ Three later failures:
 - A test of rotations locked a site out 15 ms after all had restarted, and so met [a known issue](restart-needs-every-site.md). `separate_charters` now waits until the sites count.
 - `in_the_bodies_of_a_postgres_without_data_checksums` once could not start its server, whose log was not kept. The likely cause is that its port was chosen before `initdb`, from a range that the Python tests use too. The ranges no longer overlap.
 - `test_exports_are_unchanged_and_verify` once asked for the status of 0.2.0's held scan while the sites were checking it again. It now waits for that scan's outcome.
+
+## Known issue: Smaller broken promises, rank 100
+
+**Three tests once failed on an overloaded machine.** It has not happened again.
+
+**Meanwhile.** Keep `target/test-failures` if it does.
+
+**Shown by.** none

@@ -85,3 +85,11 @@ These still accept more than in 0.3.0:
 | the upgrade tests | a held scan that is queued for a while | The sites check an earlier release's holds again. It must be held once more, with the same counts. |
 | the callers of `separate_charters` | no amendment between a restart of all nodes and their election | Locking a site out then meets [an open bug](restart-needs-every-site.md), depending on timing. |
 | `restore_ref` in `tests/e2e/cohorts.py` | a forced REF whose trace a VCF has removed | Its sound PGEN would otherwise [need a declared `strand`](plink-forces-ref-without-trace.md). |
+
+## Known issue: Smaller broken promises, rank 90
+
+**Some tests check less than they seem to.** The newer code has had little fuzzing.
+
+**Meanwhile.** Nothing.
+
+**Shown by.** none

@@ -23,3 +23,11 @@ Holding those scans would close it, but they are the plainest that a charter all
 
 **Test.** `test_the_plan_does_not_show_each_sites_number_of_cases` in `tests/known_issues/test_disclosure.py`, which is expected to fail.
 The rounding has `totals_that_follow_only_from_the_sites_cases_are_coarse` in `crates/regression`.
+
+## Known issue: One person's data, rank 90
+
+**A total can give each site's number of cases,** in a logistic scan with site intercepts and no continuous covariate. It takes a site or coordinator that knows the sites' sizes, and was shown with six sites. Two strata can then give one person's status.
+
+**Meanwhile.** Adjust for a continuous covariate, so that the total no longer follows from counts alone.
+
+**Shown by.** `test_the_plan_does_not_show_each_sites_number_of_cases`

@@ -16,3 +16,11 @@ Their rows again gave all six genotypes. A complete rule would have to search ev
 **Cost.** None so far, since nothing has changed.
 
 **Test.** `test_two_conditioned_rows_do_not_show_one_persons_genotype_at_the_lead` in `tests/known_issues/test_conditioning.py` is expected to fail.
+
+## Known issue: One person's data, rank 80
+
+**Two conditioned rows can show one person's genotype at the conditioning variant,** if their variants differ only in that person. Nothing says who.
+
+**Meanwhile.** Share no conditioned rows.
+
+**Shown by.** `test_two_conditioned_rows_do_not_show_one_persons_genotype_at_the_lead`

@@ -34,3 +34,19 @@ The last had Y, two batches and twenty sets of holders, and withheld no further 
 **Test.** `called_values.rs` in `crates/disclosure`, `test_two_traits_do_not_differ_in_three_of_the_people_who_have_calls` and `test_only_the_rows_of_holders_whose_values_differ_in_a_few_people_are_withheld`.
 The second test's batch used to lack a single variant, which [forms no class](few-people-with-calls.md). That case is now `test_a_batch_that_lacks_a_single_variant_is_found`.
 It is expected to fail, and so is `test_no_multiple_or_covariate_differs_from_a_trait_in_one_called_person`.
+
+## Known issue: One person's data, rank 30
+
+**A trait in other units, or a covariate, can differ from an earlier column in one person at variants that others lack,** as on Y if all women were measured again and one man was corrected. That gives his genotypes there, and `strict` admits it too.
+
+**Meanwhile.** Allow one version of each column.
+
+**Shown by.** `test_no_multiple_or_covariate_differs_from_a_trait_in_one_called_person`
+
+## Known issue: One site's data, rank 20
+
+**Two versions of a trait can differ nearly only at one site, at variants that others lack,** as on Y if one site's men were measured again and a few elsewhere differ in the last digit.
+
+**Meanwhile.** Allow one version of each trait.
+
+**Shown by.** `last_digits_elsewhere_do_not_hide_one_sites_called_people` in `crates/disclosure`

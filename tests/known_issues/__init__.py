@@ -2,5 +2,5 @@
 
 When a bug is fixed, move its test into the ordinary suite: remove the marker, turn `require` into
 `assert`, and replace each wait of `PATIENCE_S` by one that only ends a hang. Then remove the bug
-from the README and docs/known-issues.md, and update its file in journal/bugs.
+from the README, update its page in journal/bugs, and run docs/build/known_issues.py.
 """
