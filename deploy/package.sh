@@ -53,6 +53,15 @@ glibc=$(objdump -p "$program" | grep -oP 'GLIBC_\K[\d.]+' | sort -V | tail -1)
 COFIT_PROGRAM=$program COFIT_WHEEL_SYSTEM=manylinux_${glibc//./_} pip wheel --no-deps --wheel-dir "$scratch/dist" .
 compgen -G "$scratch/dist/cofit-$version-*.whl" >/dev/null || die "the program is $version, but this source is not"
 cp -r --parents README.md CHANGELOG.md LICENSE-* docs python/examples deploy/{systemd,slurm} "$scratch/$name"
+if compgen -G 'changes/*.*.md' >/dev/null; then
+  # The changes since the last release become a section of the packaged changelog.
+  PATH=$PATH:$tools/bin
+  command -v towncrier >/dev/null || pip install "$(grep ^towncrier tests/requirements.txt)"
+  { echo; towncrier build --draft --version "$version" 2>/dev/null; } >"$scratch/changes.md"
+  sed -i -e "/^<!-- releases -->/r $scratch/changes.md" "$scratch/$name/CHANGELOG.md"
+fi
+sed -i '/^The changes since the last release/,+1d' "$scratch/$name/CHANGELOG.md"
+python3 docs/build/source_links.py "$scratch/$name"
 tar -C "$scratch" --owner=0 --group=0 --sort=name -czf "$scratch/dist/$name.tar.gz" "$name"
 
 (cd "$scratch/dist" && sha256sum -- *.whl *.tar.gz >SHA256SUMS)

@@ -14,6 +14,7 @@ import pandas as pd
 import pytest
 from e2e.cluster import COFIT, HANG_TIMEOUT_S, NO_ADMISSION, Cluster, processes_under, synth
 from e2e.consumers import offline_pip
+from test_docs import broken_links
 
 from .support import ROOT
 
@@ -76,9 +77,14 @@ assert importlib.resources.files(cofit).joinpath("py.typed").is_file()
 scan = cofit.connect(sys.argv[1]).submit("height")
 scan.wait()
 scan.export("height.tsv")
+try:
+    scan.to_pandas()
+except ModuleNotFoundError as error:
+    print(error)
 """
     with Cluster(data, tmp_path / "state", NO_ADMISSION, program) as cluster:
-        run(wheel / "python", "-I", "-c", code, cluster.profile, cwd=tmp_path, env={"PATH": ""})
+        command = [wheel / "python", "-I", "-c", code, cluster.profile]
+        assert "[analyst]" in run(*command, cwd=tmp_path, env={"PATH": ""})
     assert len(pd.read_csv(tmp_path / "height.tsv", sep="\t")) == 50
 
 
@@ -90,6 +96,17 @@ def test_the_tarball_has_the_wheels_program_which_runs_the_demo(packages, wheel,
         assert copy.read_bytes() == source.read_bytes()
         assert os.access(copy, os.X_OK) == os.access(source, os.X_OK)
     check_demo(tmp_path / "bin", tmp_path / "elsewhere")
+
+
+def test_the_tarballs_links_work_and_its_changelog_has_this_release(packages, tmp_path):
+    run("tar", "-xzf", *packages.glob("*.tar.gz"), "--strip-components=1", cwd=tmp_path)
+    assert not [f"{page}: {it}" for page in tmp_path.rglob("*.md") for it in broken_links(page)]
+    assert "](docs/limits.md)" in (tmp_path / "README.md").read_text()
+    changelog = (tmp_path / "CHANGELOG.md").read_text()
+    version = run(tmp_path / "bin/cofit", "--version").split()[1]
+    assert changelog.split("\n## ")[1].startswith(version)
+    for step in ROOT.glob("changes/*.upgrade.md"):
+        assert step.read_text().partition("[")[0].splitlines()[0] in changelog
 
 
 def test_an_install_from_git_runs_the_demo_or_says_that_it_needs_rust(tmp_path):

@@ -14,6 +14,8 @@ from itertools import takewhile
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from ._extras import require
+
 if TYPE_CHECKING:
     import pandas
 
@@ -87,6 +89,7 @@ class Program:
 
     def table(self, *words: str) -> "pandas.DataFrame":
         """Runs a command that writes a table to `--out`, and returns that table."""
+        require("pandas")
         import pandas
 
         texts = ["SCAN", "NAME", "TRAIT", "CHROM", "ID", "REF", "ALT", "SITES", "GENE"]

@@ -10,6 +10,7 @@ from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal, NoReturn
 
+from ._extras import require
 from ._program import CofitError, Program, StrPath, failure, warn
 from ._records import ScanStatus, parse, state_of
 
@@ -126,6 +127,7 @@ class Scan:
 
     def to_arrow(self, *, partial: bool = False) -> pyarrow.Table:
         """Returns a row for each variant, in genome order. `partial` is as in `export`."""
+        require("pyarrow")
         import pyarrow.parquet
 
         with tempfile.TemporaryDirectory(prefix="cofit-") as folder:
@@ -134,6 +136,7 @@ class Scan:
 
     def to_pandas(self, *, partial: bool = False) -> pandas.DataFrame:
         """Returns the rows of `to_arrow` as a data frame."""
+        require("pandas")
         frame: pandas.DataFrame = self.to_arrow(partial=partial).to_pandas()
         return frame
 

@@ -4,6 +4,7 @@ import os
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal
 
+from ._extras import require
 from ._program import CofitError, Program, StrPath, warn
 from ._records import ScanStatus, parse, state_of
 from ._scan import Scan
@@ -84,6 +85,7 @@ class Study:
 
         A warning names each other scan. Raises `StudyNotComplete` if no scan is complete.
         """
+        require("pandas")
         import pandas
 
         tables, others = {}, {}
