@@ -1,0 +1,119 @@
+//! Tests a scan's conditioning variants by the rules for rows, and pools their mean dosages.
+//!
+//! The null fit opens exact sums of each conditioning variant, so a variant whose own row would be
+//! withheld cannot be one.
+
+use cofit_core::{Columns, SecureSum, in_lockstep, side_by_side};
+use cofit_regression::{
+    DosageCounts, dosage_if_no_carriers, first_with_few_suppliers, mean_if_enough_carriers,
+    supplier_sets,
+};
+
+use super::{Planning, Stop};
+use crate::blocking::poll_with_permit;
+use crate::gateway::jobs::absent_sites::{self, first_withheld_conditioning};
+use crate::gateway::jobs::earlier_variants::{note_refusal, note_use};
+use crate::gateway::jobs::{DeclineReason, recipe};
+
+impl Planning<'_> {
+    /// Appends the conditioning variants to `columns`, and returns their pooled means. A fit that `is_reused`
+    /// has passed the test of suppliers on the same inputs.
+    pub(super) async fn add_conditioning(
+        &self,
+        columns: &mut Columns,
+        is_reused: bool,
+        sum: &mut impl SecureSum,
+    ) -> Result<Vec<f64>, Stop> {
+        let Self { site, scan, sites, data, .. } = *self;
+        let (analysis, unconditioned) = (&scan.request.analysis, &*columns);
+        let voters = &self.checked.voters;
+        let withheld =
+            first_withheld_conditioning(site, scan, (data, unconditioned), voters, sites, sum);
+        if let Some(place) = withheld.await? {
+            return Err(self.refuse_variant(place));
+        }
+        let needs_suppliers =
+            !analysis.conditioning.is_empty() && absent_sites::applies(site) && !is_reused;
+        let pool = |mut sum| async move { self.pool_means(unconditioned, &mut sum).await };
+        let find_suppliers = |mut sum| async move {
+            let sets = supplier_sets(unconditioned, &site.charter().rules, &mut sum);
+            poll_with_permit(&site.planning_permits, sets).await
+        };
+        let (means, suppliers) = match needs_suppliers {
+            true => side_by_side(sum, pool, find_suppliers).await,
+            false => (self.pool_means(unconditioned, sum).await, Vec::new()),
+        };
+        let means = means?.map_err(Stop::refused)?;
+        let carries = self.has_carriers(unconditioned)?;
+        if let Some(place) = first_with_few_suppliers(&carries, &suppliers, sum).await {
+            return Err(self.refuse_variant(place));
+        }
+        if !analysis.conditioning.is_empty() {
+            note_use(site, &analysis.conditioning)?;
+        }
+        data.add_conditioning(analysis, &means, columns)?;
+        Ok(means)
+    }
+
+    /// Refuses the scan because of the conditioning variant at this `place`.
+    fn refuse_variant(&self, place: usize) -> Stop {
+        let request = &self.scan.request;
+        if self.pinned.is_none() && self.known_separations == 0 && *self.sites == request.sites {
+            note_refusal(self.site, &request.id().0, &request.analysis.conditioning);
+        }
+        Stop::refused(recipe::unusable_for_conditioning(&request.analysis.conditioning[place]))
+    }
+
+    /// Returns the pooled mean dosage of each conditioning variant, for mean imputation of its missing
+    /// calls. The inner error is the refusal of a variant that the scan would withhold.
+    async fn pool_means(
+        &self,
+        columns: &Columns,
+        sum: &mut impl SecureSum,
+    ) -> Result<Result<Vec<f64>, String>, DeclineReason> {
+        let Self { site, scan, data, ref checked, .. } = *self;
+        let (analysis, freeze) = (&scan.request.analysis, &scan.freeze.record);
+        let consents = self.consents();
+        let has_any = !analysis.conditioning.is_empty();
+        let share_rule =
+            has_any.then(|| absent_sites::share_rule(site, scan, columns, consents)).flatten();
+        let share_rule = share_rule.as_ref();
+        let means = in_lockstep(&analysis.conditioning, sum, |named, mut sum| async move {
+            let sum = &mut sum;
+            let (halved, rules) = (analysis.is_hemizygous(named.variant), &site.charter().rules);
+            let mut mean = None;
+            let holders = freeze.eligibility.holder_set(named.variant);
+            if !checked.findings.0.withheld_holders.contains(&holders)
+                && checked.voters.allow(
+                    rules.policy,
+                    &freeze.eligibility,
+                    &freeze.sites,
+                    named.variant,
+                )
+            {
+                let dosages = (named.variant, data.dosages(named)?);
+                mean =
+                    mean_if_enough_carriers(dosages, halved, share_rule, columns, rules, sum).await;
+            }
+            // The variant passed the filter before the separated people were left out.
+            if mean.is_none() && !checked.recipe.separations.is_empty() {
+                mean = dosage_if_no_carriers(data.dosages(named)?, columns, sum).await;
+                if mean.is_none() {
+                    let reason = recipe::unusable_for_conditioning(named);
+                    let among =
+                        "without the people whose case status the covariates predict exactly";
+                    return Ok(Err(format!("{among}, {reason}")));
+                }
+            }
+            Ok::<_, DeclineReason>(mean.ok_or_else(|| recipe::unusable_for_conditioning(named)))
+        });
+        means.await.into_iter().collect()
+    }
+
+    /// Says for each conditioning variant whether this site analyses a carrier.
+    fn has_carriers(&self, columns: &Columns) -> Result<Vec<bool>, String> {
+        let count = |dosages| DosageCounts::of(&mut columns.of_analysed(dosages)).carriers();
+        let variants = self.scan.request.analysis.conditioning.iter();
+        variants.map(|named| Ok(count(self.data.dosages(named)?) > 0)).collect()
+    }
+}

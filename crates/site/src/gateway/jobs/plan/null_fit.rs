@@ -1,0 +1,108 @@
+//! The second step of planning, which fits the null models, or reuses those of an earlier scan.
+
+use cofit_core::{Analysis, Columns, SecureSum};
+use cofit_protocol::SeparatedFit;
+use cofit_regression::{CoxError, CoxNull, NullFitError, NullModel, fit_null, fit_null_if_shared};
+
+use super::{Planning, Stop};
+use crate::blocking::poll_with_permit;
+use crate::gateway::GatewayState;
+use crate::gateway::null_fits::NullFit;
+
+/// The null models of a scan.
+pub(super) struct FittedNull {
+    pub conditioning_means: Vec<f64>,
+    pub null_model: NullModel,
+    pub segment_models: Vec<NullModel>,
+    pub cox: Option<CoxNull>,
+}
+
+/// The result of one attempt at the null fit.
+pub(super) enum NullOutcome {
+    Fitted(Box<FittedNull>),
+    /// The covariates predict some people's case status exactly, so the fit must go without them.
+    Separated(SeparatedFit),
+}
+
+impl Planning<'_> {
+    /// Appends the conditioning variants to `columns`, and fits the null models to the result. It takes
+    /// the `earlier_fit` instead if that had the same means of those variants.
+    pub(super) async fn fit_null(
+        &self,
+        columns: &mut Columns,
+        earlier_fit: Option<NullFit>,
+        sum: &mut impl SecureSum,
+    ) -> Result<NullOutcome, Stop> {
+        let (site, request) = (self.site, &self.scan.request);
+        let conditioning_means = self.add_conditioning(columns, earlier_fit.is_some(), sum).await?;
+        let fits = match earlier_fit.filter(|it| it.conditioning_means == conditioning_means) {
+            Some(earlier) => {
+                tracing::info!(scan = %request.id(), "reuses the null fit of an earlier scan");
+                Ok(earlier.models)
+            }
+            None => {
+                let fits = fit_nulls(site, &request.analysis, columns, self.consents(), sum);
+                poll_with_permit(&site.planning_permits, fits).await
+            }
+        };
+        let (null_model, segment_models) = match fits {
+            Ok(models) => models,
+            Err(NullFitError::Separated(separation)) => {
+                return Ok(NullOutcome::Separated(SeparatedFit { conditioning_means, separation }));
+            }
+            Err(error) if error.is_refusal() => return Err(Stop::refused(error)),
+            Err(error) => return Err(Stop::failed(error)),
+        };
+        let mut cox = None;
+        if request.analysis.is_cox() {
+            let has_checks = site.charter().rules.policy.has_checks();
+            let fit = CoxNull::fit(&null_model, columns, has_checks, sum);
+            match poll_with_permit(&site.planning_permits, fit).await {
+                Ok(null) => cox = Some(null),
+                Err(error @ CoxError::NotShared) => return Err(Stop::refused(error)),
+                Err(error @ CoxError::NoMaximum) => return Err(Stop::failed(error)),
+            }
+        }
+        let fitted = FittedNull { conditioning_means, null_model, segment_models, cox };
+        Ok(NullOutcome::Fitted(Box::new(fitted)))
+    }
+}
+
+/// Fits the genome-wide null model, and one for each of the analysis's segments. If the policy has
+/// checks, each fit includes the shared-covariate test.
+async fn fit_nulls(
+    site: &GatewayState,
+    analysis: &Analysis,
+    columns: &Columns,
+    consents: bool,
+    sum: &mut impl SecureSum,
+) -> Result<(NullModel, Vec<NullModel>), NullFitError> {
+    let rules = &site.charter().rules;
+    let whole = match rules.policy.has_checks() {
+        true => fit_null_if_shared(columns, rules, sum).await?,
+        false => fit_null(columns, sum).await?,
+    };
+    // A source scan runs without the options, so they are applied after it.
+    let whole = if analysis.options.polygenic { whole } else { whole.with_options(analysis) };
+    let segments = fit_segments(site, analysis, &whole, columns, consents, sum).await?;
+    Ok((whole, segments))
+}
+
+/// Fits the null model of each of the analysis's segments, given that of the `whole` genome.
+pub(in crate::gateway::jobs) async fn fit_segments(
+    site: &GatewayState,
+    analysis: &Analysis,
+    whole: &NullModel,
+    columns: &Columns,
+    consents: bool,
+    sum: &mut impl SecureSum,
+) -> Result<Vec<NullModel>, NullFitError> {
+    let (rules, mut segments) = (&site.charter().rules, Vec::new());
+    for segment in &analysis.segments {
+        segments.push(match rules.policy.has_checks() {
+            true => whole.for_segment_if_shared(segment, columns, consents, sum).await?,
+            false => whole.for_segment(segment, columns, sum).await?,
+        });
+    }
+    Ok(segments)
+}

@@ -1,0 +1,90 @@
+//! The last step of planning, which pins every site's inputs and makes the record that the sites sign.
+
+use cofit_core::{Columns, Digest, SecureSum, SiteSet, Tagged, side_by_side};
+use cofit_protocol::history::CheckedScan;
+use cofit_protocol::{Admitted, PlanDetails};
+
+use super::inputs::CheckedInputs;
+use super::null_fit::FittedNull;
+use super::{PinnedColumns, Planning};
+use crate::gateway::jobs::earlier_plans::withdrawal_pin;
+use crate::gateway::jobs::{DeclineReason, VerifiedScan, gather, planes};
+use crate::gateway::null_fits::NullFit;
+use crate::gateway::{GatewayState, kept_tables};
+
+impl Planning<'_> {
+    /// Keeps this site's columns and the null fit on its disk, and returns the admitted plan.
+    pub(super) async fn record(
+        self,
+        PinnedColumns { columns, pin }: PinnedColumns,
+        FittedNull { conditioning_means, null_model, segment_models, cox }: FittedNull,
+        CheckedInputs { mut notices, fit_inputs, .. }: CheckedInputs,
+        sum: &mut impl SecureSum,
+    ) -> Result<Admitted, DeclineReason> {
+        let Self { site, scan, sites, data, checked, .. } = self;
+        let permit = site.planning_permits.acquire().await;
+        let digest = columns_digest(site, scan, &columns);
+        let pins = (pin, withdrawal_pin(site, scan.digest, data));
+        let mine =
+            ((digest, pins), [columns.analysed_count() > 0, site.settings.allows_founder_variants]);
+        if self.pinned.is_none() {
+            kept_tables::discard(site, scan.digest)?;
+        }
+        data.keep(site, scan, digest, &columns)?;
+        let plane_inputs = planes::digests(site, scan, data)?;
+        drop((columns, permit));
+
+        let (all, planes) = side_by_side(
+            sum,
+            |mut sum| async move { gather(mine, &mut sum).await },
+            |mut sum| async move { planes::pin(scan, plane_inputs, &mut sum).await },
+        )
+        .await;
+        let ((digests, pins), flags): ((Vec<_>, Vec<_>), Vec<_>) = all.into_iter().unzip();
+        let (inputs, withdrawals) = pins.into_iter().unzip();
+        let [contributing, founder_variants]: [SiteSet; 2] = [0, 1].map(|flag| {
+            sites.iter().zip(&flags).filter(|it| it.1[flag]).map(|it| it.0.clone()).collect()
+        });
+        if checked.recipe.separations.len() == self.known_separations {
+            let models = (null_model.clone(), segment_models.clone());
+            let id = Digest::of("cofit null fit", &(&digests, &models));
+            let conditioning_means = conditioning_means.clone();
+            site.null_fits.remember(fit_inputs, &NullFit { id, conditioning_means, models });
+        }
+
+        let CheckedScan { mut recipe, voters, approvals, findings, .. } = checked;
+        notices.extend(approvals);
+        recipe.model.add_notices(notices);
+        recipe.model.note_empty_sites(sites.difference(&contributing));
+        Ok(Admitted {
+            recipe,
+            contributing,
+            columns: digests,
+            voters,
+            conditioning_means,
+            null_model,
+            segment_models,
+            inputs,
+            details: Tagged(PlanDetails {
+                founder_variants,
+                source_scan: None,
+                cox,
+                dominant_sites: findings.0.dominant_sites,
+                withheld_holders: findings.0.withheld_holders,
+                withdrawals,
+            }),
+            planes: Tagged(planes),
+        })
+    }
+}
+
+/// Returns the digest by which a plan pins this site's columns. It is keyed and specific to the
+/// scan, so that nobody else learns what the columns are, or whether they changed between scans.
+pub(in crate::gateway::jobs) fn columns_digest(
+    site: &GatewayState,
+    scan: &VerifiedScan,
+    columns: &Columns,
+) -> Digest {
+    let unkeyed = Digest::of("cofit columns", &(scan.digest, columns));
+    site.identity().keyed_digest("cofit columns", &unkeyed.0)
+}
