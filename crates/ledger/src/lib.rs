@@ -408,6 +408,15 @@ impl<'a> Location<'a> {
 
     fn parse(url: &'a str) -> Result<Self> {
         match url.split_once("://") {
+            // As a directory's name, its password would be in every message.
+            None if url.contains("password=")
+                || url.contains("postgres:")
+                || url.contains("postgresql:") =>
+            {
+                Err(LedgerError::Unavailable(
+                    "a database must be given as postgres://USER:PASSWORD@HOST/DATABASE".into(),
+                ))
+            }
             None => Ok(Self::Directory(Path::new(url))),
             Some(("postgres" | "postgresql", _)) => Ok(Self::Postgres(url)),
             Some((scheme, _)) => Err(LedgerError::Unavailable(format!(

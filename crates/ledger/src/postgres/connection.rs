@@ -96,7 +96,7 @@ impl HostConnection {
         let problem = match timeout(CONNECT_TIMEOUT, Self::connect(host)).await {
             Ok(Ok((Some(timeline), connection))) => return Ok((timeline, connection)),
             Ok(Ok((None, _))) => "a replica".into(),
-            Ok(Err(error)) => describe_error(&error),
+            Ok(Err(error)) => host.explain(&error),
             Err(_) => "no answer".into(),
         };
         Err(format!("{}: {problem}", host.name))

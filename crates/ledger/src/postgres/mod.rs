@@ -1,5 +1,6 @@
 //! The back end on PostgreSQL, which finds the primary again after a failover.
 
+mod certificate;
 mod connection;
 mod indexes;
 mod log;

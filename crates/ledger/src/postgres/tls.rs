@@ -1,45 +1,79 @@
-//! Implements libpq's `sslmode` settings with rustls.
+//! Implements libpq's `sslmode` and its files with rustls.
+//!
+//! It differs from libpq in two ways. A server on another machine gets `verify-full` by default, and
+//! that mode uses the system's authorities if there is no file of roots.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
-use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
+use rustls::ClientConfig;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::ParsedCertificate;
-use rustls::{ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_postgres::config::SslMode;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-/// The URL parameters `sslmode`, `sslrootcert`, `sslcert` and `sslkey`.
-#[derive(Default)]
+use super::certificate::LibpqVerifier;
+
+/// What to do about a server that fails the checks which it gets by default.
+pub(super) const DEFAULT_MODE_REMEDY: &str = "a server on another machine must prove its name by \
+    TLS, so give its authority's certificate as `sslrootcert=FILE`, or choose another `sslmode`";
+
+/// The parameters `sslmode`, `sslrootcert`, `sslcert` and `sslkey`.
 pub(super) struct TlsOptions {
     pub mode: Option<String>,
-    pub roots: Option<String>,
-    pub certificate: Option<String>,
-    pub key: Option<String>,
+    roots: Option<String>,
+    certificate: Option<String>,
+    key: Option<String>,
+    /// `~/.postgresql/root.crt`, if it exists.
+    default_roots: Option<PathBuf>,
+    /// The certificate revocation list that libpq would obey.
+    revocations: Option<PathBuf>,
 }
 
 impl TlsOptions {
-    pub(super) fn connector(&self) -> Result<(SslMode, MakeRustlsConnect), String> {
-        let default = if self.roots.is_some() { "verify-full" } else { "prefer" };
+    /// Returns the options that libpq takes from environment variables and the home directory.
+    pub(super) fn from_environment(variable: impl Fn(&str) -> Option<String>) -> Self {
+        let in_home = |name| Some(Path::new(&variable("HOME")?).join(".postgresql").join(name));
+        let revocations = variable("PGSSLCRL").map(PathBuf::from).or_else(|| in_home("root.crl"));
+        Self {
+            mode: variable("PGSSLMODE"),
+            roots: variable("PGSSLROOTCERT"),
+            certificate: variable("PGSSLCERT"),
+            key: variable("PGSSLKEY"),
+            default_roots: in_home("root.crt").filter(|path| path.exists()),
+            revocations: revocations.filter(|path| path.exists()),
+        }
+    }
+
+    /// Takes a parameter of the URL. Returns false if it is not one of these.
+    pub(super) fn set(&mut self, key: &str, value: String) -> bool {
+        *match key {
+            "sslmode" => &mut self.mode,
+            "sslrootcert" => &mut self.roots,
+            "sslcert" => &mut self.certificate,
+            "sslkey" => &mut self.key,
+            _ => return false,
+        } = Some(value);
+        true
+    }
+
+    /// Returns how to connect to a server, which `is_local` if it is on this machine.
+    pub(super) fn connector(&self, is_local: bool) -> Result<(SslMode, MakeRustlsConnect), String> {
+        let default = if is_local && self.roots.is_none() { "prefer" } else { "verify-full" };
         let asked = self.mode.as_deref().unwrap_or(default);
         let mode = match asked {
             "disable" => SslMode::Disable,
             "allow" | "prefer" => SslMode::Prefer,
             "require" | "verify-ca" | "verify-full" => SslMode::Require,
-            other => return Err(format!("sslmode={other} is not one of libpq's modes")),
-        };
-        let roots = match self.roots.as_deref() {
-            None if !asked.starts_with("verify-") => None,
-            None | Some("system") => Some(rustls_native_certs::load_native_certs().certs),
-            Some(path) => Some(certificates(path)?),
+            _ => {
+                let modes = "disable, allow, prefer, require, verify-ca or verify-full";
+                return Err(format!("sslmode must be {modes}"));
+            }
         };
         #[allow(deprecated, reason = "one provider for the whole program, as in the transport")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let verifier = LibpqVerifier {
-            roots,
+            roots: self.trusted_roots(asked)?,
             check_name: asked == "verify-full",
             algorithms: provider.signature_verification_algorithms,
         };
@@ -52,74 +86,47 @@ impl TlsOptions {
             (None, None) => builder.with_no_client_auth(),
             (Some(certificate), Some(path)) => {
                 let key = PrivateKeyDer::from_pem_file(path).map_err(|e| format!("{path}: {e}"))?;
-                let chain = certificates(certificate)?;
+                let chain = certificates(certificate.as_ref())?;
                 builder.with_client_auth_cert(chain, key).map_err(|e| format!("{path}: {e}"))?
             }
             _ => return Err("give sslcert and sslkey together".into()),
         };
         Ok((mode, MakeRustlsConnect::new(config)))
     }
+
+    /// Returns the authorities of which one must have signed the server's certificate, or `None` if
+    /// any certificate will do. Anybody can get one from a public authority, so those count only
+    /// together with the server's name.
+    fn trusted_roots(&self, mode: &str) -> Result<Option<Vec<CertificateDer<'static>>>, String> {
+        let file = match (mode, self.roots.as_deref(), self.default_roots.as_deref()) {
+            ("verify-full", Some("system"), _) | ("verify-full", None, None) => {
+                return Ok(Some(rustls_native_certs::load_native_certs().certs));
+            }
+            (_, Some("system"), _) => {
+                return Err("sslrootcert=system needs sslmode=verify-full".into());
+            }
+            ("verify-ca", None, None) => {
+                return Err("sslmode=verify-ca needs sslrootcert=FILE or ~/.postgresql/root.crt; \
+                            for a public authority's certificate, use sslmode=verify-full"
+                    .into());
+            }
+            // Under `allow` and `prefer`, libpq goes on without TLS if the default file does not fit.
+            ("disable", ..) | ("allow" | "prefer", None, _) | (_, None, None) => return Ok(None),
+            (_, Some(file), _) => Path::new(file),
+            (_, None, Some(file)) => file,
+        };
+        if let Some(list) = &self.revocations {
+            return Err(format!(
+                "cofit cannot obey the revocation list {}; remove that, and name the server's own \
+                 certificate as sslrootcert",
+                list.display()
+            ));
+        }
+        certificates(file).map(Some)
+    }
 }
 
-fn certificates(path: &str) -> Result<Vec<CertificateDer<'static>>, String> {
+fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, String> {
     let read = CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
-    read.map_err(|error| format!("{path}: {error}"))
-}
-
-/// Verifies a server's certificate as libpq does.
-///
-/// Without root certificates, any certificate is accepted. `channel_binding=require` can then
-/// authenticate the server through the password.
-#[derive(Debug)]
-struct LibpqVerifier {
-    roots: Option<Vec<CertificateDer<'static>>>,
-    check_name: bool,
-    algorithms: WebPkiSupportedAlgorithms,
-}
-
-impl ServerCertVerifier for LibpqVerifier {
-    fn verify_server_cert(
-        &self,
-        leaf: &CertificateDer,
-        chain: &[CertificateDer],
-        name: &ServerName,
-        _ocsp: &[u8],
-        now: UnixTime,
-    ) -> Result<ServerCertVerified, Error> {
-        let Some(roots) = &self.roots else { return Ok(ServerCertVerified::assertion()) };
-        let parsed = ParsedCertificate::try_from(leaf)?;
-        // PostgreSQL's manual allows a self-signed certificate to be its own root.
-        if !roots.iter().any(|root| root == leaf) {
-            let mut store = RootCertStore::empty();
-            store.add_parsable_certificates(roots.iter().cloned());
-            let algorithms = self.algorithms.all;
-            verify_server_cert_signed_by_trust_anchor(&parsed, &store, chain, now, algorithms)?;
-        }
-        if self.check_name {
-            verify_server_name(&parsed, name)?;
-        }
-        Ok(ServerCertVerified::assertion())
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        leaf: &CertificateDer,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        verify_tls12_signature(message, leaf, signature, &self.algorithms)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        leaf: &CertificateDer,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        verify_tls13_signature(message, leaf, signature, &self.algorithms)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.algorithms.supported_schemes()
-    }
+    read.map_err(|error| format!("{}: {error}", path.display()))
 }
