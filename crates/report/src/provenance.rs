@@ -1,5 +1,6 @@
 //! The description of a scan that accompanies its exports.
 
+use cofit_core::Digest;
 use serde::{Deserialize, Serialize};
 
 /// The program's name and version, as exports and reports state them.
@@ -30,8 +31,27 @@ impl Provenance {
         self.fields.push((MIXTURE_FIELD.into(), notice));
     }
 
+    /// Returns the fields as exports have them. An export may be deposited in public, so it has neither
+    /// an approver's name nor a reason.
+    pub(crate) fn exported_fields(&self) -> Vec<(String, String)> {
+        self.fields.iter().filter_map(exported_field).collect()
+    }
+
     /// Returns the value of the first field with this name.
     pub fn field(&self, name: &str) -> Option<&str> {
         self.fields.iter().find(|(field, _)| field == name).map(|(_, value)| value.as_str())
     }
+}
+
+/// Returns a field as exports have it, if they do. A digest still tells one loss from another.
+pub(crate) fn exported_field((name, value): &(String, String)) -> Option<(String, String)> {
+    let digest = || Digest::of("cofit ledger loss", value);
+    let value = match name.as_str() {
+        "approved_by" => return None,
+        "ledger_loss" => {
+            format!("the consortium's ledger may have lost entries ({:.12})", digest())
+        }
+        _ => value.clone(),
+    };
+    Some((name.clone(), value))
 }

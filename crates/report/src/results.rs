@@ -481,7 +481,7 @@ impl Results {
         serde_json::json!({
             "program": PROGRAM,
             "scan": self.provenance.scan,
-            "fields": self.provenance.fields,
+            "fields": self.provenance.exported_fields(),
             "notices": std::collections::BTreeSet::from_iter(&self.notices),
             "variant_list": list.to_string(),
             "variants": variants,

@@ -10,6 +10,7 @@ use serde::Deserialize;
 use super::output::with_prefix;
 use super::sidecar::read_description;
 use crate::Results;
+use crate::provenance::exported_field;
 
 /// What an export says of itself.
 #[derive(Deserialize)]
@@ -28,7 +29,11 @@ fn may_be_last_copy(results: &Results, path: &Path) -> bool {
     let provenance = &results.provenance;
     let losses = || provenance.fields.iter().filter(|(name, _)| name == "ledger_loss");
     let is_replaceable = |file: &Described| {
-        let is_later = losses().all(|loss| file.fields.contains(loss));
+        // Exports up to release 0.4.0 have each loss in full.
+        let is_later = losses().all(|loss| {
+            file.fields.contains(loss)
+                || exported_field(loss).is_some_and(|it| file.fields.contains(&it))
+        });
         if file.scan != provenance.scan {
             return is_later;
         }

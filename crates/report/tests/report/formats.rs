@@ -162,3 +162,19 @@ fn extra_columns_are_exported_and_verified() {
     let last_cells = Vec::from_iter(text.lines().filter_map(|line| line.rsplit('\t').next()));
     assert_eq!(last_cells, ["ALT_FREQ_CASES", "0.25", "NA"]);
 }
+
+#[test]
+fn no_exported_file_has_an_approvers_name_or_reason() {
+    let (mut results, folder) = (synthetic::scan(200), tempfile::tempdir().unwrap());
+    let fields = [("approved_by", "Quentin: minute 12"), ("ledger_loss", "Quentin: minute 13")];
+    results.provenance.fields.extend(fields.map(|(name, value)| (name.into(), value.into())));
+    for (number, write) in WRITERS.iter().enumerate() {
+        let path = folder.path().join(number.to_string());
+        write(&results, &path);
+        assert!(read_provenance(&path).unwrap().field("ledger_loss").is_some());
+    }
+    for file in fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().path()) {
+        let text = String::from_utf8_lossy(&fs::read(&file).unwrap()).into_owned();
+        assert!(!text.contains("Quentin") && !text.contains("minute"), "{}", file.display());
+    }
+}
