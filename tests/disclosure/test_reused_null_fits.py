@@ -1,6 +1,5 @@
 """A model that is scanned again reuses its null fit, and passes every check again."""
 
-import json
 import shutil
 
 import pandas as pd
@@ -131,7 +130,6 @@ def test_an_approval_does_not_follow_the_fit_to_other_variants(cluster):
 
 def test_a_site_that_no_longer_allows_the_trait_refuses_it(cluster, first):
     config = cluster.config("a-gateway")
-    allowed = f"allowed_columns = {json.dumps(['age', 'z'])}\n"
-    restart(cluster, ["a"], lambda: config.write_text(allowed + config.read_text()))
+    restart(cluster, ["a"], lambda: amend(config, allowed_columns=["age", "z"]))
     status = cluster.outcome(cluster.submit("--pheno", "y", "--covar", "age"))
     assert status["state"] == "refused" and "does not allow column y" in status["reason"]

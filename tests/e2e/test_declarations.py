@@ -36,7 +36,7 @@ def test_a_local_cluster_follows_the_declarations_in_its_data(study, tmp_path):
 
 def test_each_pattern_has_its_own_declarations_and_draft(study, tmp_path):
     export(["--vcf", tmp_path / "a.vcf.gz"], study.file(""), "bgen-1.2")
-    cofit("site", "init", "genotypes.bed", "*.bgen", cwd=study.file(""))
+    cofit("site", "init", "--allow-all", "genotypes.bed", "*.bgen", cwd=study.file(""))
     settings = study.file("gateway.toml")
     start = settings.read_text().partition("[genotypes]")[0]
 
@@ -60,7 +60,7 @@ def test_each_pattern_has_its_own_declarations_and_draft(study, tmp_path):
 def test_the_check_names_a_code_among_the_phenotypes(study):
     study.table.loc[7, "age"] = -9
     study.write(own_genotypes="a")
-    cofit("site", "init", "genotypes.bed", "--ref", "last", cwd=study.file(""))
+    cofit("site", "init", "--allow-all", "genotypes.bed", "--ref", "last", cwd=study.file(""))
     study.file("our-variants.tsv").rename(study.file("variants.tsv"))
     study.file("recode.txt").write_text("Age -9=NA\n")
     done = cofit("site", "check", "--json", check=False, cwd=study.file(""))

@@ -17,7 +17,7 @@ def test_the_drafts_of_an_entry_do_not_go_round_in_a_circle(tmp_path):
     }
     write_records(folder / "x.vcf.gz", study.ids(), records, FIELDS)
     files = ("genotypes.vcf.gz", "x.vcf.gz")
-    cofit("site", "init", *files, cwd=folder)
+    cofit("site", "init", "--allow-all", *files, cwd=folder)
     cofit("variants", "list", *files, "--out", "variants.tsv", cwd=folder)
     settings = (folder / "gateway.toml").read_text().split("\n[genotypes]")[0]
 

@@ -228,7 +228,7 @@ def test_the_check_drafts_the_sexes_and_at_most_one_more_line(written, name, tmp
     site = written[0] / "sites" / name
     (suffix,) = {path.suffix for path in site.iterdir()} & READERS.keys()
     words = [site / f"genotypes*{suffix}", "--phenotypes", site / "phenotypes.tsv"]
-    cofit("site", "init", *words, cwd=tmp_path)
+    cofit("site", "init", "--allow-all", *words, cwd=tmp_path)
     write_list(tmp_path)
     if READERS[suffix] is read_htslib:
         assert SEX_LINE in cofit("site", "check", check=False, cwd=tmp_path).stdout

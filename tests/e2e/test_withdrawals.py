@@ -108,6 +108,6 @@ def test_a_withdrawn_persons_values_decide_nothing(cluster):
 def test_a_new_site_reads_the_list_in_its_own_directory(data, tmp_path):
     files = data / "sites/site01"
     words = [files / "genotypes.pgen", "--phenotypes", files / "phenotypes.tsv"]
-    cofit("site", "init", *words, cwd=tmp_path)
+    cofit("site", "init", "--allow-all", *words, cwd=tmp_path)
     assert settings_of(tmp_path / "gateway.toml").get("withdrawn") == "withdrawn.txt"
     assert (tmp_path / "withdrawn.txt").read_text() == ""

@@ -262,3 +262,17 @@ def test_only_what_stops_a_gateway_is_a_failure(cluster, tmp_path, path, level):
     unusable = [it for it in findings if "chown" in str(it["remedy"])]
     found = {it["remedy"].split()[-1]: it["level"] for it in unusable}
     assert found == ({str(folder / path.partition("/")[0]): level} if level else {})
+
+
+def test_site_init_makes_the_operator_choose_the_columns(cluster, tmp_path):
+    site = cluster.data / "sites/site01"
+    init = "site", "init", site / "genotypes.pgen", "--phenotypes", site / "phenotypes.tsv"
+    refused = cofit(*init, cwd=tmp_path, check=False)
+    assert "--allow A,B,C, or --allow-all" in refused.stderr and not list(tmp_path.iterdir())
+    for choice, columns in [(["--allow", "age,PC1-PC2"], "age PC1 PC2"), (["--allow-all"], "*")]:
+        (tmp_path / "gateway.toml").unlink(missing_ok=True)
+        cofit(*init, *choice, cwd=tmp_path)
+        assert settings_of(tmp_path / "gateway.toml")["allowed_columns"] == columns.split()
+    earlier = cluster.config(GATEWAY).read_text().replace('allowed_columns = ["*"]', "")
+    (tmp_path / "earlier.toml").write_text(earlier)
+    assert says(doctor(tmp_path / "earlier.toml")["allowed_columns"], "warn", "every column")

@@ -41,7 +41,7 @@ class ProxiedConsortium(Cluster):
         members = ["--coordinator", f"hub,{hub},{HUB}:{port}", "--analyst", f"ada,{ada}"]
         for site in self.sites:
             listen = f"{GATEWAY}:{free_port()}"
-            self.run("site", "init", "geno*.pgen", "--listen", listen, cwd=site)
+            self.run("site", "init", "--allow-all", "geno*.pgen", "--listen", listen, cwd=site)
             members += ["--site", f"{site.name},{(site / 'site.pub').read_text().strip()},3000"]
         self.run("charter", "init", "--name", "proxied", "--policy", "standard", *members)
         lists = [site / "our-variants.tsv" for site in self.sites]

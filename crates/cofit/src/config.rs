@@ -24,6 +24,9 @@ pub use crate::genotype_settings::{FilePattern, GenotypesConfig};
 /// that are set to the wrong time zone.
 const REQUEST_LIFETIME: std::time::Duration = std::time::Duration::from_secs(24 * 60 * 60);
 
+/// As the only one of `allowed_columns`, this allows every column.
+pub(crate) const ALL_COLUMNS: &str = "*";
+
 /// Each former name of a setting, and its present one.
 pub(crate) const RENAMED_SETTINGS: [(&str, &str); 4] = [
     ("absent_sites", "skip_witnesses"),
@@ -102,7 +105,8 @@ pub struct GatewayConfig {
     pub proxy: Option<String>,
     /// The site's phenotype file.
     pub phenotypes: PathBuf,
-    /// The only columns that scans may use. By default, all may be used.
+    /// The only columns that scans may use, or `["*"]` for all. Without this setting all may be used,
+    /// and `cofit doctor` warns of that.
     pub allowed_columns: Option<Vec<String>>,
     /// The directory for the ledger's copy, the history, consents and remembered withdrawals. Keep
     /// it outside `state_dir`.
@@ -135,6 +139,11 @@ pub struct GatewayConfig {
 }
 
 impl GatewayConfig {
+    /// Returns the only columns that scans may use, or `None` if they may use all.
+    pub fn column_limit(&self) -> Option<&[String]> {
+        self.allowed_columns.as_deref().filter(|names| *names != [ALL_COLUMNS])
+    }
+
     /// Returns the quota of the site's copy of the ledger.
     pub fn ledger_quota_bytes(&self) -> u64 {
         let set = self.ledger_quota_mb.map(|megabytes| u64::from(megabytes.get()) * 1_000_000);
@@ -166,7 +175,7 @@ pub struct WorkerConfig {
     /// reading ahead the store's.
     pub scratch: Option<PathBuf>,
     /// The memory within which the worker stays, which limits how many scans run at once. The
-    /// default is its threads' share of the machine, or 4 GB if that is more.
+    /// default is its threads' share of the machine or of its job, or 4 GB if that is more.
     pub memory_mb: Option<NonZeroU32>,
 }
 

@@ -28,6 +28,7 @@ mod last_copy;
 mod ledger;
 mod local;
 mod lookup;
+mod memory;
 mod metric_help;
 pub mod node;
 mod outgoing_key;
@@ -231,4 +232,9 @@ fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
 /// Returns the number of cores that this process may use.
 fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Returns this machine's name.
+fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
 }

@@ -4,7 +4,7 @@
 //! the process is the normal way to stop one.
 
 use std::io::IsTerminal;
-use std::num::{NonZeroU32, NonZeroUsize};
+use std::num::NonZeroUsize;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -33,6 +33,7 @@ use crate::config::{
 use crate::cores;
 use crate::exporter::MetricsExporter;
 use crate::local::PidFile;
+use crate::memory::{peer_memory_bytes, worker_memory_bytes};
 use crate::presence;
 use crate::reload::{GatewayDialer, NodeFiles};
 
@@ -209,7 +210,7 @@ pub fn configured_gateway(config: &Loaded<GatewayConfig>) -> Result<Gateway> {
         ),
         state_dir: config.path(&settings.state_dir),
         phenotypes: config.path(&settings.phenotypes),
-        allowed_columns: settings.allowed_columns.clone(),
+        allowed_columns: settings.column_limit().map(Vec::from),
         history_dir: config.path(&settings.history_dir),
         variant_list: None,
         clock_start: None,
@@ -264,7 +265,7 @@ pub(crate) fn worker(WorkerArgs { node: args, exit_when_idle }: &WorkerArgs) -> 
     );
     let tls = TlsDialer::new(config.identity(&settings.key)?);
     let dialer = Arc::new(GatewayDialer { tls, settings_path: args.config.clone() });
-    let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let host = crate::host_name();
     let worker = Worker {
         name: format!("{host}:{}", args.config.display()),
         gateway_address: settings.gateway.clone(),
@@ -357,47 +358,6 @@ fn announce<'a>(
     }
 }
 
-/// Returns the memory budget for one peer. The default is half of what the process may use.
-fn peer_memory_bytes(setting_mb: Option<NonZeroU32>) -> usize {
-    memory_bytes(setting_mb, 2)
-}
-
-/// Returns a worker's limit on memory. Scans fill it, and a machine may have several workers, so the
-/// default is the share of the machine that its `threads` have.
-fn worker_memory_bytes(setting_mb: Option<NonZeroU32>, threads: usize) -> usize {
-    /// The default is not lower while the process may use this much. It holds a large site's week.
-    const MIN_SHARE_BYTES: usize = 4_000_000_000;
-    let machine = machine_memory_bytes(|path| std::fs::read_to_string(path).ok());
-    let share = machine.filter(|_| setting_mb.is_none()).map(|bytes| bytes / cores() * threads);
-    memory_bytes(setting_mb, 1).min(share.map_or(usize::MAX, |share| share.max(MIN_SHARE_BYTES)))
-}
-
-/// Returns a limit on memory. The default is what the process may use, or 16 GB if the system does
-/// not report that, divided by `divisor`.
-fn memory_bytes(setting_mb: Option<NonZeroU32>, divisor: usize) -> usize {
-    let usable = || usable_memory_bytes(|path| std::fs::read_to_string(path).ok());
-    let set = setting_mb.map(|megabytes| megabytes.get() as usize * 1_000_000);
-    set.unwrap_or_else(|| usable().unwrap_or(16_000_000_000) / divisor)
-}
-
-fn machine_memory_bytes(read: impl Fn(&Path) -> Option<String>) -> Option<usize> {
-    let report = read(Path::new("/proc/meminfo"))?;
-    let kilobytes = report.strip_prefix("MemTotal:")?.split_whitespace().next()?;
-    Some(kilobytes.parse::<usize>().ok()? * 1024)
-}
-
-/// Returns the machine's memory, or the lowest cgroup v2 limit on the process if that is less.
-/// systemd's `MemoryMax` sets such a limit.
-fn usable_memory_bytes(read: impl Fn(&Path) -> Option<String>) -> Option<usize> {
-    let machine = machine_memory_bytes(&read)?;
-    let groups = read(Path::new("/proc/self/cgroup")).unwrap_or_default();
-    let own = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
-    let limit = |group| {
-        read(&Path::new("/sys/fs/cgroup").join(group).join("memory.max"))?.trim().parse().ok()
-    };
-    Path::new(own).ancestors().filter_map(limit).chain([machine]).min()
-}
-
 /// Locks the pid file, sets up logging, and runs `node` on a new runtime.
 fn serve(args: &NodeArgs, threads: usize, node: impl Future<Output = Result<()>>) -> Result<()> {
     // The lock is held until the process exits, so the error is logged before the node is seen
@@ -444,26 +404,4 @@ async fn bind(address: &str) -> Result<Listener> {
     Listener::bind(address)
         .await
         .with_context(|| format!("cannot listen on {address}; change the `listen` setting"))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_tightest_cgroup_bounds_the_usable_memory() {
-        let usable = |slice: &'static str| {
-            usable_memory_bytes(|path| {
-                let text = match path.to_str()? {
-                    "/proc/meminfo" => "MemTotal:    1000 kB\nMemFree:    10 kB\n",
-                    "/proc/self/cgroup" => "0::/system.slice/cofit-gateway.service\n",
-                    "/sys/fs/cgroup/system.slice/cofit-gateway.service/memory.max" => "max\n",
-                    "/sys/fs/cgroup/system.slice/memory.max" => slice,
-                    _ => return None,
-                };
-                Some(text.into())
-            })
-        };
-        assert_eq!([usable("4096\n"), usable("max\n")], [Some(4096), Some(1_024_000)]);
-    }
 }

@@ -10,7 +10,7 @@ use cofit_masking::{Identity, PublicKey};
 use serde_json::json;
 use toml::{Value, toml};
 
-use crate::config::GenotypesConfig;
+use crate::config::{ALL_COLUMNS, GenotypesConfig};
 use crate::output::Printer;
 use crate::variants::RefOption;
 
@@ -28,9 +28,12 @@ pub(crate) enum SiteCommand {
         /// The site's phenotype file
         #[arg(long, value_name = "FILE", default_value = "phenotypes.tsv")]
         phenotypes: String,
-        /// The only columns that scans may use [default: all]
+        /// The only columns that scans may use, such as disease,age,sex,PC1-PC10
         #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
         allow: Vec<String>,
+        /// Let scans use every column, also those that are added later. Either this or --allow is required
+        #[arg(long, conflicts_with = "allow")]
+        allow_all: bool,
         /// The address at which the site's workers reach its gateway
         #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7401")]
         listen: String,
@@ -48,7 +51,8 @@ pub(crate) enum SiteCommand {
 /// Runs a subcommand of `cofit site`.
 pub(crate) fn run(command: SiteCommand, output: &Printer) -> Result<()> {
     match command {
-        SiteCommand::Init { genotypes, phenotypes, allow, listen, declared } => {
+        SiteCommand::Init { genotypes, phenotypes, allow, allow_all, listen, declared } => {
+            let allow = if allow_all { vec![ALL_COLUMNS.into()] } else { allow };
             init(genotypes, phenotypes, &allow, listen, declared.into(), output)
         }
         SiteCommand::Check { config } => crate::site_check::run(&config, output),
@@ -63,6 +67,11 @@ fn init(
     declarations: Declarations,
     output: &Printer,
 ) -> Result<()> {
+    ensure!(
+        !allow.is_empty(),
+        "choose the columns of {phenotypes} that the consortium may analyse: pass --allow A,B,C, or \
+         --allow-all"
+    );
     ensure!(!Path::new("gateway.toml").exists(), "gateway.toml exists; use another directory");
     ensure!(Path::new(&phenotypes).exists(), "there is no {phenotypes}; name it with --phenotypes");
     let files = Vec::from_iter(genotypes.iter().flat_map(|pattern| expand_pattern(pattern)));
@@ -89,9 +98,7 @@ fn init(
         withdrawn = "withdrawn.txt"
     };
     gateway.insert("genotypes".into(), Value::try_from(genotypes)?);
-    if !allow.is_empty() {
-        gateway.insert("allowed_columns".into(), Value::from(crate::scan::expand_ranges(allow)));
-    }
+    gateway.insert("allowed_columns".into(), Value::from(crate::scan::expand_ranges(allow)));
     let list = std::fs::File::options().create(true).append(true).open("withdrawn.txt");
     list.context("cannot create withdrawn.txt")?;
     // The gateway's settings come last, so that an interrupted run can be repeated.

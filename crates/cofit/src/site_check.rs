@@ -85,7 +85,7 @@ impl Findings {
         families: &[String],
     ) -> Result<()> {
         let table = PhenotypeFiles::parse(&config.path(&config.settings.phenotypes), families)?;
-        let allowed = config.settings.allowed_columns.as_deref().unwrap_or(table.names());
+        let allowed = config.settings.column_limit().unwrap_or(table.names());
         let mut found = table.value_problems(samples);
         found.retain(|problem| allowed.iter().any(|name| name == problem.column()));
         let mut problems = Vec::from_iter(found.iter().map(ValueProblem::for_operator));

@@ -47,7 +47,15 @@ pub(super) fn check(
     for problem in table.value_problems(cohort.samples) {
         findings.warn("codes", problem.for_operator(), "scans of that column fail until then");
     }
-    let allowed = settings.allowed_columns.iter().flatten();
+    if settings.allowed_columns.is_none() {
+        let finding = "it is not set, so analysts may scan every column of the phenotype files";
+        findings.warn(
+            "allowed_columns",
+            finding,
+            "list the columns, or write [\"*\"] if all are meant",
+        );
+    }
+    let allowed = settings.column_limit().into_iter().flatten();
     let lacking: Vec<_> = allowed.filter(|name| !table.has(name)).map(String::as_str).collect();
     if !lacking.is_empty() {
         let finding = format!("the phenotype file has no {}", lacking.join(", "));

@@ -253,7 +253,7 @@ impl LocalCluster {
             listen: address.clone(),
             worker_keys: vec![self.new_key(&worker_key)?],
             phenotypes: site.phenotypes.clone(),
-            allowed_columns: None,
+            allowed_columns: Some(vec![config::ALL_COLUMNS.into()]),
             ledger_quota_mb: None,
             peer_memory_mb: None,
             store: None,

@@ -17,6 +17,7 @@ mod inputs;
 mod location;
 mod members;
 mod panel;
+mod pid_file;
 mod ports;
 mod process;
 mod readiness;
@@ -33,7 +34,7 @@ use cofit_genotypes::VariantList;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-pub(crate) use process::PidFile;
+pub(crate) use pid_file::PidFile;
 
 use self::changes::LocalFreeze;
 use crate::charter::policy::RuleArgs;
@@ -224,7 +225,9 @@ impl LocalCluster {
         let node_list = Loaded::read(&directory.join("nodes.toml"));
         let node_list =
             node_list.context("no cluster there; start one with `cofit local up`")?.settings;
-        Ok(Self { directory: std::path::absolute(directory)?, node_list })
+        let cluster = Self { directory: std::path::absolute(directory)?, node_list };
+        cluster.require_this_machine()?;
+        Ok(cluster)
     }
 
     fn profile_path(&self) -> PathBuf {

@@ -1,62 +1,44 @@
 //! Starts, finds and stops the processes of a local cluster's nodes.
 
 use std::fs::{self, File};
-use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use cofit_core::durable;
 use cofit_site::gateway::ImportFailure;
 use rustix::process::{Pid, Signal, kill_process};
 
+use super::pid_file::{LOCK_RELEASE_TIMEOUT, PidFile, poll_until};
 use super::{LocalCluster, LocalNode};
-
-/// How long a process that was just killed may take to release the lock on its pid file.
-const LOCK_RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// The path of a file that holds a node's process id, and that the node locks while it runs.
-///
-/// The lock shows whether the node is running. The id alone would not, because it may belong to a
-/// zombie or have been reused by another process.
-pub(crate) struct PidFile(pub PathBuf);
-
-impl PidFile {
-    /// Locks the file and writes this process's id into it. The lock lasts until the returned file
-    /// is closed.
-    pub(crate) fn claim(&self) -> Result<File> {
-        let mut file = File::options().create(true).write(true).truncate(false).open(&self.0)?;
-        let is_ours = poll_until(LOCK_RELEASE_TIMEOUT, || file.try_lock().is_ok());
-        ensure!(is_ours, "another process holds {}; stop it first", self.0.display());
-        // Overwrite in place at a fixed width, so that a node can restart on a full disk. The
-        // padding is line feeds, which a shell's `$(cat FILE)` drops.
-        file.write_all(format!("{:\n<11}", std::process::id()).as_bytes())?;
-        Ok(file)
-    }
-
-    /// Returns the node's process id, or `None` if no process holds the lock.
-    pub(crate) fn pid(&self) -> Option<u32> {
-        let is_held = File::open(&self.0).ok()?.try_lock_shared().is_err();
-        fs::read_to_string(&self.0).ok().filter(|_| is_held)?.trim().parse().ok()
-    }
-}
-
-/// Polls `condition` until it holds or `limit` has passed, and returns whether it held.
-fn poll_until(limit: Duration, mut condition: impl FnMut() -> bool) -> bool {
-    let began = Instant::now();
-    while !condition() {
-        if began.elapsed() > limit {
-            return false;
-        }
-        std::thread::sleep(Duration::from_millis(5));
-    }
-    true
-}
 
 impl LocalCluster {
     pub(super) fn pid_file(&self, node: &LocalNode) -> PidFile {
         PidFile(self.directory.join("run").join(format!("{}.pid", node.name)))
+    }
+
+    /// Returns the file that names the machine on which the nodes were started, until they are stopped.
+    fn host_file(&self) -> PathBuf {
+        self.directory.join("run/host")
+    }
+
+    /// Fails if the nodes may be running on another machine that shares the directory. On a network
+    /// file system a free lock does not rule that out, since each machine may have locks of its own.
+    pub(super) fn require_this_machine(&self) -> Result<()> {
+        let Ok(host) = fs::read_to_string(self.host_file()) else { return Ok(()) };
+        let pid_files = || self.node_list.nodes.iter().map(|node| self.pid_file(node));
+        ensure!(
+            host == crate::host_name()
+                || pid_files().any(|file| file.pid().is_some())
+                || !pid_files().any(|file| file.is_locked()),
+            "this cluster was started on {}, and may still be running; run this command there. If \
+             its nodes are gone, as after a Slurm job has ended, delete {}",
+            host.escape_debug(),
+            self.host_file().display()
+        );
+        Ok(())
     }
 
     fn log(&self, node: &LocalNode) -> PathBuf {
@@ -84,7 +66,10 @@ impl LocalCluster {
 
     fn spawn(&self, node: &LocalNode) -> Result<Child> {
         fs::create_dir_all(self.state_dir(node))?;
-        fs::create_dir_all(self.directory.join("run"))?;
+        // It is not written again, so that a node can restart on a full disk.
+        if fs::read_to_string(self.host_file()).ok() != Some(crate::host_name()) {
+            durable::write(&self.host_file(), crate::host_name().as_bytes())?;
+        }
         ImportFailure::new(&self.state_dir(node)).clear();
         let child = Command::new(std::env::current_exe()?)
             .arg(node.role.name())
@@ -135,7 +120,9 @@ impl LocalCluster {
 
     /// Kills every node, and waits until all have exited.
     pub(crate) fn stop(&self) -> Result<()> {
-        self.stop_nodes(&[self.node_list.nodes.clone(), self.leaving_gateways()].concat())
+        self.stop_nodes(&[self.node_list.nodes.clone(), self.leaving_gateways()].concat())?;
+        fs::remove_file(self.host_file()).ok();
+        Ok(())
     }
 
     /// Kills these nodes, and waits until all have exited.
@@ -148,6 +135,15 @@ impl LocalCluster {
             poll_until(Duration::from_secs(30), || running().next().is_none()),
             "a node is still running 30 s after it was killed; see `cofit local status`"
         );
+        let locked = || nodes.iter().find(|node| self.pid_file(node).is_locked());
+        poll_until(LOCK_RELEASE_TIMEOUT, || locked().is_none());
+        if let Some(node) = locked() {
+            bail!(
+                "{} was not stopped: its pid file is locked, but the process is not to be seen here; \
+                 run this command on the machine, or in the container, that started it",
+                node.name
+            );
+        }
         Ok(())
     }
 }
