@@ -230,6 +230,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Declaring an unknown sex holds the scan that asked for it](declared-sex-holds-scan.md)
 - [A declining site's timeout stood still while the pass waited for admissions](decline-uncounted-while-pass-waits.md)
 - [Each scan that a site declined delayed every sound scan by a second](declined-scans-delay-sound-ones.md)
+- [A public deposit has the approver's name and reason](deposit-names-approver.md)
 - [Men who are diploid beside haploid ones are read as women](diploid-men-read-as-women.md)
 - [A scan that had lost its slot blamed a site that was back](displaced-scan-blames-sound-site.md)
 - [An approval of the distance check outlived its data](distance-approval-outlives-data.md)
@@ -246,6 +247,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Some documents contradict each other](documents-contradict.md)
 - [A group that one site dominates can go unnoticed](dominated-group-unnoticed.md)
 - [A `.` in an `--extract` file selected every variant without an ID](dot-extracts-nameless-variants.md)
+- [`local down` kills another process, or reports running nodes as stopped](down-trusts-locks.md)
 - [`ledger.sh down` succeeded with a wrong `--dir`](down-with-wrong-folder.md)
 - [The drafts of `site check` can go round in a circle](drafts-go-round.md)
 - [A dry run of several traits admitted what the same command then held](dry-run-of-several-traits.md)
@@ -470,6 +472,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [`--males sex=1` takes a site's men for women if it writes `M` and `F`](males-under-another-label.md)
 - [A keeper counts for batches that it lacks, if its mark is beyond the ledger's head](mark-beyond-head.md)
 - [After a flipped bit in its write-ahead log, a keeper can claim batches that it lacks](mark-outlasts-bodies.md)
+- [A worker ignores a limit of cgroup version 1, and takes a whole Slurm node's memory as its share](memory-limits-unread.md)
 - [A site that was lost for declining never rejoined](mended-site-never-rejoins.md)
 - [A merged batch that has only HDS in some records was missing there](merged-batch-loses-hds.md)
 - [Males of a merged batch without calls were halved on X](merged-batch-without-calls-halved.md)
@@ -559,6 +562,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [An analyst's position from another consortium marks a new ledger as rolled back](position-of-another-consortium.md)
 - [A damaged PostgreSQL page defeats export, check, backup and repair](postgres-damaged-page.md)
 - [A coordinator that restarts while PostgreSQL's disk is full serves nothing](postgres-restart-on-full-disk.md)
+- [The ledger's TLS to PostgreSQL trusts what libpq refuses, and refuses what it trusts](postgres-tls-unlike-libpq.md)
 - [Three GP values on a record with two ALTs are read as haploid](probabilities-read-as-haploid.md)
 - [Another allele was subtracted from a SNP's ALT](probe-subtracted-from-alt.md)
 - [One provisional indel costs a file its mirrored indels](provisional-indel-costs-mirrors.md)
@@ -735,6 +739,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A site's wrong clock ends every new scan within seconds](site-clock-ends-scans.md)
 - [A site with a coded covariate recomputed a separation for the wrong people](site-code-wrong-people.md)
 - [Two site covariates could together mark one person](site-covariates-mark-one-person.md)
+- [`site init` lets analysts scan every column unless told otherwise](site-init-allows-all-columns.md)
 - [A site of five people failed a logistic scan with `--site-pcs`](site-pc-taken-for-vast.md)
 - [The site timeout never fired, or fired for a sound site](site-timeout-counts-other-work.md)
 - [A revoked approver's earlier approval counts until the sites have read the charter](sites-lag-behind-revocation.md)
