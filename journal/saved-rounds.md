@@ -18,7 +18,7 @@ A restart of any site ends the epoch, and every unfinished job used to start aga
 | Save each job's state | Every job would need a stored format. |
 | **Save the totals, and run the job again on them** | Chosen. It sits inside `RemoteSum::sum`, and no job changes. Its price is that a job repeats its computing. |
 
-[The module](../crates/site/src/gateway/saved_rounds.rs) has the rules.
+[The module](../crates/fitting/src/saved_rounds.rs) has the rules.
 
 ## Decisions
 

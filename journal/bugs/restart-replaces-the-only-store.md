@@ -14,4 +14,4 @@ and expands its patterns each time.
 
 **Cost.** New files of other names need `cofit import` if the old ones are gone.
 
-**Test.** `crates/site/src/importer/tests.rs` and `tests/operating/test_changing_site.py`.
+**Test.** `crates/importer/src/importer/tests.rs` and `tests/operating/test_changing_site.py`.

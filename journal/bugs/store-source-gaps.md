@@ -16,5 +16,5 @@ running site's missing store is imported.
 **Cost.** If only some of a sharded site's machines still have the files at the upgrade, the site waits until the others have them
 too. `local up` repeats a freeze that was made by hand.
 
-**Test.** The unit tests in `crates/site/src/importer.rs` and `worker_pool/manifest.rs`, and two tests in
+**Test.** The unit tests in `crates/importer/src/importer.rs` and `worker_pool/manifest.rs`, and two tests in
 `tests/operating/test_new_genotypes.py`.

@@ -15,14 +15,14 @@ use anyhow::{Context, Result, ensure};
 use cofit_coordinator::Coordinator;
 use cofit_core::PROTOCOL_VERSION;
 use cofit_custodian::CustodianNode;
+use cofit_importer::StoreImporter;
+use cofit_importer::imputation::{ImputationScheduler, ImputingWorker};
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::CharterChain;
-use cofit_site::StoreImporter;
 use cofit_site::gateway::{Gateway, Membership};
-use cofit_site::imputation::{ImputationScheduler, ImputingWorker};
 use cofit_site::ledger_copy::LedgerCopy;
-use cofit_site::worker::Worker;
 use cofit_transport::{CharterExchange, Dial, Link, Listener, Live, ProxyRules, TlsDialer};
+use cofit_worker::Worker;
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 

@@ -8,8 +8,8 @@ use anyhow::{Context, Result, ensure};
 use cofit_genotypes::{
     DraftLine, HaplotypeFile, ImportCheck, Store, draft_declarations, expand_pattern,
 };
+use cofit_importer::StoreImporter;
 use cofit_phenotypes::{PhenotypeFiles, ValueProblem};
-use cofit_site::StoreImporter;
 use serde_json::{Value, json};
 
 use crate::config::{GatewayConfig, GenotypesConfig, Loaded, WorkerConfig};

@@ -26,6 +26,7 @@ mod columns;
 pub mod decode;
 pub mod defence;
 mod digest;
+pub mod disk_room;
 pub mod durable;
 mod expression;
 mod extra_column;

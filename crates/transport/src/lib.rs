@@ -22,6 +22,8 @@
 //! # }
 //! ```
 
+pub mod backoff;
+pub mod blocking;
 mod connection_limit;
 mod error;
 mod exchange;

@@ -13,8 +13,8 @@ use cofit_ledger::{Entry, Ledger, LedgerRecord, MemoryLedger};
 use cofit_protocol::analyst::ScanState;
 use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest, Selection};
 use cofit_site::gateway::Gateway;
-use cofit_site::worker::Worker;
 use cofit_transport::{AbortOnDrop, spawn};
+use cofit_worker::Worker;
 use tempfile::TempDir;
 use tokio::time::timeout;
 

@@ -7,8 +7,8 @@ use cofit_masking::KeyExchange;
 use cofit_protocol::analyst::{Request, Response};
 use cofit_protocol::site::{FromSite, JobContext, Reply, ToSite};
 use cofit_protocol::{Batch, Certified, Freeze, HealthReport, JobRecord, Plan, ScanRequest};
-use cofit_site::worker::messages::{ToWorker, WorkerHello, WorkerResponse};
 use cofit_transport::Link;
+use cofit_worker::messages::{ToWorker, WorkerHello, WorkerResponse};
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncWriteExt, duplex};
 

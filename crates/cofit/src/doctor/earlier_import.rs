@@ -1,7 +1,7 @@
 //! The doctor's check of a store that an earlier release imported, and may have misread.
 
 use cofit_genotypes::Store;
-use cofit_site::StoreImporter;
+use cofit_importer::StoreImporter;
 
 use super::Findings;
 

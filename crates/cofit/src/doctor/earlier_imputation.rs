@@ -3,9 +3,9 @@
 use std::path::Path;
 
 use cofit_genotypes::{Declarations, IMPORTER_VERSION, Store, VariantList};
+use cofit_importer::imputation::model_path;
 use cofit_imputation::model::Model;
 use cofit_imputation::site::{ArrayDeclarations, ArrayGenotypes, Imputer};
-use cofit_site::imputation::model_path;
 
 use super::Findings;
 

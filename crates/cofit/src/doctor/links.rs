@@ -7,15 +7,15 @@ use std::io::{Error, ErrorKind};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
+use cofit_importer::StoreIdentity;
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::analyst::{FreezeSummary, SiteHealth};
 use cofit_protocol::{CharterChain, Coordinator, HealthReport};
-use cofit_site::StoreIdentity;
-use cofit_site::worker::messages::{FOREIGN_STORE, ToWorker, WorkerHello};
 use cofit_transport::{
     Dial, HandshakeError, KeyStanding, Link, ProxyError, ProxyRules, TlsDialer, UnexpectedKey,
     handshake, request_health,
 };
+use cofit_worker::messages::{FOREIGN_STORE, ToWorker, WorkerHello};
 
 use super::{CharterMember, Findings};
 

@@ -1,9 +1,9 @@
 //! The doctor's checks for the states in which a running site declines every scan.
 
 use cofit_disclosure::checks::{History, HistoryError};
+use cofit_importer::{StoreIdentity, StoreState};
 use cofit_protocol::HealthReport;
 use cofit_site::gateway::{history_secret, store_fingerprints};
-use cofit_site::{StoreIdentity, StoreState};
 
 use super::{CharterMember, Findings};
 use crate::config::{GatewayConfig, Loaded};

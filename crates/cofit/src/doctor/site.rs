@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use cofit_genotypes::{GenotypeFile, HaplotypeFile, Inventory, Store, VariantList};
+use cofit_importer::{StoreImporter, StoreState};
 use cofit_site::gateway::ImportFailure;
-use cofit_site::{StoreImporter, StoreState};
 
 use super::{Findings, Node, files, links, phenotypes};
 use crate::config::{GatewayConfig, GenotypesConfig, ImputationConfig, Loaded, WorkerConfig};
@@ -260,7 +260,7 @@ fn check_some_chunks(store: &Store, folder: &Path, findings: &mut Findings) {
     findings.site_warnings("genotypes", &store.inventory().warnings);
     let chunks = &store.inventory().chunks;
     let sampled = chunks.iter().step_by(chunks.len().div_ceil(MAX_CHECKED_CHUNKS).max(1));
-    let unrepaired = cofit_site::last_unrepaired_chunk(folder);
+    let unrepaired = cofit_importer::last_unrepaired_chunk(folder);
     let suspect = chunks.iter().filter(|it| Some(it.0) == unrepaired);
     let checked = suspect.chain(sampled.clone()).try_for_each(|&(chunk, _)| store.check(chunk));
     let remedy = "check the disk. The node with the [genotypes] table repairs it from the genotype \

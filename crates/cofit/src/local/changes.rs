@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, anyhow, bail, ensure};
 use cofit_core::Digest;
 use cofit_genotypes::{Declarations, Store, VariantList};
+use cofit_importer::{StoreImporter, StoreState};
 use cofit_imputation::model::Model;
-use cofit_site::{StoreImporter, StoreState};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use cofit_core::{DisclosureThresholds, Policy, SiteName};
 use cofit_genotypes::{Shard, Store};
+use cofit_importer::{StoreImporter, StoreState};
 use cofit_imputation::model::Model;
 use cofit_masking::{Identity, PublicKey};
 use cofit_phenotypes::{GenotypedSamples, PhenotypeFiles, WithdrawalList};
 use cofit_protocol::{Charter, Coordinator, Member};
-use cofit_site::{StoreImporter, StoreState};
 use rayon::prelude::*;
 
 use super::inputs::{SiteInputs, find_sites, variant_list};

@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use cofit_core::SiteSet;
 use cofit_genotypes::Store;
+use cofit_importer::StoreState;
 use cofit_phenotypes::{GenotypedSamples, WithdrawalList};
 use cofit_protocol::Charter;
-use cofit_site::StoreState;
 use rayon::prelude::*;
 
 use super::changes::follow_without_files;

@@ -5,13 +5,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use cofit_core::{Digest, durable};
 use cofit_genotypes::{Exclusions, VariantList};
+use cofit_importer::imputation::SiteArray;
 use cofit_imputation::model::Model;
 use cofit_imputation::panel::{Build, DEFAULT_MIN_POOL, ReleaseLog};
 use cofit_imputation::site::{ArrayGenotypes, Imputer};
 use cofit_masking::Identity;
 use cofit_phenotypes::GenotypedSamples;
 use cofit_protocol::Custodian;
-use cofit_site::imputation::SiteArray;
 
 use super::inputs::SiteInputs;
 use super::{LocalCluster, LocalNode, NodeRole};

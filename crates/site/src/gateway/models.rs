@@ -5,24 +5,15 @@ use std::sync::{Arc, Mutex};
 
 use cofit_protocol::room::MAX_MODELS_PER_PLAN;
 use cofit_transport::Reservation;
-use serde::Serialize;
 use tokio::sync::OnceCell;
 
 use super::decline::DeclineReason;
+pub(super) use crate::gateway::worker_pool::ModelChoice;
 use crate::gateway::worker_pool::SharedModel;
 
 /// A model with its reservation, which counts against the coordinator's memory budget for as long
 /// as the cache or a batch holds it.
 pub(super) type ReservedModel = (Arc<SharedModel>, Arc<Reservation>);
-
-/// Identifies one of a plan's models.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
-pub(super) struct ModelChoice {
-    /// The segment of the genome, or `None` for the rest.
-    pub segment: Option<usize>,
-    /// See [`BatchPart::has_own_planes`](cofit_protocol::site::BatchPart::has_own_planes).
-    pub has_own_planes: bool,
-}
 
 type ModelCell = OnceCell<Result<ReservedModel, DeclineReason>>;
 

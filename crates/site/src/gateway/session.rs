@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use cofit_core::SiteSet;
+use cofit_fitting::rounds::Rounds;
 use cofit_masking::{Epoch, KeyExchange, KeyShare, Offer, PairedExchange};
 use cofit_protocol::log::ToFollower;
 use cofit_protocol::site::{
@@ -24,9 +25,9 @@ use super::decline::{DeclineReason, Rejection};
 use super::kept_columns;
 use super::ledger_log;
 use super::ledger_withdrawals::LedgerWithdrawals;
-use super::rounds::{PendingTotal, RemoteSum};
+use super::rounds::{AuditedJobLink, PendingTotal, RemoteSum};
 use super::row_memory::RowBudget;
-use super::saved_rounds::{RoundFile, SavedRounds};
+use super::saved_rounds::RoundFile;
 use crate::BoxError;
 use crate::backoff::link_gauge;
 
@@ -343,23 +344,18 @@ impl CoordinatorSession {
             self.sender
                 .audit(&format!("#{id} replays {} rounds of #{}", resume.rounds, resume.first));
         }
-        let (sender, pending_total) = (self.sender.clone(), PendingTotal::default());
+        let (sender, link) = (self.sender.clone(), AuditedJobLink::new(self.sender.clone(), id));
         let saved_rounds = sender.site.saved_rounds.file(&sender.coordinator, resume.first);
+        let file = saved_rounds.clone();
+        let rounds =
+            Rounds::new(link.clone(), *site_index, sites.len(), masking, file, resume.rounds);
+        let pending_total = rounds.pending_total.clone();
         let sum = RemoteSum {
             sender,
             id,
-            site_index: *site_index,
-            site_count: sites.len(),
-            masking,
-            round: 0,
-            round_file: saved_rounds.clone(),
-            first_live_round: resume.rounds,
-            saved: SavedRounds::default(),
-            is_replaying: Arc::new((resume.rounds > 0).into()),
-            pending_total: pending_total.clone(),
-            reservation: None,
+            link,
+            rounds,
             row_budget: self.row_budget.clone(),
-            withdrawals: None,
             ledger_withdrawals: self.ledger_withdrawals.clone(),
         };
         let task = job.spawn(sites.clone(), sum);

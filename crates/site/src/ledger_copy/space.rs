@@ -23,6 +23,6 @@ pub fn space_in(history_dir: &Path, quota_bytes: u64) -> io::Result<Space> {
     }
     let existing = folder.ancestors().find(|folder| folder.exists());
     let disk = rustix::fs::statvfs(existing.unwrap_or(Path::new(".")))?;
-    let on_disk = crate::disk_room::spare_bytes(&disk);
+    let on_disk = cofit_core::disk_room::spare_bytes(&disk);
     Ok(Space { used_bytes, free_bytes: quota_bytes.saturating_sub(used_bytes).min(on_disk) })
 }

@@ -9,7 +9,7 @@ use cofit_protocol::HealthReport;
 use cofit_protocol::keeping::{FromKeeper, KeeperReply};
 use cofit_protocol::site::{FromSite, ToSite};
 use cofit_regression::{PackedExpansions, Partials, Task, Work};
-use cofit_site::worker::messages::{TaskOutput, ToWorker, WorkerHello, WorkerResponse};
+use cofit_worker::messages::{TaskOutput, ToWorker, WorkerHello, WorkerResponse};
 
 use crate::attacker::MaliciousCoordinator;
 use crate::network::Tap;

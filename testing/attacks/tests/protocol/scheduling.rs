@@ -7,7 +7,7 @@ use std::time::Duration;
 use cofit_core::Firth;
 use cofit_protocol::analyst::{ScanControl, ScanState};
 use cofit_regression::{PackedExpansions, Partials, Task, Work};
-use cofit_site::worker::messages::{TaskOutput, ToWorker, WorkerHello, WorkerResponse};
+use cofit_worker::messages::{TaskOutput, ToWorker, WorkerHello, WorkerResponse};
 use tokio::time::{Instant, sleep};
 
 use crate::network::Tap;

@@ -23,8 +23,8 @@ use cofit_protocol::{
 };
 use cofit_site::gateway::Gateway;
 use cofit_site::ledger_copy::LedgerCopy;
-use cofit_site::worker::Worker;
 use cofit_transport::{AbortOnDrop, Dial, spawn};
+use cofit_worker::Worker;
 use tempfile::TempDir;
 
 use crate::network::{MemoryNetwork, Tap};

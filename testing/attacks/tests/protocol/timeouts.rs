@@ -11,8 +11,8 @@ use cofit_ledger::MemoryLedger;
 use cofit_protocol::analyst::{ScanControl, ScanState};
 use cofit_protocol::site::{FromSite, Reply};
 use cofit_protocol::{Coordinator, OnSiteLoss, ScanId, ScanRequest};
-use cofit_site::worker::messages::TaskOutput;
 use cofit_transport::{AbortOnDrop, spawn};
+use cofit_worker::messages::TaskOutput;
 use tokio::time::{Instant, sleep};
 
 use crate::network::MemoryNetwork;

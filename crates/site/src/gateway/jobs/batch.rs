@@ -13,11 +13,10 @@ use cofit_core::defence::Defence;
 use cofit_core::{
     CHUNK_VARIANTS, Digest, ExtraColumn, Outcome, Row, SecureSum, SiteSet, VariantIndex,
 };
+use cofit_fitting::ScanGroup;
 use cofit_protocol::site::{BatchPart, MAX_GROUP_MEMBERS, Reply};
 use cofit_protocol::{BATCH_VARIANTS, Batch, BatchHeader, Selection};
-use cofit_regression::{
-    BatchError, CaseFrequencies, GroupError, GroupMember, IterationBudget, fit_group,
-};
+use cofit_regression::{BatchError, CaseFrequencies, GroupError, IterationBudget};
 
 use super::absent_sites::{lacks_a_group, rarely_carried};
 use super::earlier_plans::PLANNED_BY_EARLIER_RELEASE;
@@ -28,9 +27,9 @@ use crate::blocking::block_in_place_future;
 use crate::gateway::context_cache::{ContextCache, VerifiedFreeze};
 use crate::gateway::models::ModelChoice;
 use crate::gateway::rounds::RemoteSum;
-use crate::gateway::row_memory::{BatchMemory, RowMemory, WorkersWithinMemory};
+use crate::gateway::row_memory::{BatchMemory, RowMemory};
 use crate::gateway::worker_pool::SharedModel;
-use crate::worker::messages::Urgency;
+use cofit_worker::messages::Urgency;
 
 /// The memory that is reserved for each row of a job, apart from its uploads. It covers the row's counts
 /// and its expansion at a dozen columns, as far as the reservation for the uploads does not.
@@ -83,7 +82,7 @@ impl SiteJob for BatchJob {
     async fn run(&self, sites: SiteSet, sum: &mut RemoteSum) {
         let site = sum.sender.site.clone();
         let rows = self.members.iter().map(|member| member.variants.count());
-        let memory = BatchMemory::new(sum.row_budget.clone(), sum.handle(), rows);
+        let memory = BatchMemory::new(sum.row_budget.clone(), sum.link.clone(), rows);
         let records = self.fit(&site, &sites, memory, sum).await;
         super::finish_group(sum, records).await;
     }
@@ -238,18 +237,9 @@ impl BatchJob {
                 all_or_declines(models)?.into_iter().unzip();
             check_consent(site, &indices, &models).await?;
 
-            let members = models.iter().zip(parts);
-            let members: Vec<_> = members
-                .map(|(shared, variants)| GroupMember { model: &shared.model, variants })
-                .collect();
+            let group = ScanGroup { models: &models, variants: &parts, indices: &indices };
             let rules = &site.charter().rules;
-            let mut workers = WorkersWithinMemory {
-                workers: session.workers(&models),
-                memory: &mut memory,
-                models: &models,
-                indices: &indices,
-            };
-            let fitted = fit_group(&members, rules, self.budget, sum, &mut workers).await;
+            let fitted = group.fit(rules, self.budget, &mut session, &mut memory, sum).await;
             let fitted = fitted.map_err(|GroupError { member, cause }| {
                 let failed = member.map_or(&indices[..], |member| &indices[member..=member]);
                 let reason = match cause {

@@ -17,7 +17,7 @@ use cofit_protocol::history::Recipe;
 
 use super::{DeclineReason, GatewayState, variant_list};
 use crate::gateway::worker_pool::SiteManifest;
-use crate::list_query::ListQuery;
+use cofit_worker::list_query::ListQuery;
 
 /// A variant may be linked to an unlisted one that is at most this many bases away.
 const MAX_LINKED_BASES: u32 = 6_000_000;

@@ -8,7 +8,7 @@ use cofit_core::{SecureSum, VariantIndex};
 
 use super::{DeclineReason, GatewayState, VerifiedScan, variant_list};
 use crate::gateway::worker_pool::SiteManifest;
-use crate::list_query::ListQuery;
+use cofit_worker::list_query::ListQuery;
 
 /// Says why the scan fails if it halves males at other variants than the list's hemizygous ones.
 pub(super) async fn contradiction(

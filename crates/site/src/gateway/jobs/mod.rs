@@ -121,7 +121,7 @@ async fn record_before_stopping(
     reason: &DeclineReason,
 ) -> Result<(), DeclineReason> {
     match reason {
-        DeclineReason::Permanent(_) if sum.withdrawals.is_some() => {
+        DeclineReason::Permanent(_) if sum.link.withdrawals.get().is_some() => {
             sum.agree_withdrawals().await.map(drop)
         }
         _ => Ok(()),
@@ -146,7 +146,7 @@ async fn finish_group<R: JobRecord>(sum: &RemoteSum, records: Result<Vec<R>, Dec
 
 /// Sends this site's one signature of all the `records`. Each record itself is sent by one of the sites.
 fn sign<R: JobRecord>(sum: &RemoteSum, records: &[R]) {
-    if sum.is_unconfirmed() {
+    if sum.rounds.is_unconfirmed() {
         return sum.sender.reply(sum.id, Reply::CannotResume);
     }
     let (site, mut digests, mut sent) = (&sum.sender.site, Vec::new(), Vec::new());
@@ -156,7 +156,7 @@ fn sign<R: JobRecord>(sum: &RemoteSum, records: &[R]) {
         if R::DOMAIN == <cofit_protocol::Batch as cofit_protocol::Signable>::DOMAIN {
             site.recent_records.insert(digests[index], &bytes);
         }
-        if sum.site_index == record_sender(sum.id, index, sum.site_count) {
+        if sum.site_index() == record_sender(sum.id, index, sum.site_count()) {
             sent.push(bytes.into());
         }
     }

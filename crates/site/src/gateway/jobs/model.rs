@@ -15,7 +15,7 @@ use crate::gateway::inputs::Inputs;
 use crate::gateway::models::{ModelChoice, ReservedModel};
 use crate::gateway::site_pcs::SitePcSource;
 use crate::gateway::worker_pool::SharedModel;
-use crate::worker::model_inputs::{ModelInputs, covariates_mut};
+use cofit_worker::model_inputs::{ModelInputs, covariates_mut};
 
 /// Builds the site's model from the signed plan and the admitted columns, unless it exists already.
 pub(super) async fn build(

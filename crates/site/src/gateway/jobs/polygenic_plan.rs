@@ -21,7 +21,7 @@ use super::{admitted_columns, frozen_genotypes, gather, variant_list};
 use crate::blocking::poll_with_permit;
 use crate::gateway::kept_columns;
 use crate::gateway::polygenic::{self, Checkpoint, MIN_FREQUENCY, MIN_PEOPLE, source_variants};
-use crate::list_query::ListQuery;
+use cofit_worker::list_query::ListQuery;
 
 /// The variants of a source scan that share their rounds. An interrupted job repeats only its last such step.
 const VARIANTS_AT_ONCE: usize = 16 * BATCH_VARIANTS as usize;

@@ -152,11 +152,11 @@ async fn run_to_end(job: &impl SiteJob, subject: Digest, sites: SiteSet, mut sum
     let site = sum.sender.site.clone();
     if job.honours_withdrawals() {
         match sum.agree_withdrawals().await {
-            Ok(edit) => sum.withdrawals = Some(edit),
+            Ok(edit) => _ = sum.link.withdrawals.set(edit),
             Err(reason) => return sum.decline(reason),
         }
     }
-    sum.open_saved_rounds(origin(job, subject, &site, &sites).await).await;
+    sum.rounds.open_saved_rounds(origin(job, subject, &site, &sites).await).await;
     job.run(sites, &mut sum).await;
 }
 

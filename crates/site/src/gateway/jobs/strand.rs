@@ -8,7 +8,7 @@ use cofit_qc::{StrandVariant, StrandVerdict, compare_strands};
 
 use super::{DeclineReason, GatewayState, variant_list};
 use crate::gateway::worker_pool::SiteManifest;
-use crate::list_query::ListQuery;
+use cofit_worker::list_query::ListQuery;
 
 const REMEDY: &str = "should put its genotype files on the forward strand, or set \
     `exclude_palindromic = true` under `[genotypes]` (if it imputes, name those SNPs in its \

@@ -8,7 +8,7 @@ use super::{DeclineReason, GatewayState, gather};
 use crate::blocking::run_blocking;
 use crate::gateway::cache_file;
 use crate::gateway::worker_pool::SiteManifest;
-use crate::list_query::ListQuery;
+use cofit_worker::list_query::ListQuery;
 
 /// Returns the answer of the first site that has the list's file, or `None` if none has it.
 pub(super) async fn ask<T: DeserializeOwned>(

@@ -1,0 +1,112 @@
+//! The tasks that jobs submit to the scheduler.
+
+use std::sync::Arc;
+
+use cofit_core::{CHUNK_VARIANTS, Digest};
+use cofit_regression::Work;
+use tokio::sync::oneshot;
+
+use super::crashes::Losses;
+use super::queue::Lane;
+use super::worker_state::WorkerState;
+use super::{SharedModel, SiteManifest};
+use cofit_worker::messages::{ChunkQuery, FitTask, PinnedChunk, TaskOutput, Urgency};
+
+/// A task that has been submitted and has no result yet.
+pub(super) struct PendingTask {
+    /// Lower values run first, so that batches in progress finish before new ones start.
+    pub priority: u64,
+    pub chunk: PinnedChunk,
+    pub kind: TaskKind,
+    /// Receives the result. Dropping the receiver cancels the task.
+    pub reply: oneshot::Sender<TaskOutput>,
+    pub losses: Losses,
+}
+
+/// Returns how many of the first `tasks` make the next request to `worker`, and the bytes of that request
+/// with its reply. The first task is taken whatever its size.
+pub(super) fn next_request<'a>(
+    tasks: impl Iterator<Item = &'a PendingTask>,
+    worker: &WorkerState,
+) -> (usize, usize) {
+    let (mut count, mut bytes, mut has_suspect) = (0, 0, false);
+    for task in tasks {
+        let with_it = bytes + task.kind.exchange_bytes(worker.store.inventory.sample_ids.len());
+        has_suspect |= task.losses.is_suspect();
+        if count > 0 && (has_suspect || with_it > worker.max_request_bytes()) {
+            break;
+        }
+        (count, bytes) = (count + 1, with_it);
+    }
+    (count, bytes)
+}
+
+/// What a task computes.
+pub(super) enum TaskKind {
+    /// The answer to a query about the chunk.
+    Describe(ChunkQuery),
+    /// The partial sums of `task`, which are cached under `key`.
+    Fit { task: FitTask<Arc<SharedModel>>, urgency: Urgency, key: Digest },
+}
+
+impl TaskKind {
+    pub(super) fn lane(&self) -> Lane {
+        match *self {
+            Self::Describe(ChunkQuery::Copy) => Lane::Copies,
+            Self::Describe(_) => Lane::Queries,
+            Self::Fit { urgency, .. } => Lane::Fits(urgency),
+        }
+    }
+
+    /// Returns roughly how much memory the task and its output take, in a store of `samples`.
+    fn exchange_bytes(&self, samples: usize) -> usize {
+        match self {
+            Self::Fit { task, .. } => task.task.exchange_bytes(task.design.model.shape()),
+            Self::Describe(ChunkQuery::Matrix(query)) => query.exchange_bytes(),
+            Self::Describe(ChunkQuery::Copy) => CHUNK_VARIANTS as usize * samples,
+            Self::Describe(_) => samples * size_of::<f64>(),
+        }
+    }
+
+    /// Returns whether `worker` can do this task on `chunk`. Only a stored chunk can be copied.
+    pub(super) fn suits(&self, worker: &WorkerState, chunk: PinnedChunk) -> bool {
+        match self {
+            Self::Fit { .. } => worker.can_fit(chunk),
+            Self::Describe(ChunkQuery::Copy) => chunk.is_in(&worker.store.inventory),
+            Self::Describe(_) => worker.can_read(chunk),
+        }
+    }
+
+    /// Returns whether this is of a kind that workers read ahead.
+    pub(super) fn can_be_read_ahead(&self) -> bool {
+        matches!(self, Self::Fit { task, urgency: Urgency::Bulk, .. }
+            if matches!(task.task.work(), Work::Count { .. } | Work::Expand(_)))
+    }
+
+    pub(super) fn fit(&self) -> Option<&FitTask<Arc<SharedModel>>> {
+        if let Self::Fit { task, .. } = self { Some(task) } else { None }
+    }
+
+    /// Returns whether `output` has the kind and the size that this task asks for.
+    pub(super) fn accepts(&self, output: &TaskOutput, manifest: Option<&SiteManifest>) -> bool {
+        match (self, output) {
+            (Self::Describe(ChunkQuery::Survey(..)), TaskOutput::Survey(_))
+            | (Self::Describe(ChunkQuery::Frequencies), TaskOutput::Frequencies(_))
+            | (Self::Describe(ChunkQuery::List(..)), TaskOutput::List(_))
+            | (Self::Describe(ChunkQuery::MissingCalls), TaskOutput::MissingCalls(_))
+            | (Self::Describe(ChunkQuery::Copy), TaskOutput::Copy(_))
+            | (Self::Describe(ChunkQuery::Summary { .. }), TaskOutput::Summary(_)) => true,
+            (Self::Describe(ChunkQuery::Matrix(query)), TaskOutput::Matrix(answer)) => {
+                query.accepts(answer)
+            }
+            (Self::Describe(ChunkQuery::Dosages(_)), TaskOutput::Dosages(dosages)) => {
+                dosages.iter().all(|dosage| dosage.is_nan() || (0.0..=2.0).contains(dosage))
+                    && manifest.is_some_and(|manifest| manifest.samples.len() == dosages.len())
+            }
+            (Self::Fit { task: FitTask { design, task }, .. }, TaskOutput::Partials(sums)) => {
+                sums.answers(task, design.model.shape())
+            }
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Shows in virtual time what becomes of tasks whose workers fail or leave.
+
+use std::time::Duration;
+
+use cofit_transport::Link;
+use tokio::time::{sleep, timeout};
+
+use super::model_site::{join, shard, start_pool};
+use crate::worker_pool::WorkerPool;
+use crate::worker_pool::crashes::watch_crashes;
+use crate::worker_pool::scheduler::PoolEvent;
+use cofit_importer::worker_link::WorkerId;
+use cofit_worker::messages::{RequestId, TaskOutput, ToWorker, WorkerResponse};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// Returns the next query on a worker's link, with the number of its chunk.
+async fn next_query(link: &mut Link) -> (RequestId, u32) {
+    loop {
+        if let ToWorker::Describe(request, chunk, _) = link.receiver.recv().await.unwrap() {
+            return (request, chunk.number);
+        }
+    }
+}
+
+fn respond(pool: &WorkerPool, worker: u64, request: RequestId, succeeds: bool) {
+    let outputs = succeeds.then(|| vec![TaskOutput::Summary(Vec::new())]).ok_or("no file".into());
+    let response = WorkerResponse { request, outputs, read_ahead: None, shows_speed: false };
+    drop(pool.events.send(PoolEvent::Responded(WorkerId(worker), response)));
+}
+
+/// Runs a job that reads one chunk.
+async fn read(pool: &WorkerPool, chunk: u32) -> Result<(), String> {
+    let chunks = [pool.manifest().await.chunk(chunk)];
+    watch_crashes(async { drop(pool.summaries_of(&chunks, 1, None).await) }).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_job_whose_task_keeps_ending_the_worker_is_declined() {
+    let pool = start_pool();
+    let site = pool.clone();
+    tokio::spawn(async move {
+        for worker in 0.. {
+            let [_near, mut link] = join(&site, worker, shard(0, 1, 2), false);
+            while let (request, 1) = next_query(&mut link).await {
+                respond(&site, worker, request, true);
+            }
+            drop(site.events.send(PoolEvent::Left(WorkerId(worker))));
+            sleep(HOUR / 20).await;
+        }
+    });
+    let both = async { tokio::join!(biased; read(&pool, 0), read(&pool, 1)) };
+    let (fatal, sound) = timeout(HOUR, both).await.unwrap();
+    assert!(fatal.unwrap_err().contains("during the same request"));
+    assert_eq!(sound, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stand_in_gets_the_chunks_again_on_which_it_has_failed() {
+    let pool = start_pool();
+    let [_near, mut link] = join(&pool, 0, shard(0, 2, 4), true);
+    let _dead = join(&pool, 1, shard(1, 2, 4), true);
+    drop(pool.events.send(PoolEvent::Left(WorkerId(1))));
+    let site = pool.clone();
+    tokio::spawn(async move {
+        for count in 0.. {
+            let (request, _) = next_query(&mut link).await;
+            respond(&site, 0, request, count >= 2);
+            // The second failure comes when the worker no longer stands in.
+            sleep(Duration::from_secs(1)).await;
+        }
+    });
+    let both = async { tokio::join!(biased; read(&pool, 1), read(&pool, 3)) };
+    assert_eq!(timeout(HOUR, both).await, Ok((Ok(()), Ok(()))));
+}

@@ -1,0 +1,197 @@
+//! A site in virtual time, with the real scheduler and workers that only wait for as long as a task says.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cofit_core::{CHUNK_VARIANTS, Columns, Digest, Family};
+use cofit_genotypes::{EncodedChunk, IMPORTER_VERSION, Inventory};
+use cofit_masking::Identity;
+use cofit_protocol::room::Room;
+use cofit_regression::{GroupWorkers, Partials, SampleGroup, SiteModel, Task, Work, fit_null};
+use cofit_transport::{Frame, Link};
+use futures::StreamExt;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, sleep};
+
+use crate::worker_pool::ModelChoice;
+use crate::worker_pool::parts::SharedPart;
+use crate::worker_pool::scheduler::{PoolEvent, Scheduler};
+use crate::worker_pool::{SharedModel, WorkerPool};
+use cofit_importer::worker_link::WorkerId;
+use cofit_worker::messages::{
+    FitTask, ModelPart, TaskOutput, ToWorker, Urgency, WorkerHello, WorkerResponse,
+};
+
+const SCANS: usize = 30;
+const CHUNKS_PER_JOB: u32 = 4;
+/// A job's visits to each of its chunks: how many scans take part, and the milliseconds of a worker's
+/// time. They resemble the counts, two reads and three Newton steps at the slow site of `docs/scale.md`.
+const VISITS: [(usize, u32); 6] = [(30, 200), (30, 950), (20, 550), (2, 50), (2, 50), (2, 50)];
+/// About that site's size. The scheduler expects a small store's tasks to be short, and queues more of them.
+const PEOPLE: u32 = 200_000;
+/// The time that the rounds after each visit take.
+const ROUNDS: Duration = Duration::from_millis(700);
+/// The time that copying a chunk takes. It needs none of the worker's threads.
+const COPY: Duration = Duration::from_millis(250);
+
+/// Gives the share of its usual speed at which the worker with some index runs, after some time.
+pub(super) type Speeds = fn(u32, Duration) -> f64;
+
+/// A gateway's pool of one-thread workers, each with a shard of its own.
+pub(super) struct ModelSite {
+    pool: WorkerPool,
+    models: Vec<Arc<SharedModel>>,
+    jobs: u32,
+}
+
+impl ModelSite {
+    /// Starts a site that has the chunks for this many jobs.
+    pub(super) async fn start(workers: u32, jobs: u32, speeds: Speeds) -> Self {
+        let pool = start_pool();
+        for index in 0..workers {
+            let shard = shard(index, workers, jobs * CHUNKS_PER_JOB);
+            tokio::spawn(serve(index, shard, speeds, pool.clone()));
+        }
+        let models = register_models(&pool).await;
+        Self { pool, models, jobs }
+    }
+
+    /// Runs all jobs, `window` at a time. Returns how long it was until each one ended, in ascending order.
+    pub(super) async fn run(&self, window: usize) -> Vec<Duration> {
+        let start = Instant::now();
+        let jobs = futures::stream::iter(0..self.jobs).map(|job| self.run_job(job));
+        jobs.buffer_unordered(window).map(|()| start.elapsed()).collect().await
+    }
+
+    /// Returns whether the gateway would tell the coordinator that its workers owe an answer.
+    pub(super) fn is_silent(&self) -> bool {
+        *self.pool.silence().borrow()
+    }
+
+    async fn run_job(&self, job: u32) {
+        let mut session = self.pool.start_batch(Urgency::Bulk);
+        for (visit, (scans, enough)) in (0..).zip(VISITS) {
+            let work = match visit {
+                0 | 1 => Work::Count { group: SampleGroup::All, enough },
+                _ => Work::CountParts { parts: Vec::new(), enough },
+            };
+            let tasks = (job * CHUNKS_PER_JOB..(job + 1) * CHUNKS_PER_JOB).flat_map(|chunk| {
+                let first = chunk * CHUNK_VARIANTS + visit;
+                let task = Task::new((first..first + 4).collect(), work.clone());
+                (0..scans).map(move |scan| (scan, task.clone()))
+            });
+            session.workers(&self.models).run(tasks.collect()).await;
+            sleep(ROUNDS).await;
+        }
+        session.finish();
+    }
+}
+
+/// Returns the time that one worker at its usual speed needs for a job.
+pub(super) fn job_cost() -> Duration {
+    VISITS.iter().map(|&(_, ms)| Duration::from_millis((CHUNKS_PER_JOB * ms).into())).sum()
+}
+
+/// Starts a pool without workers.
+pub(super) fn start_pool() -> WorkerPool {
+    let (events, inbox) = mpsc::unbounded_channel();
+    let folder = tempfile::tempdir().unwrap();
+    let scheduler = Scheduler::new(None, folder.path().join("manifest"), usize::MAX);
+    let pool = scheduler.pool(events);
+    tokio::spawn(async move {
+        let _folder = folder;
+        scheduler.run(inbox).await;
+    });
+    pool
+}
+
+/// Adds a worker of one thread to the pool. Returns the gateway's end of its link, and then its own.
+pub(super) fn join(pool: &WorkerPool, id: u64, inventory: Inventory, has_files: bool) -> [Link; 2] {
+    let ends: [_; 2] = tokio::io::duplex(1 << 20).into();
+    let ends = ends.map(|end| Link::over(end, Identity::generate().public()));
+    let (name, room) = (id.to_string(), Room::of(1 << 30, 1));
+    let store = cofit_importer::StoreIdentity { inventory, origin: Default::default() };
+    let hello = WorkerHello { name, threads: 1, room, lane_bytes: 32 << 20, store, has_files };
+    drop(pool.events.send(PoolEvent::Joined(WorkerId(id), ends[0].sender.clone(), hello.into())));
+    ends
+}
+
+pub(super) fn shard(index: u32, shards: u32, chunks: u32) -> Inventory {
+    Inventory {
+        list: Digest::default(),
+        variants: chunks * CHUNK_VARIANTS,
+        sample_ids: (0..PEOPLE).map(|it| it.to_string()).collect(),
+        chunks: (index..chunks)
+            .step_by(shards as usize)
+            .map(|it| (it, Digest::default()))
+            .collect(),
+        family_ids: Vec::new(),
+        importer_version: IMPORTER_VERSION,
+        warnings: Vec::new(),
+        panel_models: Vec::new(),
+    }
+}
+
+async fn register_models(pool: &WorkerPool) -> Vec<Arc<SharedModel>> {
+    let (analysed, outcome) = (vec![true; 4], vec![1.0, 2.0, 4.0, 8.0]);
+    let columns = Columns { family: Family::Linear, analysed, outcome, ..Columns::default() };
+    let null = fit_null(&columns, &mut cofit_core::sum::local_sums(1)[0]).await.unwrap();
+    let manifest = pool.manifest().await;
+    let register = |scan| {
+        let digest = Digest::of("scan", &scan);
+        let part = Arc::new(SharedPart::new(digest, ModelPart::Covariate(Vec::new())));
+        let model = Arc::new(SharedModel {
+            charge: Default::default(),
+            model: SiteModel::new(&null, &columns),
+            manifest: manifest.clone(),
+            key: (digest, ModelChoice { segment: None, has_own_planes: false }),
+            id: part.id,
+            expected: Frame::of(&ToWorker::Withdrawals(digest)),
+            parts: vec![part],
+        });
+        pool.models().insert(&model);
+        model
+    };
+    (0..SCANS).map(register).collect()
+}
+
+/// Joins the pool, and answers its requests.
+async fn serve(index: u32, inventory: Inventory, speeds: Speeds, pool: WorkerPool) {
+    let (id, start) = (WorkerId(index.into()), Instant::now());
+    let [_near, mut far] = join(&pool, id.0, inventory, false);
+    let thread = Arc::new(Semaphore::new(1));
+    while let Ok(message) = far.receiver.recv().await {
+        let (request, tasks) = match message {
+            ToWorker::Fit(request, _, _, tasks) => (request, Some(tasks)),
+            ToWorker::Describe(request, ..) => (request, None),
+            _ => continue,
+        };
+        let (thread, events) = (thread.clone(), pool.events.clone());
+        tokio::spawn(async move {
+            let outputs = Ok(if let Some(tasks) = tasks {
+                let _permit = thread.acquire().await;
+                compute(&tasks, || speeds(index, start.elapsed())).await
+            } else {
+                sleep(COPY).await;
+                vec![TaskOutput::Copy(Box::new(EncodedChunk::new(0)))]
+            });
+            let response = WorkerResponse { request, outputs, read_ahead: None, shows_speed: true };
+            drop(events.send(PoolEvent::Responded(id, response)));
+        });
+    }
+}
+
+/// Takes as many milliseconds at the usual speed as the tasks' `enough` says, and returns empty counts.
+async fn compute(tasks: &[FitTask], speed: impl Fn() -> f64) -> Vec<TaskOutput> {
+    let (mut left_ms, counts) = match *tasks[0].task.work() {
+        Work::Count { enough, .. } => (f64::from(enough), tasks[0].variants().len()),
+        Work::CountParts { enough, .. } => (f64::from(enough), 0),
+        _ => unreachable!("the jobs only count"),
+    };
+    while left_ms > 0.0 {
+        left_ms -= 50.0 * speed();
+        sleep(Duration::from_millis(50)).await;
+    }
+    let output = |_| TaskOutput::Partials(Partials::Counts(vec![Default::default(); counts]));
+    tasks.iter().map(output).collect()
+}

@@ -1,0 +1,291 @@
+//! Executes a worker's requests: reads the chunks, runs the kernels on a bounded number of threads,
+//! and repairs a chunk that cannot be read.
+
+mod idle_time;
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use cofit_core::VariantIndex;
+use cofit_genotypes::{Chunk, Store};
+use cofit_kernels::Scratch;
+use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::time::Instant;
+
+use super::activity::Activity;
+use super::chunk_cache::ChunkCache;
+use super::chunk_source::ChunkSource;
+use super::designs::{Designs, ResolvedTask};
+use super::fused_run::{QueuedFit, run_fused};
+use super::messages::{
+    ChunkQuery, PinnedChunk, RequestId, TaskOutput, Urgency, WorkerResponse, weighted_rows,
+};
+use super::read_ahead::ReadAhead;
+use super::run_queue::RunQueue;
+use crate::BoxError;
+use cofit_importer::StoreImporter;
+use cofit_transport::blocking::{DedicatedThread, run_blocking};
+
+/// The number of locks over which the chunk numbers are spread.
+const READ_LOCK_STRIPES: usize = 1024;
+/// Up to this many variants are read by the thread that computes them, because waking another
+/// thread costs more than the read. Tuned by the workers' CPU time, which it lowered by 3 to 7%.
+const MAX_INLINE_READ_VARIANTS: usize = 8;
+/// So are up to this many dosages of a chunk that has been counted, which is then in the page cache.
+const MAX_INLINE_READ_DOSAGES: usize = 1 << 21;
+
+/// The state that all requests on one link to the gateway share.
+pub(crate) struct WorkerContext {
+    pub source: ChunkSource,
+    threads: usize,
+    bulk: Lane,
+    /// Look-ups run beside the long scans, so that they never wait for a whole chunk's arithmetic.
+    look_ups: Lane,
+    /// The idle threads for the kernels, each with its working memory. The last is the most recently used.
+    idle_threads: Mutex<Vec<(DedicatedThread, Scratch)>>,
+    chunk_cache: Mutex<ChunkCache>,
+    /// Locks striped by chunk number, so that concurrent requests for one chunk wait for one read.
+    read_locks: Vec<tokio::sync::Mutex<()>>,
+    read_ahead: Arc<ReadAhead>,
+    /// Counts the long scans' requests, from their arrival to their response.
+    bulk_requests: Activity,
+    /// When a long scan last asked for sums, or was given them.
+    last_request: watch::Sender<Instant>,
+    /// When the gateway last took a chunk for another worker.
+    last_loan: watch::Sender<Option<Instant>>,
+    /// Whether a thread has read ahead since the last response.
+    is_timing_disturbed: AtomicBool,
+}
+
+/// The requests of one urgency that wait, and the threads that compute them.
+struct Lane {
+    /// Has one permit for each thread that may compute.
+    thread_permits: Semaphore,
+    /// Counts the requests that wait for a permit.
+    waiting: Activity,
+    run_queue: Mutex<RunQueue<(ChunkRecords, QueuedFit)>>,
+}
+
+impl Lane {
+    fn new(threads: u32) -> Self {
+        let (waiting, run_queue) = Default::default();
+        Self { thread_permits: Semaphore::new(threads as usize), waiting, run_queue }
+    }
+
+    fn run_queue(&self) -> MutexGuard<'_, RunQueue<(ChunkRecords, QueuedFit)>> {
+        self.run_queue.lock().expect("no holder panicked")
+    }
+}
+
+/// What a request asks for, with its design ids resolved.
+pub(crate) enum RequestKind {
+    /// Some tasks, with their chunk if this worker has borrowed it.
+    Fit(Urgency, Vec<ResolvedTask>, Option<Arc<Chunk>>),
+    Describe(ChunkQuery),
+}
+
+impl WorkerContext {
+    /// Creates the context of a worker that computes on `threads` threads.
+    pub(crate) fn new(
+        store: Store,
+        importer: Option<Arc<StoreImporter>>,
+        threads: u32,
+        read_ahead: Arc<ReadAhead>,
+    ) -> Self {
+        Self {
+            source: ChunkSource::new(store, importer),
+            threads: threads as usize,
+            bulk: Lane::new(threads),
+            look_ups: Lane::new(threads),
+            idle_threads: Mutex::default(),
+            chunk_cache: Mutex::default(),
+            read_locks: (0..READ_LOCK_STRIPES).map(|_| Default::default()).collect(),
+            read_ahead,
+            bulk_requests: Activity::default(),
+            last_request: watch::Sender::new(Instant::now()),
+            last_loan: watch::Sender::default(),
+            is_timing_disturbed: AtomicBool::default(),
+        }
+    }
+
+    async fn read_lock(&self, chunk: PinnedChunk) -> tokio::sync::MutexGuard<'_, ()> {
+        self.read_locks[chunk.number as usize % READ_LOCK_STRIPES].lock().await
+    }
+
+    /// Runs kernels on the most recently used idle thread, or on a new one. The caller must hold a permit.
+    async fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Scratch) -> T + Send + 'static,
+    ) -> T {
+        let idle_threads = || self.idle_threads.lock().expect("no holder panicked");
+        let (mut thread, mut scratch) = idle_threads().pop().unwrap_or_default();
+        let (result, scratch) = thread.run(move || (work(&mut scratch), scratch)).await;
+        idle_threads().push((thread, scratch));
+        result
+    }
+
+    fn chunk_cache(&self) -> MutexGuard<'_, ChunkCache> {
+        self.chunk_cache.lock().expect("no holder panicked")
+    }
+
+    /// Fits the chunk cache beside `designs`, so that both take at most `max_bytes`.
+    pub(crate) fn resize_cache(&self, max_bytes: usize, designs: &Designs) {
+        self.chunk_cache().resize(self.threads, designs.count(), designs.memory_bytes(), max_bytes);
+    }
+
+    /// Returns the `wanted` variants of a chunk, from the cache or else from the store.
+    ///
+    /// Reading takes no thread permit, so the disk works while all the threads compute.
+    async fn fetch(
+        self: &Arc<Self>,
+        pinned: PinnedChunk,
+        wanted: Vec<VariantIndex>,
+    ) -> Result<Arc<Chunk>, BoxError> {
+        let _guard = self.read_lock(pinned).await;
+        if let Some(chunk) = self.chunk_cache().get(pinned, &wanted) {
+            return Ok(chunk);
+        }
+        let (context, variants) = (self.clone(), wanted.len());
+        let chunk = Arc::new(run_blocking(move || context.source.read(pinned, &wanted)).await?);
+        self.chunk_cache().insert(pinned, &chunk, variants);
+        Ok(chunk)
+    }
+
+    /// Executes one request. If it fails and this worker has an importer, the chunk is checked and
+    /// repaired before the error is returned, so that a retry can succeed.
+    pub(crate) async fn execute(
+        self: Arc<Self>,
+        request: RequestId,
+        chunk: PinnedChunk,
+        kind: RequestKind,
+    ) -> WorkerResponse {
+        let (mut read_ahead, mut was_read) = (None, false);
+        let mut outputs = match kind {
+            RequestKind::Fit(Urgency::Bulk, tasks, borrowed) => {
+                was_read = self.read_ahead.knows(chunk, &tasks);
+                read_ahead = tasks.first().and_then(|it| self.read_ahead.span(it.design.id));
+                self.fit_or_recall(chunk, borrowed, tasks).await
+            }
+            RequestKind::Fit(urgency, tasks, borrowed) => {
+                self.fit(chunk, borrowed, urgency, tasks).await
+            }
+            RequestKind::Describe(query) => self.describe(chunk, query).await,
+        };
+        let outcome = if outputs.is_ok() { "done" } else { "failed" };
+        metrics::counter!("cofit_worker_requests_total", "outcome" => outcome).increment(1);
+        if let (Err(_), Some(importer)) =
+            (&outputs, self.source.importer.clone().filter(|_| self.source.stores(chunk)))
+        {
+            let repaired = run_blocking(move || importer.repair(chunk.number)).await;
+            outputs = repaired.map_err(BoxError::from).and(outputs);
+        }
+        let shows_speed = !self.is_timing_disturbed.swap(false, Relaxed) && !was_read;
+        let outputs = outputs.map_err(|error| error.to_string());
+        WorkerResponse { request, outputs, read_ahead, shows_speed }
+    }
+
+    /// Does what [`Self::fit`] does, for those of a long scan's tasks that were not read ahead.
+    async fn fit_or_recall(
+        self: &Arc<Self>,
+        chunk: PinnedChunk,
+        borrowed: Option<Arc<Chunk>>,
+        mut tasks: Vec<ResolvedTask>,
+    ) -> Result<Vec<TaskOutput>, BoxError> {
+        let _busy = self.bulk_requests.begin();
+        let known = self.take_up_reads(chunk, &mut tasks).await;
+        let mut rest = match tasks.is_empty() {
+            true => Vec::new().into_iter(),
+            false => self.fit(chunk, borrowed, Urgency::Bulk, tasks).await?.into_iter(),
+        };
+        self.last_request.send_replace(Instant::now());
+        Ok(known.into_iter().filter_map(|output| output.or_else(|| rest.next())).collect())
+    }
+
+    async fn describe(
+        self: &Arc<Self>,
+        chunk: PinnedChunk,
+        query: ChunkQuery,
+    ) -> Result<Vec<TaskOutput>, BoxError> {
+        if matches!(query, ChunkQuery::Copy) {
+            self.last_loan.send_replace(Some(Instant::now()));
+        }
+        let _permit = self.bulk.thread_permits.acquire_many(query.computes().into()).await?;
+        let context = self.clone();
+        Ok(vec![run_blocking(move || query.answer(&context.source, chunk)).await?])
+    }
+
+    /// Queues `tasks` for a fused run, and waits for their partial sums.
+    async fn fit(
+        self: &Arc<Self>,
+        chunk: PinnedChunk,
+        borrowed: Option<Arc<Chunk>>,
+        urgency: Urgency,
+        tasks: Vec<ResolvedTask>,
+    ) -> Result<Vec<TaskOutput>, BoxError> {
+        let (reply, answer) = oneshot::channel();
+        let request = QueuedFit::new(chunk, tasks, reply);
+        let wanted = request.wanted();
+        let (variants, samples) = (wanted.len(), self.source.store.inventory().sample_ids.len());
+        let is_quick = variants <= MAX_INLINE_READ_VARIANTS
+            || variants * samples <= MAX_INLINE_READ_DOSAGES && !request.counts();
+        let records = if let Some(borrowed) = borrowed {
+            ChunkRecords::Read(borrowed)
+        } else if !is_quick || !self.source.stores(chunk) {
+            ChunkRecords::Read(self.fetch(chunk, wanted).await?)
+        } else {
+            let cached = self.chunk_cache().get(chunk, &wanted);
+            cached.map_or(ChunkRecords::Unread(chunk, wanted), ChunkRecords::Read)
+        };
+        let lane = if urgency == Urgency::LookUp { &self.look_ups } else { &self.bulk };
+        // A run takes at most half of the requests in flight, so that the next need not wait for more.
+        let size = variants.min(2 * weighted_rows(request.rows(), samples));
+        lane.run_queue().push(size, (records, request));
+        self.run_next(lane).await?;
+        Ok(answer.await??)
+    }
+
+    /// Waits for a free thread, and runs the next group of queued requests on it.
+    ///
+    /// Every request calls this once after it is queued, and every call takes the oldest request,
+    /// so none is left in the queue. The group need not include the caller's own request.
+    async fn run_next(self: &Arc<Self>, lane: &Lane) -> Result<(), BoxError> {
+        let waiting = lane.waiting.begin();
+        let _permit = lane.thread_permits.acquire().await?;
+        drop(waiting);
+        let (context, group) = (self.clone(), lane.run_queue().pop_group(self.threads));
+        if !group.is_empty() {
+            self.compute(move |scratch| {
+                let group = group.into_iter().filter_map(|request| context.read(request));
+                run_fused(group.collect(), scratch);
+            })
+            .await;
+        }
+        Ok(())
+    }
+
+    /// Reads a request's records if they are still unread. If that fails, the request is sent the
+    /// error and this returns `None`.
+    fn read(
+        &self,
+        (records, request): (ChunkRecords, QueuedFit),
+    ) -> Option<(Arc<Chunk>, QueuedFit)> {
+        let read = match records {
+            ChunkRecords::Read(chunk) => Ok(chunk),
+            ChunkRecords::Unread(chunk, wanted) => {
+                self.source.store.read(chunk.number, &wanted).map(Arc::new)
+            }
+        };
+        match read {
+            Ok(chunk) => return Some((chunk, request)),
+            Err(error) => drop(request.reply.send(Err(error.into()))),
+        }
+        None
+    }
+}
+
+/// The genotype records that a queued request needs.
+enum ChunkRecords {
+    Read(Arc<Chunk>),
+    /// A stored chunk and a few of its variants, which the computing thread will read.
+    Unread(PinnedChunk, Vec<VariantIndex>),
+}

@@ -1,0 +1,143 @@
+//! Runs a group of queued requests through the kernels together.
+
+use std::sync::Arc;
+
+use cofit_core::{CHUNK_VARIANTS, VariantIndex};
+use cofit_genotypes::Chunk;
+use cofit_kernels::{ChunkTask, EarlyRead, KernelError, PreparedDesign, Scratch};
+use cofit_regression::{Partials, Task, Work};
+use tokio::sync::oneshot;
+
+use super::designs::{ResolvedTask, Retention};
+use super::messages::{MAX_SCANS_READ_EARLY, PinnedChunk, TaskOutput};
+
+/// Leads to whoever waits for a request's outputs.
+type ReplySender = oneshot::Sender<Result<Vec<TaskOutput>, KernelError>>;
+
+/// A request that waits in the run queue.
+pub(crate) struct QueuedFit {
+    chunk: PinnedChunk,
+    tasks: Vec<QueuedTask>,
+    pub reply: ReplySender,
+}
+
+struct QueuedTask {
+    asked: ResolvedTask,
+    /// The early read that answers part of the task, and what it leaves.
+    early: Option<(EarlyRead, Task)>,
+}
+
+impl QueuedTask {
+    /// Returns what the kernels still have to do.
+    fn rest(&self) -> &Task {
+        self.early.as_ref().map_or(&self.asked.task, |(_, rest)| rest)
+    }
+}
+
+impl QueuedFit {
+    /// Takes up any early reads of the tasks.
+    pub(crate) fn new(chunk: PinnedChunk, tasks: Vec<ResolvedTask>, reply: ReplySender) -> Self {
+        let queued = |asked: ResolvedTask| QueuedTask {
+            early: asked.design.early_reads.take(chunk, &asked.task),
+            asked,
+        };
+        Self { chunk, tasks: tasks.into_iter().map(queued).collect(), reply }
+    }
+
+    /// Returns the number of rows that the tasks ask for.
+    pub(crate) fn rows(&self) -> usize {
+        self.tasks.iter().map(|task| task.asked.variants().len()).sum()
+    }
+
+    /// Returns whether a task asks for counts, which is a batch's first visit to the chunk.
+    pub(crate) fn counts(&self) -> bool {
+        self.tasks.iter().any(|task| matches!(task.rest().work(), Work::Count { .. }))
+    }
+
+    /// Returns the variants whose records must be read, in ascending order.
+    pub(crate) fn wanted(&self) -> Vec<VariantIndex> {
+        let mut wanted = Vec::with_capacity(CHUNK_VARIANTS as usize);
+        for task in self.tasks.iter().map(QueuedTask::rest) {
+            // The scans of a group mostly ask for the same variants.
+            if !wanted.ends_with(task.variants()) {
+                wanted.extend_from_slice(task.variants());
+            }
+        }
+        wanted.sort();
+        wanted.dedup();
+        wanted
+    }
+}
+
+/// Runs a group of requests through the kernels together, and sends each its result.
+pub(crate) fn run_fused(mut group: Vec<(Arc<Chunk>, QueuedFit)>, scratch: &mut Scratch) {
+    match answer_all(&group, scratch) {
+        Ok(answers) => {
+            let mut answers = answers.into_iter();
+            for (_, QueuedFit { tasks, reply, .. }) in group {
+                drop(reply.send(Ok(answers.by_ref().take(tasks.len()).collect())));
+            }
+        }
+        Err(error) if group.len() == 1 => drop(group.remove(0).1.reply.send(Err(error))),
+        // Run them one by one, so that only the request at fault fails and has its chunk repaired.
+        Err(_) => group.into_iter().for_each(|request| run_fused(vec![request], scratch)),
+    }
+}
+
+/// Returns the outputs of all the requests' tasks, in order. They go to the kernels in one call, unless
+/// their designs do not all fit in memory.
+fn answer_all(
+    group: &[(Arc<Chunk>, QueuedFit)],
+    scratch: &mut Scratch,
+) -> Result<Vec<TaskOutput>, KernelError> {
+    let tasks =
+        group.iter().flat_map(|(chunk, fit)| fit.tasks.iter().map(move |it| (chunk, fit, it)));
+    let (mut tasks, mut run, mut outputs) = (tasks.peekable(), Vec::new(), Vec::new());
+    while let Some((chunk, fit, queued)) = tasks.next() {
+        let (design, retention) = queued.asked.design.prepared();
+        let mut one = RunningTask { chunk, pinned: fit.chunk, queued, design, beside: None };
+        if fit.tasks.len() <= MAX_SCANS_READ_EARLY && queued.asked.design.early_reads.has_room() {
+            one.beside = EarlyRead::task_beside(&one.on_chunk(queued.rest()));
+        }
+        run.push(one);
+        if !matches!(retention, Retention::Kept) || tasks.peek().is_none() {
+            let jobs = Vec::from_iter(run.iter().flat_map(RunningTask::jobs));
+            let mut replies = cofit_kernels::run_fused(&jobs, scratch)?.into_iter();
+            outputs.extend(run.drain(..).filter_map(|one| one.finish(&mut replies)));
+        }
+    }
+    Ok(outputs)
+}
+
+/// A task whose design is prepared.
+struct RunningTask<'a> {
+    chunk: &'a Chunk,
+    pinned: PinnedChunk,
+    queued: &'a QueuedTask,
+    design: Arc<PreparedDesign>,
+    /// The task of an early read that runs beside it.
+    beside: Option<Task>,
+}
+
+impl RunningTask<'_> {
+    fn on_chunk<'a>(&'a self, task: &'a Task) -> ChunkTask<'a> {
+        ChunkTask { chunk: self.chunk, design: &self.design, task }
+    }
+
+    fn jobs(&self) -> impl Iterator<Item = ChunkTask<'_>> {
+        [self.queued.rest()].into_iter().chain(&self.beside).map(|task| self.on_chunk(task))
+    }
+
+    /// Takes the replies to its [jobs](Self::jobs), keeps any early read, and returns the task's output.
+    fn finish(self, replies: &mut impl Iterator<Item = Partials>) -> Option<TaskOutput> {
+        let (QueuedTask { asked, early }, mut reply) = (self.queued, replies.next()?);
+        if let Some((read, _)) = early {
+            reply = read.complete(&asked.task, reply);
+        }
+        if let Some(task) = &self.beside {
+            let read = EarlyRead::new(&self.design, task, replies.next()?)?;
+            asked.design.early_reads.keep(self.pinned, read);
+        }
+        Some(TaskOutput::Partials(reply.packed(&asked.task)))
+    }
+}

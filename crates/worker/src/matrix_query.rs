@@ -1,0 +1,166 @@
+//! Answers queries about the matrix of some variants' rounded dosages, which spans many chunks.
+
+use std::sync::Arc;
+
+use cofit_core::VariantIndex;
+use cofit_genotypes::Dosages;
+use cofit_kernels::{DosageRows, SampleVectors};
+use serde::{Deserialize, Serialize};
+
+use super::chunk_source::ChunkSource;
+use super::messages::PinnedChunk;
+use crate::BoxError;
+
+/// This many variants are decoded at once, and share each pass over the vectors.
+const ROWS_AT_ONCE: usize = 16;
+
+/// Asks a worker to do some work for the first part, and for each other part that is in its store.
+///
+/// A chunk has few of the variants, so a query for each chunk would mostly carry vectors about.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct MatrixQuery {
+    /// Whether each sample is in the matrix. The others' dosages count as zero.
+    pub people: Arc<Vec<bool>>,
+    /// What to compute.
+    pub work: Arc<MatrixWork>,
+    /// The variants, by chunk.
+    pub parts: Vec<MatrixPart>,
+}
+
+/// The variants of a [`MatrixQuery`] in one chunk.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct MatrixPart {
+    /// The chunk that holds the variants.
+    pub chunk: PinnedChunk,
+    /// Their indices in the variant list.
+    pub variants: Vec<VariantIndex>,
+    /// Each variant's weight in each vector of [`MatrixWork::Combinations`].
+    pub weights: Vec<f64>,
+}
+
+/// What to compute from the dosages, which are in whole steps.
+#[derive(Serialize, Deserialize)]
+pub enum MatrixWork {
+    /// Each variant's sum.
+    Totals,
+    /// Each variant's products with some vectors, which are given one after another.
+    Products(#[serde(with = "cofit_regression::raw")] Vec<f64>),
+    /// This many weighted sums of the variants.
+    Combinations(usize),
+    /// Each variant's dosages at these samples.
+    Dosages(Vec<u32>),
+}
+
+/// The answer to a [`MatrixQuery`].
+#[derive(Default, Serialize, Deserialize)]
+pub struct MatrixAnswer {
+    /// Whether the answer covers each part.
+    pub covered: Vec<bool>,
+    /// The sums of each covered variant in turn, or each combination in turn.
+    #[serde(with = "cofit_regression::raw")]
+    pub sums: Vec<f64>,
+    /// The dosages of each covered variant in turn.
+    #[serde(with = "serde_bytes")]
+    pub dosages: Vec<u8>,
+}
+
+impl MatrixQuery {
+    /// Returns whether `answer` covers the first part, and has the right size.
+    pub fn accepts(&self, answer: &MatrixAnswer) -> bool {
+        let covered = self.parts.iter().zip(&answer.covered).filter(|(_, is)| **is);
+        let variants: usize = covered.map(|(part, _)| part.variants.len()).sum();
+        let sizes = match &*self.work {
+            MatrixWork::Totals => (variants, 0),
+            MatrixWork::Products(_) => (variants * self.vector_count(), 0),
+            MatrixWork::Combinations(count) => (self.people.len() * count, 0),
+            MatrixWork::Dosages(samples) => (0, variants * samples.len()),
+        };
+        (answer.covered.len(), answer.covered.first()) == (self.parts.len(), Some(&true))
+            && (answer.sums.len(), answer.dosages.len()) == sizes
+            && answer.sums.iter().all(|sum| sum.is_finite())
+    }
+
+    /// Returns how many vectors with a number for each sample the query or its answer has.
+    pub fn vector_count(&self) -> usize {
+        match &*self.work {
+            MatrixWork::Products(values) => values.len() / self.people.len().max(1),
+            MatrixWork::Combinations(count) => *count,
+            MatrixWork::Totals | MatrixWork::Dosages(_) => 0,
+        }
+    }
+
+    /// Returns roughly how much memory the query and its answer take together.
+    pub fn exchange_bytes(&self) -> usize {
+        let variants: usize = self.parts.iter().map(|part| part.variants.len()).sum();
+        let dosages = if let MatrixWork::Dosages(at) = &*self.work { at.len() } else { 0 };
+        let numbers = (self.people.len() + variants) * self.vector_count().max(1);
+        numbers * size_of::<f64>() + variants * dosages
+    }
+
+    /// Answers the query. This blocks the thread.
+    pub(crate) fn answer(&self, source: &ChunkSource) -> Result<MatrixAnswer, BoxError> {
+        let (samples, count) = (self.people.len(), self.vector_count());
+        let mut vectors = SampleVectors::zeros(samples, count);
+        if let MatrixWork::Products(values) = &*self.work {
+            let pairs = vectors.iter_mut().zip(values.chunks_exact(samples.max(1)));
+            pairs.for_each(|(vector, values)| vector.copy_from_slice(&values[..samples]));
+        }
+        let (mut rows, mut weights) = (DosageRows::new(samples), Vec::new());
+        let (mut answer, mut decoded) = (MatrixAnswer::default(), Dosages::default());
+        for (index, part) in self.parts.iter().enumerate() {
+            let read = || source.read(part.chunk, &part.variants);
+            // A damaged chunk comes first in a later query, whose failure then has it repaired.
+            let records = match index {
+                0 => Some(read()?),
+                _ => source.stores(part.chunk).then(read).and_then(Result::ok),
+            };
+            answer.covered.push(records.is_some());
+            let Some(records) = records else { continue };
+            weights.extend(&part.weights);
+            for &variant in &part.variants {
+                records.decode(variant, &mut decoded)?;
+                rows.push(&decoded, &self.people);
+                if rows.count() == ROWS_AT_ONCE {
+                    self.use_rows(&mut rows, &mut weights, &mut vectors, &mut answer)?;
+                }
+            }
+        }
+        self.use_rows(&mut rows, &mut weights, &mut vectors, &mut answer)?;
+        if let MatrixWork::Combinations(_) = *self.work {
+            vectors.iter_mut().for_each(|vector| answer.sums.extend_from_slice(vector));
+        }
+        Ok(answer)
+    }
+
+    /// Does the work for `rows`, and removes them and their `weights`.
+    fn use_rows(
+        &self,
+        rows: &mut DosageRows,
+        weights: &mut Vec<f64>,
+        vectors: &mut SampleVectors,
+        answer: &mut MatrixAnswer,
+    ) -> Result<(), BoxError> {
+        const MALFORMED: &str = "the gateway sent a malformed query";
+        match &*self.work {
+            MatrixWork::Totals => {
+                let add = |total: u64, &steps: &u16| total.wrapping_add(steps.into());
+                answer.sums.extend(rows.iter().map(|row| row.iter().fold(0, add) as f64));
+            }
+            MatrixWork::Products(_) => answer.sums.extend(rows.products(vectors)),
+            MatrixWork::Combinations(count) => {
+                let used = weights.get(..rows.count() * count).ok_or(MALFORMED)?.to_vec();
+                weights.drain(..used.len());
+                rows.add_to(vectors, used);
+            }
+            MatrixWork::Dosages(samples) => {
+                for row in rows.iter() {
+                    for &sample in samples {
+                        answer.dosages.push(*row.get(sample as usize).ok_or(MALFORMED)? as u8);
+                    }
+                }
+            }
+        }
+        rows.clear();
+        Ok(())
+    }
+}

@@ -1,0 +1,99 @@
+//! Answers the queries about a chunk's genotypes that need no design.
+
+use cofit_core::Genotype;
+use cofit_disclosure::{MIN_PATTERN_PEOPLE, MissingCalls};
+use cofit_genotypes::{Dosages, VariantSummary};
+use cofit_kernels::limit_carriers;
+use cofit_qc::{MIN_STRAND_CALLS, Survey};
+use cofit_regression::CarrierLimit;
+
+use super::chunk_source::ChunkSource;
+use super::messages::{ChunkQuery, PinnedChunk, TaskOutput};
+use crate::BoxError;
+
+impl ChunkQuery {
+    /// Returns whether the query decodes a whole chunk, and so takes one of the worker's threads.
+    pub(crate) fn computes(&self) -> bool {
+        matches!(
+            self,
+            Self::Summary { .. } | Self::Survey(..) | Self::Matrix(_) | Self::MissingCalls
+        )
+    }
+
+    /// Answers the query. This blocks the thread.
+    pub(crate) fn answer(
+        self,
+        source: &ChunkSource,
+        chunk: PinnedChunk,
+    ) -> Result<TaskOutput, BoxError> {
+        Ok(match self {
+            Self::Copy => TaskOutput::Copy(Box::new(source.store.export(chunk.number)?)),
+            Self::Summary { enough, genotype } => {
+                TaskOutput::Summary(summarise(source, chunk, enough, genotype)?)
+            }
+            Self::Frequencies => TaskOutput::Frequencies(
+                source.read(chunk, &[])?.rough_frequencies(MIN_STRAND_CALLS),
+            ),
+            Self::List(digest, query) => TaskOutput::List(
+                source.importer.as_ref().and_then(|it| query.answer(&it.list().ok()?, digest)),
+            ),
+            Self::Survey(layout, among) => {
+                let records = source.read(chunk, &source.variants_of(chunk))?;
+                TaskOutput::Survey(Survey::of_chunk(&records, &layout, among.as_deref())?)
+            }
+            Self::Matrix(query) => TaskOutput::Matrix(query.answer(source)?),
+            Self::MissingCalls => TaskOutput::MissingCalls(missing_calls(source, chunk)?),
+            Self::Dosages(variant) => {
+                let (mut decoded, mut dosages) = (Dosages::default(), Vec::new());
+                source.read(chunk, &[variant])?.decode(variant, &mut decoded)?;
+                decoded.to_f64(&mut dosages);
+                TaskOutput::Dosages(dosages)
+            }
+        })
+    }
+}
+
+/// Answers [`ChunkQuery::MissingCalls`]. It reads only the records of variants that some people lack.
+fn missing_calls(source: &ChunkSource, chunk: PinnedChunk) -> Result<MissingCalls, BoxError> {
+    let (table, mut found, mut partial) =
+        (source.read(chunk, &[])?, MissingCalls::default(), Vec::new());
+    for (variant, summary) in source.variants_of(chunk).into_iter().zip(table.summary()) {
+        if !summary.present || summary.missing == table.sample_count() {
+            found.add_absent(variant);
+        } else if summary.missing >= MIN_PATTERN_PEOPLE {
+            partial.push(variant);
+        }
+    }
+    let records = source.read(chunk, &partial)?;
+    let (mut decoded, mut dosages) = (Dosages::default(), Vec::new());
+    for variant in partial {
+        records.decode(variant, &mut decoded)?;
+        decoded.to_f64(&mut dosages);
+        found.add_variant(variant, &dosages);
+    }
+    Ok(found)
+}
+
+/// Answers [`ChunkQuery::Summary`]. A chunk's table does not say how much the dosages vary, so this
+/// reads the records of the variants that have carriers.
+fn summarise(
+    source: &ChunkSource,
+    chunk: PinnedChunk,
+    enough: u32,
+    genotype: Option<Genotype>,
+) -> Result<Vec<VariantSummary>, BoxError> {
+    let (mut summaries, variants) = (source.read(chunk, &[])?.summary(), source.variants_of(chunk));
+    let carried = variants.iter().zip(&summaries).filter(|(_, one)| one.carriers > 0);
+    let records = source.read(chunk, &Vec::from_iter(carried.map(|(&variant, _)| variant)))?;
+    let limit = CarrierLimit::new(&vec![true; records.sample_count() as usize], &[]);
+    let (mut decoded, mut dosages) = (Dosages::default(), Vec::new());
+    for (variant, summary) in variants.into_iter().zip(&mut summaries) {
+        if let Some(range) = genotype.filter(|_| summary.carriers > 0).map(Genotype::dosages) {
+            records.decode(variant, &mut decoded)?;
+            decoded.to_f64(&mut dosages);
+            summary.carriers = dosages.iter().filter(|&it| range.contains(it)).count() as u32;
+        }
+        summary.carriers = limit_carriers(&limit, &records, variant, summary.carriers.min(enough))?;
+    }
+    Ok(summaries)
+}
