@@ -87,7 +87,7 @@ pub type VariantIndex = u32;
 
 /// The number of variants in a chunk. Chunk `c` of every site's store starts at variant `c *
 /// CHUNK_VARIANTS`.
-pub const CHUNK_VARIANTS: u32 = 138;
+pub const CHUNK_VARIANTS: u32 = 128;
 
 /// The denominators of the dosages in four-decimal text, in PGEN, and in 8-bit BGEN.
 pub const USUAL_DENOMINATORS: [u16; 3] = [10_000, 16_384, 255];
