@@ -223,7 +223,7 @@ pub struct ImputationConfig {
     pub strand: Option<Strand>,
     /// Where each person's sex comes from.
     pub sex: Option<SexSource>,
-    /// The tests that the site waives, of `ploidy` and `exclude`.
+    /// The tests that the site waives, of `ploidy`, `filled-calls` and `exclude`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub accept: Vec<ImportTest>,
 }

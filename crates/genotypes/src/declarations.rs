@@ -163,6 +163,8 @@ pub enum ImportTest {
     Exclude,
     /// An ambiguous variant does not have the opposite of the list's frequency.
     Frequency,
+    /// The header records no step that made up calls.
+    FilledCalls,
 }
 
 impl ImportTest {

@@ -51,8 +51,9 @@ pub use formats::{
     matches_pattern, other_model_warning, with_sidecar_files,
 };
 pub use import::{
-    ChunkRequest, DraftLine, Exclusions, FileEvidence, Import, ImportCheck, ImportReport,
-    MAX_GAP_PERCENT, TestFailure, draft_declarations, judged_for_gaps,
+    ChunkRequest, DraftLine, Exclusions, FILLED_CALLS, FileEvidence, Import, ImportCheck,
+    ImportReport, MAX_GAP_PERCENT, TestFailure, confirm_by_headers, draft_declarations,
+    judged_for_gaps,
 };
 pub use input::bgzf;
 pub use omission::Omission;

@@ -57,6 +57,8 @@ pub enum Omission {
     UndeclaredScale,
     /// It is on X, Y or MT, and a test of ploidy or scale failed.
     DoubtfulPloidy,
+    /// A liftover exchanged its alleles, and no calls show that its dosages were changed too.
+    SwappedByLiftover,
 }
 
 impl Omission {
@@ -87,6 +89,7 @@ impl Omission {
             Self::UndeclaredSex => "left out on X or Y as sex is not declared",
             Self::UndeclaredScale => "left out as the range of haploid DS is not declared",
             Self::DoubtfulPloidy => "left out on X, Y or MT by a test of ploidy or scale",
+            Self::SwappedByLiftover => "left out as a liftover exchanged their alleles",
         }
     }
 
@@ -175,6 +178,14 @@ impl Omission {
                 "some records on X, Y or MT were left out, because their ploidy or scale is not that \
                  of their file's other records; the site should import each batch's own file, as it \
                  was before any merge",
+            ),
+            Self::SwappedByLiftover => (
+                "swapped alleles",
+                0,
+                "variants were left out because Picard's liftover exchanged their alleles and left \
+                 their dosages as they were; the site should lift its array over before it imputes, \
+                 or use a tool that also changes dosages, such as `bcftools +liftover`, and import \
+                 again",
             ),
             Self::Unplaced => (
                 "unplaced variants",

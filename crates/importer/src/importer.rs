@@ -11,7 +11,7 @@ use std::time::Duration;
 use cofit_core::{Digest, SiteWarning};
 use cofit_genotypes::{
     Chunk, ChunkRequest, Declarations, Exclusions, Import, ImportCheck, ImportError, ImportReport,
-    Inventory, Shard, Store, StoreError, VariantList, other_model_warning,
+    Inventory, Shard, Store, StoreError, VariantList, confirm_by_headers, other_model_warning,
 };
 
 pub use self::scrub::last_unrepaired_chunk;
@@ -217,6 +217,9 @@ impl StoreImporter {
         self.awaits_files.store(is_unchecked && inputs.missing().is_some(), Relaxed);
         let confirm = || match inputs.describe_missing() {
             Some(cause) => Err(failed(cause)),
+            None if confirm_by_headers(&self.settings.store, &inputs.files).unwrap_or(false) => {
+                Ok(())
+            }
             None if self.imputing.is_some() => self.import_now(inputs).map(drop),
             None => {
                 let store = self.settings.store.display();

@@ -2,13 +2,15 @@
 
 use std::path::Path;
 
-use cofit_genotypes::{Declarations, IMPORTER_VERSION, Store, VariantList};
+use cofit_genotypes::{Declarations, Store, VariantList};
 use cofit_importer::imputation::model_path;
 use cofit_imputation::model::Model;
 use cofit_imputation::site::{ArrayDeclarations, ArrayGenotypes, Imputer};
 
 use super::Findings;
 
+/// The first revision of the importer whose arrays had all the checks that are reported here.
+const REVISION_WITH_ARRAY_CHECKS: u32 = 8;
 const ORIGIN: &str = "an earlier release imputed it";
 const REMEDY: &str = "mend the array or its declarations if need be, restart the site's nodes, which \
                       impute it again, and make a new freeze if scans ask for one; \
@@ -24,7 +26,7 @@ pub(super) fn check(
     list: &VariantList,
     findings: &mut Findings,
 ) {
-    if store.inventory().importer_version >= IMPORTER_VERSION {
+    if store.inventory().importer_version >= REVISION_WITH_ARRAY_CHECKS {
         return;
     }
     // Later releases already left out the markers that are counted below.

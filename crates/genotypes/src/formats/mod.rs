@@ -6,6 +6,7 @@
 
 mod bgen;
 mod cells;
+mod command_line;
 mod origin;
 mod paths;
 mod pgen;
@@ -28,7 +29,7 @@ pub use paths::{
 };
 use sample_ids::SampleIds;
 pub use sexes::{Sex, SexTable};
-use steps::RecordedSteps;
+use steps::{RecordedSteps, SWAPPED_KEY};
 pub use vcf::{HaplotypeFile, NO_CALL, PhasedVariant};
 
 use crate::error::ParseError;
@@ -51,6 +52,8 @@ pub(crate) struct Locator {
     pub alternates: u16,
     /// Whether the file states that the record's REF is the reference genome's allele.
     pub states_ref: bool,
+    /// Whether a liftover flagged the record, as one whose alleles and calls it has exchanged.
+    pub is_swapped_by_liftover: bool,
     /// The number of people whose dosages `cofit impute` wrote from 0 to 2 in this record of X, or 0.
     pub diploid_people: u32,
 }
@@ -325,6 +328,33 @@ impl GenotypeFile {
             }
     }
 
+    /// Returns whether the header records a step that made up calls, and a record with these `cells` may
+    /// take a value from one. PLINK does not say which of its values were calls.
+    pub(crate) fn may_use_filled_calls(&self, cells: &[Cell]) -> bool {
+        let is_call = |cell: &Cell| cell.field == DosageField::Other && cell.call.is_some();
+        self.steps.has_filled_calls && (self.is_from_plink() || cells.iter().any(is_call))
+    }
+
+    /// Returns whether a record may count the other allele, since a liftover exchanged its alleles and
+    /// left its dosages. `calls_confirm` says whether its calls rule that out, which PLINK's cannot.
+    pub(crate) fn has_unswapped_dosages(
+        &self,
+        at: Locator,
+        cells: &[Cell],
+        calls_confirm: impl FnOnce() -> bool,
+    ) -> bool {
+        at.is_swapped_by_liftover
+            && match self.is_from_plink() {
+                true => self.has_dosages || self.steps.is_imputed,
+                false => cells.iter().any(|it| it.field != DosageField::Other) && !calls_confirm(),
+            }
+    }
+
+    /// Returns whether the header records a step that can stop an import, or set a record aside.
+    pub(crate) fn records_steps(&self) -> bool {
+        self.steps.affects_records()
+    }
+
     fn is_from_plink(&self) -> bool {
         self.format == GenotypeFormat::Pgen || self.steps.is_from_plink
     }
@@ -419,14 +449,23 @@ fn visit_alleles(
 ) -> Result<(), ParseError> {
     let alternates = u16::try_from(variant.alternate.split(',').count())
         .map_err(|_| ParseError("there are too many ALT alleles; split the record".into()))?;
-    let states_ref = !info.split(|&byte| byte == b';').any(|field| field == b"PR");
+    let has_flag = |flag: &str| info.split(|&byte| byte == b';').any(|it| it == flag.as_bytes());
+    let (states_ref, is_swapped_by_liftover) = (!has_flag("PR"), has_flag(SWAPPED_KEY));
     let mut fields = info.split(|&byte| byte == b';');
     let stated = fields.find_map(|it| it.strip_prefix(DIPLOID_KEY.as_bytes())?.strip_prefix(b"="));
     let diploid_people = stated.and_then(|count| text(count).ok()?.parse().ok()).unwrap_or(0);
     let info = if variant.alternate.contains('<') { text(info)? } else { "" };
     for (allele, alternate) in (1..=alternates).zip(variant.alternate.split(',')) {
         let alternate = &symbolic::sized_by_info(alternate, allele.into(), variant.position, info);
-        let at = Locator { offset, number, allele, alternates, states_ref, diploid_people };
+        let at = Locator {
+            offset,
+            number,
+            allele,
+            alternates,
+            states_ref,
+            is_swapped_by_liftover,
+            diploid_people,
+        };
         visit(Variant { alternate, ..variant }, at);
     }
     Ok(())

@@ -1,5 +1,7 @@
 //! Finds the commands in a file's header after which its records no longer mean what they state.
 
+use super::command_line::BcftoolsCommand;
+
 /// The INFO fields that PLINK and bcftools compute from any genotypes, and that so show no origin.
 const DERIVED_INFO: [&str; 14] = [
     "TYPE",
@@ -19,8 +21,8 @@ const DERIVED_INFO: [&str; 14] = [
 ];
 /// The INFO fields of minimac, Beagle and `cofit impute`, which give everybody a call and a dosage.
 const IMPUTATION_INFO: [&str; 4] = ["R2", "ER2", "DR2", "IMP"];
-/// The plugin and the options with which bcftools makes calls missing, besides `filter -S`.
-const ERASING_WORDS: [&str; 3] = ["setGT", "--multi-overlaps", "--atom-overlaps"];
+/// The INFO flag of a record whose alleles and calls, but not dosages, Picard's `LiftoverVcf` has exchanged.
+pub(super) const SWAPPED_KEY: &str = "SwappedAlleles";
 /// The starts of the lines which show that a record has the dosages of only one ALT allele.
 const SINGLE_DOSAGE_LINES: [&str; 3] =
     ["##FORMAT=<ID=DS,Number=1,", "##FORMAT=<ID=HDS,Number=2,", "##FORMAT=<ID=GP,Number=3,"];
@@ -33,6 +35,9 @@ pub(super) struct RecordedSteps {
     /// Those make an A/T or C/G SNP on the other strand look like a sound one, and leave a reversed
     /// indel as it is. They exchange alleles and calls, but no dosages.
     pub has_forced_ref: bool,
+    /// Whether a command made up calls, as `bcftools merge -0` does for people whose file lacks a variant.
+    pub has_filled_calls: bool,
+    declares_swapped_alleles: bool,
     /// Whether files of different people were merged.
     pub is_merged: bool,
     /// Whether PLINK exported the file.
@@ -41,7 +46,8 @@ pub(super) struct RecordedSteps {
     pub has_original_info: bool,
     /// Whether it declares DS, HDS or GP.
     pub declares_dosages: bool,
-    is_imputed: bool,
+    /// Whether it has the INFO fields of an imputation.
+    pub is_imputed: bool,
     /// Whether a command may have made calls missing.
     has_erased_calls: bool,
     is_from_minimac: bool,
@@ -66,32 +72,53 @@ impl RecordedSteps {
         self.has_ds_per_allele |= line.starts_with("##FORMAT=<ID=DS,Number=A,");
         self.declares_dosages |= matches!(id_after("##FORMAT=<ID="), Some("DS" | "HDS" | "GP"));
         self.has_single_dosage |= SINGLE_DOSAGE_LINES.iter().any(|start| line.starts_with(start));
-        if let Some(command) = line.strip_prefix("##bcftools_") {
-            self.take_command(&Vec::from_iter(command.split([' ', '=', ';'])));
+        self.declares_swapped_alleles |= id_after("##INFO=<ID=") == Some(SWAPPED_KEY);
+        if let Some(command) = BcftoolsCommand::of_line(&line) {
+            self.take_command(&command);
         }
     }
 
-    fn take_command(&mut self, words: &[&str]) {
-        let value = |short, long| option_value(words, short, long);
+    fn take_command(&mut self, command: &BcftoolsCommand) {
+        let value = |short, long| command.value(Some(short), long);
         let mut splits = false;
-        self.has_erased_calls |= ERASING_WORDS.iter().any(|word| words.contains(word));
-        match words[0] {
-            "filterCommand" => self.has_erased_calls |= value('S', "--set-GTs").is_some(),
-            "pluginCommand" => self.has_forced_ref |= words.contains(&"fixref"),
-            "mergeCommand" => {
+        match command.name {
+            "filter" => self.has_erased_calls |= value('S', "set-GTs").is_some(),
+            "plugin" if command.runs_plugin("setGT") => {
+                // These stand for an allele by its number, and for the minor and the major one.
+                let names_allele = |it: char| it.is_ascii_digit() || "mM".contains(it);
+                self.has_erased_calls = true;
+                self.has_filled_calls |=
+                    value('n', "new-gt").is_some_and(|it| it.contains(names_allele));
+            }
+            "plugin" => {
+                self.has_forced_ref |= command.runs_plugin("fixref");
+                self.has_filled_calls |= command.runs_plugin("missing2ref");
+            }
+            "merge" => {
                 self.is_merged = true;
-                self.is_joined |= value('m', "--merge") != Some("none");
+                self.is_joined |= value('m', "merge") != Some("none");
+                self.has_filled_calls |= value('0', "missing-to-ref").is_some();
             }
-            "normCommand" => {
-                let mode = value('m', "--multiallelics").unwrap_or_default();
-                self.has_forced_ref |= value('c', "--check-ref").is_some_and(|it| it.contains('s'));
+            "norm" => {
+                let mode = value('m', "multiallelics").unwrap_or_default();
+                self.has_forced_ref |= value('c', "check-ref").is_some_and(|it| it.contains('s'));
+                self.has_erased_calls |=
+                    command.has(None, "multi-overlaps") || command.has(None, "atom-overlaps");
                 self.is_joined |= mode.starts_with('+');
-                splits = mode.starts_with('-') || value('a', "--atomize").is_some();
+                splits = mode.starts_with('-') || value('a', "atomize").is_some();
             }
-            "viewCommand" => splits = value('a', "--trim-alt-alleles").is_some(),
+            "view" => splits = value('a', "trim-alt-alleles").is_some(),
             _ => {}
         }
         self.is_split_again |= self.is_joined && splits;
+    }
+
+    /// Returns whether any of these steps can stop an import, or set a record aside.
+    pub(super) fn affects_records(&self) -> bool {
+        self.has_forced_ref
+            || self.has_filled_calls
+            || self.declares_swapped_alleles
+            || self.is_split_again
     }
 
     /// Returns whether everybody had a call on the autosomes after the last of these steps.
@@ -107,16 +134,4 @@ impl RecordedSteps {
         (self.has_single_dosage && !self.has_ds_per_allele || is_converted && self.is_from_minimac)
             && self.is_split_again
     }
-}
-
-/// Returns what follows an option of bcftools. A `short` one may come after flags, as in `-Nm-`.
-fn option_value<'a>(words: &[&'a str], short: char, long: &str) -> Option<&'a str> {
-    words.iter().enumerate().find_map(|(at, &word)| {
-        let is_flag = |letter| "0DINUux".contains(letter);
-        let attached = match word == long {
-            true => "",
-            false => word.strip_prefix('-')?.trim_start_matches(is_flag).strip_prefix(short)?,
-        };
-        Some(if attached.is_empty() { words.get(at + 1).unwrap_or(&"") } else { attached })
-    })
 }

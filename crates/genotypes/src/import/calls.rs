@@ -55,3 +55,13 @@ pub(super) fn faults_of(
     .into_iter()
     .flatten()
 }
+
+/// Returns whether a record's calls show that its dosages count the same allele as they do.
+pub(super) fn confirm_dosages(values: &[f64], cells: &[Cell]) -> bool {
+    let mut dosages = values.iter().zip(cells).filter(|(_, it)| it.field != DosageField::Other);
+    let is_near = |value: f64, call: u8| (value - f64::from(call)).abs() < WHOLE_COPY;
+    dosages.clone().any(|(_, cell)| matches!(cell.call, Some(0 | 2)))
+        && dosages.all(|(&value, cell)| {
+            value.is_nan() || cell.call.is_some_and(|call| is_near(value, call))
+        })
+}

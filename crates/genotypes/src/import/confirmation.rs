@@ -1,6 +1,7 @@
 //! Compares a store that an earlier release imported with what its files give now.
 
 use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 
 use cofit_core::{Digest, SiteWarning};
 use rayon::prelude::*;
@@ -10,7 +11,30 @@ use super::encoder::ChunkEncoder;
 use super::site_files::SiteFiles;
 use super::warnings::within;
 use crate::store::earlier;
-use crate::{EncodedChunk, ImportError, InputError, Inventory, Store};
+use crate::{EncodedChunk, GenotypeFile, ImportError, InputError, Inventory, Store};
+
+/// The importer of this revision differs from the present one only in the steps that it saw in a header.
+const REVISION_WITH_FEWER_STEPS: u32 = 8;
+
+/// Marks the store in `folder` as checked if the headers of its `files` show that they would be read as
+/// before, and returns whether they do. That saves reading or imputing all the genotypes again.
+///
+/// # Errors
+///
+/// Fails if the store or a file cannot be opened, or if the index cannot be written.
+pub fn confirm_by_headers(folder: &Path, files: &[PathBuf]) -> Result<bool, ImportError> {
+    let store = Store::open(folder)?;
+    if store.inventory().importer_version != REVISION_WITH_FEWER_STEPS {
+        return Ok(false);
+    }
+    for file in files {
+        if GenotypeFile::open(file)?.records_steps() {
+            return Ok(false);
+        }
+    }
+    earlier::revise(folder, |held| (held == store.inventory()).then(|| held.warnings.clone()))?;
+    Ok(true)
+}
 
 impl Import<'_> {
     /// Reads the files again without changing the store. Returns the chromosomes on which any stored

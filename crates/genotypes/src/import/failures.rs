@@ -8,6 +8,12 @@ use serde::Serialize;
 
 use crate::ImportTest;
 
+/// Says why a file fails the test `filled-calls`, and what to do.
+pub const FILLED_CALLS: &str = "calls may be made up. The header records that bcftools filled in \
+    absent or missing calls (`merge -0`, `+setGT`, `+missing2ref`), which gives false hits at the \
+    variants that only some batches have. Use the files as they were before that step, unless \
+    everybody was sequenced and an absent call does mean the reference";
+
 /// A test that one file failed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct TestFailure {
@@ -39,6 +45,7 @@ pub(super) enum RecordFault {
     UncalledZero,
     CopiedDosages,
     Uncheckable,
+    FilledCalls,
     OtherField,
     HaploidGpOnAutosome,
     DiscordantDuplicates,
@@ -50,6 +57,7 @@ impl RecordFault {
             Self::FarFromCalls | Self::UncalledZero | Self::CopiedDosages | Self::Uncheckable => {
                 ImportTest::Calls
             }
+            Self::FilledCalls => ImportTest::FilledCalls,
             Self::OtherField => ImportTest::Fields,
             Self::HaploidGpOnAutosome => ImportTest::HaploidGp,
             Self::DiscordantDuplicates => ImportTest::Duplicates,
@@ -80,6 +88,7 @@ impl RecordFault {
                  leaves the dosages as they were, and plink2's `dosage=` makes its calls from them. \
                  Import the files as they were before that step"
             }
+            Self::FilledCalls => FILLED_CALLS,
             Self::OtherField => {
                 "some people lack the record's dosage field and have another of DS, HDS and GP, as \
                  in merged batches or plink2's BCF with HDS. Import each batch's own file, or have \
@@ -91,8 +100,9 @@ impl RecordFault {
             }
             Self::DiscordantDuplicates => {
                 "an earlier record of the same variant has other dosages for over a quarter of the \
-                 carriers. Remove the wrong record or name it in `exclude`, or check that the files \
-                 mean the same people by the same ids"
+                 carriers. If imputed chunks overlap, cut each to its core, as with `bcftools view \
+                 -t`. Otherwise remove the wrong record or name it in `exclude`, or check that the \
+                 files mean the same people by the same ids"
             }
         }
     }

@@ -28,11 +28,12 @@ use std::path::{Path, PathBuf};
 use cofit_core::{CHUNK_VARIANTS, SiteWarning};
 use rayon::prelude::*;
 
+pub use confirmation::confirm_by_headers;
 pub use coverage::{MAX_GAP_PERCENT, judged_for_gaps};
 pub use draft::{DraftLine, FileEvidence, draft_declarations};
 use encoder::{ChunkEncoder, ChunkFindings};
 pub use exclusions::Exclusions;
-pub use failures::TestFailure;
+pub use failures::{FILLED_CALLS, TestFailure};
 pub use on_request::ChunkRequest;
 
 pub use report::ImportReport;

@@ -124,6 +124,14 @@ impl<'a> RecordReader<'a> {
                 }
             }
         }
+        let calls_confirm =
+            || matches!(raw, Dosages::Float(values) if calls::confirm_dosages(values, cells));
+        if site.files[file].has_unswapped_dosages(at, cells, calls_confirm) {
+            return Ok(Err(Omission::SwappedByLiftover));
+        }
+        faults.extend(
+            site.files[file].may_use_filled_calls(cells).then_some(RecordFault::FilledCalls),
+        );
         if let Dosages::Float(values) = raw {
             faults.extend(calls::faults_of(
                 values,

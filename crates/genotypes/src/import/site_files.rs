@@ -17,7 +17,7 @@ use super::samples::SampleUnion;
 use super::warnings::{ImportWarnings, within};
 use super::{Import, ImportReport, TestFailure, coverage, indels};
 use crate::{
-    ChromosomeKey, GenotypeFile, ImportTest, InputError, ListIndex, Omission, VariantList,
+    ChromosomeKey, GenotypeFile, ImportTest, InputError, ListIndex, Omission, Variant, VariantList,
 };
 
 /// The number of variants at which each person's duplicates are compared.
@@ -147,14 +147,39 @@ impl<'a> SiteFiles<'a> {
                 |&(_, place): &(u32, usize)| people.get(place).is_some_and(|it| it.is_too_low());
             let mut discordant = (1..).zip(self.samples.places_of(file)).filter(is_discordant);
             let Some((number, _)) = discordant.next() else { continue };
-            let problem = format!(
-                "{} of its people, such as sample {number}, have other genotypes in another of the site's \
-                 files. Give different people different ids, or remove the wrong samples",
-                discordant.count() + 1
-            );
+            let problem = match self.overlapping_chunk(file as u32) {
+                Some((other, [first, last])) => format!(
+                    "it overlaps {} from {first} to {last}, and the two have other dosages there, as \
+                     imputed chunks do near their edges. Cut each chunk to its core, as with `bcftools \
+                     view -t`, so that each variant is in one file",
+                    other.paths[0].display()
+                ),
+                None => format!(
+                    "{} of its people, such as sample {number}, have other genotypes in another of the \
+                     site's files. Give different people different ids, or remove the wrong samples",
+                    discordant.count() + 1
+                ),
+            };
             self.failures.extend(self.import.failure(file, ImportTest::Duplicates, problem));
         }
         Ok(())
+    }
+
+    /// Returns a file of the same people whose variants begin and end before those of `file` or after them,
+    /// and the first and the last variant of the stretch that the two share.
+    fn overlapping_chunk(&self, file: u32) -> Option<(&GenotypeFile, [Variant<'_>; 2])> {
+        let mut spans = BTreeMap::new();
+        for SourceRecord { file, variant, .. } in &self.sources {
+            spans.entry(*file).or_insert([*variant; 2])[1] = *variant;
+        }
+        let own = *spans.get(&file)?;
+        spans.into_iter().find_map(|(other, span)| {
+            let (earlier, later, other) =
+                (own.min(span), own.max(span), &self.files[other as usize]);
+            let is_staggered = earlier[0] < later[0] && (later[0]..later[1]).contains(&earlier[1]);
+            (is_staggered && other.sample_ids() == self.files[file as usize].sample_ids())
+                .then(|| (other, [later[0], earlier[1]].map(|it| self.import.list.get(it))))
+        })
     }
 
     /// Leaves out all A/T and C/G SNPs if two files have them on different strands. Nothing shows

@@ -203,7 +203,7 @@ fn diploid_calls_over_haploid_dosages_are_not_used() {
     source.export("vcf", "DS-force");
     for command in ["+setGT out.vcf -- -t . -n c:0/0", "+setGT in.vcf -- -t a -n c:0/0"] {
         source.folder.run(&format!("bcftools {command} >set.vcf"));
-        assert_eq!(source.verdict("set.vcf", ""), "stopped: calls");
+        assert_eq!(source.verdict("set.vcf", "accept = ['filled-calls']"), "stopped: calls");
     }
 }
 
@@ -212,7 +212,7 @@ fn the_men_of_a_merged_batch_on_another_footing_are_not_halved() {
     let (source, without_calls) = (Source::uncertain(), "bcftools annotate -x FORMAT/GT");
     for options in ["", "-0", "--no-version"] {
         source.merge_batches("in.vcf", without_calls, options);
-        assert_eq!(source.verdict("merged.bcf", ""), "stopped: calls");
+        assert_eq!(source.verdict("merged.bcf", "accept = ['filled-calls']"), "stopped: calls");
     }
     let waived = format!("{TO_ONE}; accept = ['calls']");
     assert_eq!(source.verdict("merged.bcf", &waived), "right: accepted calls");

@@ -14,6 +14,7 @@ mod haploid_scale;
 mod importing;
 mod lists;
 mod ploidy;
+mod recorded_steps;
 mod shared_positions;
 mod split_indels;
 mod stale_dosages;

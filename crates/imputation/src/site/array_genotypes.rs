@@ -7,7 +7,8 @@ use std::path::Path;
 
 use cofit_core::SiteWarning;
 use cofit_genotypes::{
-    ArrayWarning, ChromosomeKey, HaplotypeFile, ImportTest, VariantList, chromosome_key,
+    ArrayWarning, ChromosomeKey, FILLED_CALLS, HaplotypeFile, ImportTest, VariantList,
+    chromosome_key,
 };
 
 use super::ArrayDeclarations;
@@ -65,6 +66,10 @@ impl ArrayGenotypes {
         is_checked: bool,
     ) -> Result<Self, Error> {
         let file = HaplotypeFile::open(path)?;
+        if file.has_filled_calls() && !declared.accept.contains(&ImportTest::FilledCalls) {
+            let problem = format!("{FILLED_CALLS}. Then declare `accept = [\"filled-calls\"]`");
+            return Err(Error::input(path, problem));
+        }
         let people = file.sample_ids().to_vec();
         let mut calls = CallFile::create(scratch, people.len())?;
         let mut finder = VariantFinder::new(model)?;

@@ -157,7 +157,15 @@ fn list_record(
         let variant = Variant { chromosome: &chromosome, position, id, reference, alternate };
         visit(
             variant,
-            Locator { offset, number, allele, alternates, states_ref: false, diploid_people: 0 },
+            Locator {
+                offset,
+                number,
+                allele,
+                alternates,
+                states_ref: false,
+                is_swapped_by_liftover: false,
+                diploid_people: 0,
+            },
         );
     }
     Ok(stream.seek(end)?)

@@ -9,7 +9,7 @@ use super::header::VcfHeader;
 use super::of_sample;
 use super::typed::{self, BcfType, Element};
 use crate::error::ParseError;
-use crate::formats::{DosageField, Locator, VariantVisitor, text};
+use crate::formats::{DosageField, Locator, SWAPPED_KEY, VariantVisitor, text};
 use crate::input::{ByteCursor, InputStream};
 use crate::{Variant, symbolic};
 
@@ -78,8 +78,8 @@ pub(super) fn list_record(
     let alternates = (alleles - 1).max(1);
     let next = |_| if alleles == 1 { Ok(".") } else { typed::string(&mut names) };
     let spelt = (0..alternates).map(next).collect::<Result<Vec<_>, _>>()?;
-    let [provisional, lengths, end, diploid] =
-        find_info(names, header, ["PR", "SVLEN", "END", crate::DIPLOID_KEY])?;
+    let [provisional, lengths, end, diploid, swapped] =
+        find_info(names, header, ["PR", "SVLEN", "END", crate::DIPLOID_KEY, SWAPPED_KEY])?;
     let integer = |field: Option<InfoField>, place: usize| {
         let (BcfType::Integer(width), bytes) = field? else { return None };
         let element = bytes.chunks_exact(width).nth(place).or(bytes.get(..width))?;
@@ -99,6 +99,7 @@ pub(super) fn list_record(
                 allele,
                 alternates,
                 states_ref: provisional.is_none(),
+                is_swapped_by_liftover: swapped.is_some(),
                 diploid_people,
             },
         );

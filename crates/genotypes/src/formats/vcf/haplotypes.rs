@@ -52,6 +52,11 @@ impl HaplotypeFile {
         &self.sample_ids
     }
 
+    /// Returns whether the header records a step that made up calls, such as `bcftools merge -0`.
+    pub fn has_filled_calls(&self) -> bool {
+        self.vcf.header.steps.has_filled_calls
+    }
+
     /// Returns each sample's sex, according to the `table` with the columns `IID` and `SEX`.
     ///
     /// # Errors
