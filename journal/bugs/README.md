@@ -135,6 +135,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [One triploid call or an empty record drops a batch's dosages](batch-records-dropped-uncounted.md)
 - [A true batch was taken for a code, and two neighbouring codes for values](batch-taken-for-code.md)
 - [A BCF whose GP or HDS is text gives hard calls](bcf-text-probabilities-skipped.md)
+- [Another spelling hides a step of bcftools](bcftools-spelling-hides-step.md)
 - [Some amendments of an old copy were not repeated](branch-changes-not-repeated.md)
 - [A busy site counted as failing its checks](busy-site-fails-checks.md)
 - [A busy site confirms writes to files that were cut or overwritten under it](busy-site-misses-overwritten-files.md)
@@ -435,6 +436,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Upgrading one member left the primary without a synchronous replica](ledger-upgrade-ends-replication.md)
 - [A ledger with one copy does not survive the loss of its disk](ledger-with-one-copy.md)
 - [An indel that was said to be left out was filled with zeros](left-out-indel-filled.md)
+- [Picard's liftover leaves dosages that count the other allele](liftover-leaves-dosages.md)
 - [The variant list dropped a whole file's variants](list-drops-a-file.md)
 - [One site's file of XY renamed all of X](list-names-x-as-xy.md)
 - [A SNP in both orders became two rows](list-splits-swapped-snp.md)
@@ -467,6 +469,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Under `standard`, a lost set of people counts as far from every other](lost-set-counts-as-far.md)
 - [A store that an idle site has lost fails every freeze](lost-store-blocks-freeze.md)
 - [A site that had lost a trait let its multiple pass](lost-trait-counts-nobody.md)
+- [Calls that bcftools made up give false hits](made-up-calls.md)
 - [A file or panel with the major allele first loses some sound indels](major-first-loses-indels.md)
 - [A site loses a sound SNP whose third allele is the major one](major-third-allele-costs-snp.md)
 - [`--males sex=1` takes a site's men for women if it writes `M` and `F`](males-under-another-label.md)
@@ -537,6 +540,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A command could replace its own input](output-replaces-input.md)
 - [After an accepted loss, an export or a report replaced the last copy](output-replaces-last-copy.md)
 - [A mistyped `--out` replaces a site's data](output-replaces-own-input.md)
+- [Overlapping chunks are blamed on people's ids](overlapping-chunks-blame-ids.md)
 - [Padding inside quotes makes another label](padded-quoted-labels.md)
 - [The web page freezes when a scan's first viewer is revoked](page-follows-first-viewer.md)
 - [The web page does not say that a locus was conditioned in other people](page-lacks-caveat-on-people.md)
