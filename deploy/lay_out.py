@@ -109,6 +109,7 @@ class Bundle:
                 address = f"{node['machine']}:{node['port']}"
                 words += ["--coordinator", f"{name},{self.key(name)},{address}"]
         words += ["--register", self.options.register] if self.options.register else []
+        words += ["--groups", self.options.groups] if self.options.groups else []
         words += [word for rule in self.options.rule for word in ("--rule", rule)]
         self.cofit("charter", "init", "--out", self.folder / "charter.toml", *words)
         for analyst in ("analyst", "second-analyst"):
@@ -184,6 +185,9 @@ def parser():
     parser.add_argument("--policy", default="standard", choices=["standard", "strict"])
     parser.add_argument("--register", metavar="A,B,C", help="the usual covariates")
     parser.add_argument("--rule", action="append", default=[], metavar="NAME=VALUE")
+    parser.add_argument(
+        "--groups", metavar="N", help="the number of privacy groups; by default one"
+    )
     parser.add_argument("--first-port", type=int, default=7400)
     parser.add_argument("--cofit", default="cofit", help="the program")
     parser.add_argument(

@@ -32,7 +32,7 @@ def cluster(tmp_path_factory):
     dosages[NOT_IN_WOMEN][at("ghij") & (table.sex == 2)] = 0
     dosages[RARE_IN_SECOND][at("ghij")] = 0
     table["in_first"] = 1 * at("abcde")
-    with Cluster(study.write(), folder / "state") as cluster:
+    with Cluster(study.write(), folder / "state", groups="most") as cluster:
         assert cluster.status()["groups"] == [list("abcde"), list("fghij")]
         assert outcome(cluster, [FIRST])["state"] == "complete"
         yield cluster

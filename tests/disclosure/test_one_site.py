@@ -47,7 +47,7 @@ def draw(folder):
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     folder = tmp_path_factory.mktemp("one-site")
-    with Cluster(draw(folder).write(), folder / "state") as cluster:
+    with Cluster(draw(folder).write(), folder / "state", groups="most") as cluster:
         assert cluster.status()["groups"] == [list(FIRST), list(SECOND)]
         yield cluster
 
@@ -232,7 +232,7 @@ def test_a_rerun_says_that_one_site_may_have_nearly_all_the_information(tmp_path
     study.table.loc[(row >= 950) | study.at("de") & (row >= 30), "y"] = np.nan
     for variant in VARIANTS[:10]:
         study.dosages[variant][study.at("ab")] = np.nan
-    with Cluster(study.write(), tmp_path / "state") as cluster:
+    with Cluster(study.write(), tmp_path / "state", groups="most") as cluster:
         cluster.kill("j-gateway")
         status = outcome(cluster, "y", *OWN, "--on-site-loss", "reduce", "--site-timeout", "5s")
     assert "10 variants by" in status["reason"] and "nearly all the information" in status["reason"]

@@ -130,12 +130,12 @@ def test_a_privacy_group_must_share_each_part(tmp_path):
     """In one group, a single site has the homozygotes of one variant, and the case carriers of another."""
     study = Study(tmp_path, AUTOSOMAL, sites=10, people=400)
     study.table["case"] = case = 1 * (study.table.y > 0.5)
-    with Cluster(study.write(), tmp_path / "trial", {}) as cluster:
+    with Cluster(study.write(), tmp_path / "trial", {}, groups="most") as cluster:
         groups = cluster.status()["groups"]
     lacking = study.at(groups[0][1:])
     study.dosages[AUTOSOMAL[1]][lacking] %= 2
     study.dosages[AUTOSOMAL[2]][lacking & (case == 1)] = 0
-    with Cluster(study.write(), tmp_path / "state", {}) as cluster:
+    with Cluster(study.write(), tmp_path / "state", {}, groups="most") as cluster:
         assert cluster.status()["groups"] == groups and len(groups) == 2
         additive = published(cluster, "case")
         assert additive - published(cluster, "case --coding recessive") == {AUTOSOMAL[1]}

@@ -44,7 +44,7 @@ def test_the_alleles_of_each_group_must_be_shared(tmp_path):
     study = Study(tmp_path, VARIANTS, sites=10, people=600)
     study.dosages[ONE][study.at("acde")] = study.table.index[:2400] % 150 == 0
     study.table["y"] = 1 * (study.table.index % 100 < np.where(study.at("b"), 3, 40))
-    with Cluster(study.write(), tmp_path / "state", {}) as cluster:
+    with Cluster(study.write(), tmp_path / "state", {}, groups="most") as cluster:
         assert withheld(cluster) == [variant_id(ONE)]
 
 

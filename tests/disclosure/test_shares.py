@@ -55,7 +55,7 @@ def statuses(cluster, model=MODEL):
 def assert_only_ten_are_withheld(study, lacked_at):
     for variant in list(study.dosages)[:10]:
         study.dosages[variant][study.at(lacked_at)] = np.nan
-    with Cluster(study.write(), study.folder / "state") as cluster:
+    with Cluster(study.write(), study.folder / "state", groups="most") as cluster:
         assert statuses(cluster) == ["WITHHELD"] * 10 + ["OK"] * 20
         lead = variant_id(next(iter(study.dosages)))
         assert outcome(cluster, "y", *OWN, "--condition", lead)["state"] == "refused"
@@ -87,7 +87,7 @@ def test_a_group_that_one_site_dominates_at_every_variant_costs_no_row_but_canno
     study = Study(tmp_path, sites=10, people=[600] * 5 + [500] * 5)
     row = study.table.groupby(study.home).cumcount()
     study.table.loc[(row % 9 == 0) | study.at("ghij") & (row >= 10), "y"] = np.nan
-    with Cluster(study.write(), tmp_path / "state") as cluster:
+    with Cluster(study.write(), tmp_path / "state", groups="most") as cluster:
         assert statuses(cluster) == ["OK"] * 30
         assert outcome(cluster, "y", *OWN, "--sites", "a,b,c,d,e")["state"] == "held"
 

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from e2e.cluster import Cluster, cofit
 
+from .test_privacy_groups import init_command
 from .world import COMMON, LEVELS, SITES, WORLD, Held
 
 PEOPLE, GENOTYPES = WORLD.people, WORLD.genotypes
@@ -54,10 +55,7 @@ def test_the_standard_policy_does_not_stop_a_difference_at_three_sites(standard)
 def test_a_small_consortium_is_told_that_its_sites_can_read_each_other(
     tmp_path, sites, groups, is_warned
 ):
-    key = lambda name: cofit("key", "new", tmp_path / name).stdout.strip()
-    words = ["charter", "init", "--name", "x", "--out", tmp_path / "charter.toml"]
-    words += ["--analyst", f"ada,{key('ada')}", "--coordinator", f"hub,{key('hub')},hub:7400"]
-    words += [word for k in range(sites) for word in ("--site", f"s{k},{key(f's{k}')},5000")]
+    words = [*init_command(tmp_path, sites), "--groups", groups]
     assert "--policy" in cofit(*words, check=False).stderr
     done = cofit(*words, "--policy", "standard")
     assert done.stdout.count("group  ") == groups and "under 20 carriers" in done.stderr

@@ -14,11 +14,12 @@ import sqlite3
 import subprocess
 import time
 from contextlib import closing, contextmanager, suppress
+from functools import cache
 from pathlib import Path
 
 COFIT = Path(os.environ.get("COFIT_BIN", Path(__file__).parents[2] / "target/release/cofit"))
 
-# Most tests have few sites, and form privacy groups of three.
+# Most tests have few sites, and form as many privacy groups of three as they can.
 SMALL_GROUPS = {"min_group_size": 3}
 # For scans that the sites would rightly hold, as in tiny cohorts. The carrier filter stays.
 NO_ADMISSION = {"policy": "none", **SMALL_GROUPS}
@@ -58,6 +59,12 @@ def cofit(*words, check=True, program=None, timeout=HANG_TIMEOUT_S, **options):
 def flags(**options):
     given = {f"--{name}": value for name, value in options.items() if value is not None}
     return [word for option in given.items() for word in option]
+
+
+@cache
+def has_groups_option(program):
+    """Releases up to 0.4.0 lack the option, and always form as many privacy groups as they can."""
+    return "--groups" in cofit("local", "up", "--help", program=program).stdout
 
 
 def synth(out, program=None, **options):
@@ -126,9 +133,10 @@ def processes_under(folder):
 
 
 class Cluster:
-    """`options` go to `local up`: workers, threads, coordinators, ledger, policy, register.
+    """`options` go to `local up`: workers, threads, coordinators, ledger, policy, register, groups.
 
     `rules` become `--rule` options, except that a "policy" among them becomes `--policy`.
+    With a "min_group_size" among them, `groups` is "most" unless it is given.
     Several coordinators share one database. `standby=True` gives two with a database each.
     """
 
@@ -141,6 +149,8 @@ class Cluster:
             options["ledger"] = self.state / "ledger"
         self.rules, self.program, self.timeout = dict(rules or {}), program, timeout
         self.options = {"threads": 1, "policy": self.rules.pop("policy", None), **options}
+        if "min_group_size" in self.rules:
+            self.options.setdefault("groups", "most")
 
     def __enter__(self):
         try:
@@ -166,7 +176,10 @@ class Cluster:
 
     def up(self):
         rules = [word for item in self.rules.items() for word in ("--rule", "%s=%s" % item)]
-        return self.run("local", "up", self.data, *flags(state=self.state, **self.options), *rules)
+        options = dict(self.options)
+        if options.get("groups") and not has_groups_option(self.program):
+            del options["groups"]
+        return self.run("local", "up", self.data, *flags(state=self.state, **options), *rules)
 
     def down(self):
         self.run("local", "down", "--state", self.state)

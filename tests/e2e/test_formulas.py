@@ -27,7 +27,7 @@ DERIVED = ["ldl_adj", "untreated", "ratio", "too_high", "secret", "of_coded", "m
 
 def write(folder):
     """Writes the files, and then gives the study the derived columns as numpy computes them."""
-    study = Study(folder, sites=4)
+    study = Study(folder, sites=6)
     table, people = study.table, len(study.table)
     table["ldl"] = (4 + 0.7 * study.normal()).round(2)
     table["statin"] = study.random.choice([0, 1, np.nan], people, p=[0.6, 0.37, 0.03])

@@ -129,7 +129,7 @@ def cluster(sites, tmp_path_factory):
     for index, people in enumerate(sites):
         write_site(folder / f"data/sites/s{index}", people)
     (folder / "study.tsv").write_text(STUDY)
-    with Cluster(folder / "data", folder / "state") as cluster:
+    with Cluster(folder / "data", folder / "state", groups="most") as cluster:
         done = cluster.run("study", "submit", folder / "study.tsv", "--name", "s", *MODEL, "--json")
         cluster.ids, cluster.folder = json.loads(done.stdout)["scans"], folder
         cluster.run("study", "wait", "s")

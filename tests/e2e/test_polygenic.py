@@ -233,13 +233,21 @@ def test_options_of_the_fits_do_not_change_the_offsets(cluster, option):
         (["--condition", "v1"], "--condition"),
         (["--coding", "dominant"], "--coding"),
         (["--offsets", "step1"], "--offsets"),
-        (["--on-site-loss", "reduce"], "every site"),
         (["--keep-if", "age>61.3"], "400 analysed people at each of 3"),
     ],
 )
 def test_what_cannot_go_with_it_is_refused(cluster, options, words):
     status = cluster.outcome(cluster.submit("--pheno", "height", *MODEL, *options))
     assert (status["state"], status["published"]) == ("refused", 0) and words in status["reason"]
+
+
+def test_it_cannot_be_reduced(tmp_path):
+    data = synth(tmp_path / "data", sites=6, people=1200, variants=100)
+    with Cluster(data, tmp_path / "state", {"min_group_size": 3}) as cluster:
+        scan = cluster.submit("--pheno", "height", "--polygenic", "--on-site-loss", "reduce")
+        status = cluster.outcome(scan)
+    assert (status["state"], status["published"]) == ("refused", 0)
+    assert "borrows from every site" in status["reason"]
 
 
 def test_no_stepwise_search_follows_it(cluster, tmp_path):

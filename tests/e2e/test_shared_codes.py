@@ -71,13 +71,13 @@ def test_a_second_file_neither_fills_a_gap_with_a_code_nor_loses_a_true_value(tm
 
 def test_a_value_outside_the_dictionary_fails_before_admission_and_stays_at_its_site(tmp_path):
     data = tmp_path / "data"
-    cofit("synth", "--out", data, "--sites", "3", "--people", "3000", "--variants", "30")
+    cofit("synth", "--out", data, "--sites", "6", "--people", "3000", "--variants", "30")
     site = data / "sites/site02"
     table = read_phenotypes(site)
     table.loc[40, "age"] = 471.25
     write_phenotypes(site, table)
     words = ("--pheno", "height", "--covar", "age", "--site-intercepts")
-    with Cluster(data, tmp_path / "state") as cluster:
+    with Cluster(data, tmp_path / "state", {"min_group_size": 3}) as cluster:
         reason = failure(cluster, *words, "--on-site-loss", "reduce")
         assert all(word in reason for word in ("site02", "column age", "recode.txt")), reason
         assert "471.25" not in reason and "line 42" not in reason

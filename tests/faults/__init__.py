@@ -6,7 +6,8 @@ The `checker` reads the record and the input data, and nothing else. docs/promis
 checks, and `test_checker.py` shows that each check catches an error planted in a true record.
 
 For a cluster on other machines, draw the data with `faults.cohorts`, and lay it out with
-`deploy/lay_out.py --rule min_carriers=20 --rule min_group_size=3 --rule require_site_intercepts=false`.
+`deploy/lay_out.py --groups most --rule min_carriers=20 --rule min_group_size=3
+--rule require_site_intercepts=false`.
 Strike it by your own means while the client runs. List the faults in `RECORD/faults.jsonl`, and copy
 the logs as `record.py` and `audit.py` say.
 

@@ -2,6 +2,7 @@
 //! of two totals is less than a group.
 
 use std::cmp::Reverse;
+use std::num::NonZeroUsize;
 
 use cofit_core::{DisclosureThresholds, Policy, SiteName, SiteSet};
 
@@ -37,6 +38,13 @@ pub enum PrivacyGroupError {
          add sites, or accept that with the policy none and the rule min_carriers=0"
     )]
     TooFewSites,
+    /// The rules do not allow as many groups as were asked for.
+    #[error(
+        "these sites make at most {0} privacy group(s), since each needs min_group_size sites, of \
+         which none has over 80% of its people, and the strict policy allows only one; give \
+         --groups a smaller number"
+    )]
+    TooManyGroups(usize),
 }
 
 /// Checks that `groups` divide `sites` into parts that are large enough.
@@ -88,16 +96,54 @@ pub fn is_union_of_groups(groups: &[SiteSet], sites: &SiteSet) -> bool {
 
 type Site<'a> = &'a (SiteName, u64);
 
-/// Divides sites into as many groups as the rules allow, and at least one. Like sizes go together,
-/// unless mixing them makes more groups.
-pub fn form_groups(people: &[(SiteName, u64)], rules: &DisclosureThresholds) -> Vec<SiteSet> {
+/// Divides sites into `count` groups, which are as equal in their numbers of sites as the rules allow.
+///
+/// # Errors
+///
+/// Fails if that is more than [`most_groups`] makes.
+pub fn form_groups(
+    people: &[(SiteName, u64)],
+    rules: &DisclosureThresholds,
+    count: NonZeroUsize,
+) -> Result<Vec<SiteSet>, PrivacyGroupError> {
+    let sizes = (least_size(people, rules)..=people.len() / count).rev();
+    let mut divisions = sizes.map(|size| divide(people, size)).chain([most_groups(people, rules)]);
+    let mut groups = divisions
+        .find(|groups| groups.len() >= count.get())
+        .ok_or_else(|| PrivacyGroupError::TooManyGroups(most_groups(people, rules).len()))?;
+    while groups.len() > count.get() {
+        merge_smallest(&mut groups);
+    }
+    Ok(groups)
+}
+
+/// Divides sites into as many groups as the rules allow, and at least one.
+pub fn most_groups(people: &[(SiteName, u64)], rules: &DisclosureThresholds) -> Vec<SiteSet> {
+    divide(people, least_size(people, rules))
+}
+
+/// Merges the two groups that have the fewest sites. A single group stays as it is.
+pub fn merge_smallest(groups: &mut Vec<SiteSet>) {
+    let smallest = |groups: &[SiteSet]| (0..groups.len()).min_by_key(|&at| groups[at].len());
+    let Some(at) = smallest(groups).filter(|_| groups.len() > 1) else { return };
+    let first = groups.remove(at);
+    let partner = smallest(groups).expect("another group is left");
+    groups[partner] = groups[partner].union(&first).cloned().collect();
+}
+
+/// Returns the fewest sites that one of several groups may have.
+fn least_size(people: &[(SiteName, u64)], rules: &DisclosureThresholds) -> usize {
+    match rules.policy {
+        Policy::Strict => people.len().max(MIN_SITES),
+        _ => (rules.min_group_size as usize).max(MIN_SITES),
+    }
+}
+
+/// Divides sites into as many groups of `size` or more as it can, and at least one. Like sizes go
+/// together, unless mixing them makes more groups.
+fn divide(people: &[(SiteName, u64)], size: usize) -> Vec<SiteSet> {
     let mut sites: Vec<Site> = people.iter().collect();
     sites.sort_by_key(|(name, people)| (Reverse(*people), name));
-    let size = match rules.policy {
-        Policy::Strict => sites.len(),
-        _ => rules.min_group_size as usize,
-    };
-    let size = size.max(MIN_SITES);
     let (alike, mixed) = (cut_in_order(&sites, size), fit_companions(&sites, size));
     let best = if mixed.len() > alike.len() { mixed } else { alike };
     let best = if best.is_empty() { vec![sites] } else { best };
@@ -167,19 +213,19 @@ mod tests {
 
     #[test]
     fn like_sizes_go_together() {
-        let groups = form_groups(&sized(&[900, 10, 800, 12, 700, 11]), &groups_of(3));
+        let groups = most_groups(&sized(&[900, 10, 800, 12, 700, 11]), &groups_of(3));
         assert_eq!(groups, [set("a,c,e"), set("b,d,f")]);
     }
 
     #[test]
     fn sizes_mix_where_that_makes_more_groups() {
-        assert_eq!(form_groups(&sized(&[100, 90, 80, 70, 1, 1]), &groups_of(3)).len(), 2);
+        assert_eq!(most_groups(&sized(&[100, 90, 80, 70, 1, 1]), &groups_of(3)).len(), 2);
     }
 
     #[test]
     fn a_giant_leaves_a_single_group() {
         assert_eq!(
-            form_groups(&sized(&[1000, 5, 5, 5, 5, 5]), &groups_of(3)),
+            most_groups(&sized(&[1000, 5, 5, 5, 5, 5]), &groups_of(3)),
             [set("a,b,c,d,e,f")]
         );
     }
@@ -187,10 +233,20 @@ mod tests {
     #[test]
     fn groups_have_five_sites_or_there_is_one() {
         let count = |sites, policy| {
-            form_groups(&sized(&vec![9; sites]), &DisclosureThresholds::of(policy)).len()
+            most_groups(&sized(&vec![9; sites]), &DisclosureThresholds::of(policy)).len()
         };
         assert_eq!([3, 9, 10, 14, 15].map(|sites| count(sites, Policy::Standard)), [1, 1, 2, 2, 3]);
         assert_eq!(count(15, Policy::Strict), 1);
+    }
+
+    #[test]
+    fn the_groups_that_are_asked_for_are_alike_in_size() {
+        let sizes = |count: usize| {
+            let groups = form_groups(&sized(&[9; 16]), &groups_of(3), count.try_into().unwrap());
+            groups.map(|groups| Vec::from_iter(groups.iter().map(|group| group.len())))
+        };
+        assert_eq!([1, 2, 4].map(sizes), [Ok(vec![16]), Ok(vec![8, 8]), Ok(vec![4; 4])]);
+        assert_eq!(sizes(6), Err(PrivacyGroupError::TooManyGroups(5)));
     }
 
     #[test]
@@ -212,10 +268,12 @@ mod tests {
 
     proptest! {
         #[test]
-        fn formed_groups_pass_the_checks(powers in prop::collection::vec(1.0..18.0f64, 3..26), size in 3..7u32) {
+        fn formed_groups_pass_the_checks(powers in prop::collection::vec(1.0..18.0f64, 3..26), size in 3..7u32, count in 1..9usize) {
             let people = sized(&powers.iter().map(|p| p.exp2() as u64).collect::<Vec<_>>());
             let sites = people.iter().map(|(name, _)| name.clone()).collect();
-            let groups = form_groups(&people, &groups_of(size));
+            let count = count.min(most_groups(&people, &groups_of(size)).len());
+            let groups = form_groups(&people, &groups_of(size), count.try_into().unwrap()).unwrap();
+            prop_assert_eq!(groups.len(), count);
             prop_assert_eq!(check_groups(&groups, &sites, &groups_of(size)), Ok(()));
             for group in groups.iter().filter(|_| groups.len() > 1) {
                 let sizes = people.iter().filter(|(site, _)| group.contains(site)).map(|s| s.1);

@@ -11,14 +11,14 @@
 //!
 //! # Example
 //!
-//! Ten sites make two groups, and a scan may leave out one group but not one site.
+//! Ten sites can make two groups, and a scan may then leave out one group but not one site.
 //!
 //! ```
 //! use cofit_core::{DisclosureThresholds, Policy, SiteName};
-//! use cofit_disclosure::{form_groups, is_union_of_groups};
+//! use cofit_disclosure::{is_union_of_groups, most_groups};
 //!
 //! let people = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j"].map(|s| (SiteName::from(s), 900));
-//! let groups = form_groups(&people, &DisclosureThresholds::of(Policy::Standard));
+//! let groups = most_groups(&people, &DisclosureThresholds::of(Policy::Standard));
 //! assert!(is_union_of_groups(&groups, &groups[1]));
 //! assert!(!is_union_of_groups(&groups, &people[1..].iter().map(|(s, _)| s.clone()).collect()));
 //! ```
@@ -30,7 +30,10 @@ mod groups;
 mod missing_calls;
 
 pub use census::{HolderSet, VariantCounts, VariantEligibility, take_census};
-pub use groups::{PrivacyGroupError, check_groups, dominates, form_groups, is_union_of_groups};
+pub use groups::{
+    PrivacyGroupError, check_groups, dominates, form_groups, is_union_of_groups, merge_smallest,
+    most_groups,
+};
 pub use missing_calls::{MIN_PATTERN_PEOPLE, MissingCalls, MissingPattern};
 
 use cofit_core::{DisclosureThresholds, SiteName, SiteSet};

@@ -294,9 +294,29 @@ impl Charter {
         // A peer can name any number of sites, and this text goes into logs.
         let sites = format!("{sites:.2000}");
         let groups: Vec<_> = self.groups.iter().map(|group| format!("[{group}]")).collect();
+        let remedy = self.check_several_groups().err().map(|it| format!(", since {it}"));
         Err(format!(
-            "the sites [{sites}] are not a union of whole privacy groups; choose from {}",
-            groups.join(" ")
+            "the sites [{sites}] are not a union of whole privacy groups{}",
+            remedy.unwrap_or_else(|| format!("; choose from {}", groups.join(" ")))
         ))
+    }
+
+    /// Checks that a scan can run without some of the sites.
+    ///
+    /// # Errors
+    ///
+    /// Returns a message that says how a consortium gets several privacy groups.
+    pub fn check_several_groups(&self) -> Result<(), &'static str> {
+        match (self.groups.len(), self.rules.policy) {
+            (2.., _) => Ok(()),
+            (_, cofit_core::Policy::Strict) => Err(
+                "the strict policy has one privacy group, so every scan needs every site; leave the option out",
+            ),
+            _ => Err(
+                "the consortium has one privacy group, so every scan needs every site; leave the option \
+                 out, or have the charter divided with `cofit charter amend --group A,B,C --group D,E,F`. \
+                 A new consortium gets several groups with `--groups N`",
+            ),
+        }
     }
 }

@@ -3,16 +3,16 @@
 //! Groups are only ever extended or merged, never dealt again. Totals over two divisions of the
 //! same sites could be subtracted to expose sites that have not changed at all.
 
-use cofit_core::{Policy, SiteName, SiteSet};
+use cofit_core::{SiteName, SiteSet};
 
 use crate::{Charter, Member};
 
 impl Charter {
     /// Removes the sites in `leaving`, adds those in `joining`, and repairs the groups. Each joining
-    /// site comes with roughly how many people it has.
+    /// site comes with roughly how many people it has. A consortium with one group keeps one.
     pub fn change_sites(&mut self, joining: Vec<(Member, u64)>, leaving: &SiteSet) {
-        let least = match self.rules.policy {
-            Policy::Strict => usize::MAX,
+        let least = match self.groups.len() {
+            1 => usize::MAX,
             _ => self.rules.min_group_size as usize,
         };
         let sizes: Vec<(SiteName, u64)> =
@@ -22,15 +22,10 @@ impl Charter {
 
         let staying = |group: &SiteSet| group.difference(leaving).cloned().collect();
         let mut groups: Vec<SiteSet> = self.groups.iter().map(staying).collect();
-        groups.extend(cofit_disclosure::form_groups(&sizes, &self.rules));
+        groups.extend(cofit_disclosure::most_groups(&sizes, &self.rules));
         groups.retain(|group| !group.is_empty());
-        let smallest = |groups: &[SiteSet]| (0..groups.len()).min_by_key(|&at| groups[at].len());
-        while let Some(at) =
-            smallest(&groups).filter(|&at| groups.len() > 1 && groups[at].len() < least)
-        {
-            let too_small = groups.remove(at);
-            let partner = smallest(&groups).expect("another group is left");
-            groups[partner] = groups[partner].union(&too_small).cloned().collect();
+        while groups.len() > 1 && groups.iter().any(|group| group.len() < least) {
+            cofit_disclosure::merge_smallest(&mut groups);
         }
         self.groups = groups;
     }

@@ -21,8 +21,8 @@ pub(crate) struct AddArgs {
     /// A new analyst and their public key
     #[arg(long, value_name = "NAME,KEY", required_unless_present_any = ["site", "coordinator", "approver", "register"])]
     analyst: Vec<String>,
-    /// A new site, its public key and roughly how many participants it has. New sites form privacy
-    /// groups of their own if they are enough, and otherwise join the smallest
+    /// A new site, its public key and roughly how many participants it has. Where there are
+    /// several privacy groups, new sites form their own if they are enough, and otherwise join the smallest
     #[arg(long, value_name = "NAME,KEY,PEOPLE")]
     site: Vec<String>,
     /// A new approver: an analyst's name, or a new name and its public key

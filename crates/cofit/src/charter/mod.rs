@@ -2,6 +2,7 @@
 
 mod amend;
 pub(crate) mod file;
+pub(crate) mod groups;
 mod old_copy;
 pub(crate) mod policy;
 mod review;
@@ -47,7 +48,7 @@ pub(crate) enum KeyCommand {
 /// The subcommands of `cofit charter`.
 #[derive(Subcommand)]
 pub(crate) enum CharterCommand {
-    /// Write a charter, with as many privacy groups as the rules allow
+    /// Write a new consortium's charter
     Init(InitArgs),
     /// Check a charter, and print the fingerprint that members compare
     Check {
@@ -104,6 +105,8 @@ pub(crate) struct InitArgs {
     policy: Policy,
     #[command(flatten)]
     rules: policy::RuleArgs,
+    #[command(flatten)]
+    groups: groups::GroupArgs,
 }
 
 /// Runs a subcommand of `cofit key`, and prints the public key.
@@ -167,7 +170,7 @@ pub(crate) fn run(command: CharterCommand, output: &Printer) -> Result<()> {
     }
 }
 
-/// Writes a new charter, with privacy groups formed from the sites' sizes.
+/// Writes a new charter. Several privacy groups are formed from the sites' sizes.
 fn init(args: &InitArgs) -> Result<Charter> {
     ensure!(!args.out.exists(), "{} exists; amend it, or choose another --out", args.out.display());
     let (mut sites, mut sizes) = (vec![], vec![]);
@@ -194,7 +197,7 @@ fn init(args: &InitArgs) -> Result<Charter> {
     let rules = args.rules.apply(DisclosureThresholds::of(args.policy))?;
     let mut charter = Charter {
         name,
-        groups: cofit_disclosure::form_groups(&sizes, &rules),
+        groups: args.groups.form(&sizes, &rules)?,
         registered: args.rules.registered(),
         approvers: Vec::new(),
         rules,

@@ -73,12 +73,7 @@ pub(crate) fn describe_costs(charter: &Charter, people: u64) -> Vec<String> {
              accidents, but do not stop a determined analyst or site."
                 .into(),
         );
-        costs.push(match charter.groups.len() {
-            1 => "There is one privacy group, so one site's long outage stops all scans.".into(),
-            count => format!(
-                "There are {count} privacy groups, so a scan can go on without a lost site's group."
-            ),
-        });
+        costs.push(super::groups::describe_costs(charter.groups.len()));
     }
     if charter.registered.is_empty() {
         costs.push(

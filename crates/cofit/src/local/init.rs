@@ -45,7 +45,7 @@ pub(crate) fn init(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<L
         sites.iter().map(|site| SiteName::from(&*site.name)).zip(sample_counts.clone()).collect();
     let mut charter = Charter {
         name: "local".into(),
-        groups: cofit_disclosure::form_groups(&sizes, &rules),
+        groups: args.groups.form(&sizes, &rules)?,
         registered: args.rules.registered(),
         approvers: vec!["approver".into()],
         rules,

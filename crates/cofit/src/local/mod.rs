@@ -98,6 +98,8 @@ pub(crate) struct UpArgs {
     policy: Option<Policy>,
     #[command(flatten)]
     rules: RuleArgs,
+    #[command(flatten)]
+    groups: crate::charter::groups::GroupArgs,
 }
 
 /// The role that a node's process runs.
@@ -251,9 +253,9 @@ impl LocalCluster {
         let has_rules = args.rules.apply(charter.rules).is_ok_and(|asked| asked == charter.rules);
         let has_policy = args.policy.is_none_or(|policy| policy == charter.rules.policy);
         let is_registered = args.rules.registered().iter().all(|c| charter.registered.contains(c));
-        if !(has_rules && has_policy && is_registered) {
+        if !(has_rules && has_policy && is_registered) || args.groups.contradicts(&charter.groups) {
             eprintln!(
-                "warning: --policy, --rule and --register apply only to a new cluster, and this one \
+                "warning: --policy, --rule, --register and --groups apply only to a new cluster, and this one \
                  keeps its own, under the policy {}; use `cofit charter amend`, or another --state",
                 charter.rules.policy
             );

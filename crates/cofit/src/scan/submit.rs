@@ -291,8 +291,9 @@ async fn give_verdicts(
 ///
 /// # Errors
 ///
-/// Fails if `--sites` is not a union of privacy groups, if there is no freeze or no coordinator
-/// answers, if a named file cannot be read, or if the options do not fit the variant list.
+/// Fails if `--sites` is not a union of privacy groups, if the scan may be reduced although there is
+/// only one group, if there is no freeze or no coordinator answers,
+/// if a named file cannot be read, or if the options do not fit the variant list.
 ///
 /// # Cancel safety
 ///
@@ -301,6 +302,10 @@ pub async fn requests(analyst: &mut Analyst, args: &SubmitArgs) -> Result<Vec<Sc
     let freeze = analyst.current_freeze().await?;
     let sites = args.sites_among(analyst.charter.site_set());
     analyst.charter.check_site_set(&sites).map_err(|problem| anyhow!("--sites: {problem}"))?;
+    if matches!(args.on_site_loss, SiteLossArg::Reduce) {
+        let several = analyst.charter.check_several_groups();
+        several.map_err(|problem| anyhow!("--on-site-loss reduce: {problem}"))?;
+    }
     requests_on(analyst, args, freeze, sites).await
 }
 

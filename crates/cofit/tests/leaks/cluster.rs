@@ -101,7 +101,7 @@ impl Cluster {
     pub(crate) fn init() -> Self {
         let dir = ClusterDir(tempfile::tempdir().unwrap());
         cohort::write(&dir.0.path().join("data"));
-        dir.run("local up data --state state --workers 1 --threads 1 --rule min_group_size=3");
+        dir.run("local up data --state state --workers 1 --threads 1 --rule min_group_size=3 --groups 2");
         SITES.iter().for_each(|site| dir.kill(&gateway(site)));
         dir.kill(COORDINATOR);
         dir.copy("state/archive", "first-archive");
