@@ -125,6 +125,9 @@ pub struct GatewayConfig {
     pub withdrawn: Option<PathBuf>,
     /// The shared store's directory, by default `state_dir/store`.
     pub store: Option<PathBuf>,
+    /// The Unix group that may read the store, for workers that run as another user. It needs a `store`
+    /// outside `state_dir`.
+    pub worker_group: Option<String>,
     /// The number of threads. The default is the cores, from 2 to 4, and all of them for importing.
     pub threads: Option<NonZeroUsize>,
     /// The most memory that one coordinator can make it hold. The default is half of what it may

@@ -9,6 +9,7 @@ use serde_json::json;
 
 use crate::config::{AnalystProfile, GatewayConfig, Loaded, WorkerConfig};
 use crate::output::Printer;
+use crate::private_folders::PrivateFolders;
 use crate::waiting::naming_silent_sites;
 
 /// The options of `cofit import`.
@@ -68,6 +69,7 @@ pub(crate) fn import(args: ImportArgs, output: &Printer) -> Result<()> {
     let mut charter = None;
     let importer = if let Some(gateway) = settings.gateway {
         let mut config = Loaded::<GatewayConfig>::read(&gateway)?;
+        PrivateFolders::of_gateway(&config)?.close_for_command()?;
         config.settings.threads = threads.or(config.settings.threads);
         charter = config.charter(&config.settings.charter).ok();
         if let Some(imputation) = &config.settings.imputation {
@@ -79,6 +81,7 @@ pub(crate) fn import(args: ImportArgs, output: &Printer) -> Result<()> {
         config.store_importer()?
     } else {
         let mut config = Loaded::<WorkerConfig>::read(&settings.worker.unwrap_or_default())?;
+        PrivateFolders::of_worker(&config).close_for_command()?;
         config.settings.threads = threads.or(config.settings.threads);
         config.store_importer()?
     };

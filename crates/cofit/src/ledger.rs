@@ -11,6 +11,7 @@ use serde_json::json;
 
 use crate::config::AnalystProfile;
 use crate::output::Printer;
+use crate::private_folders::PrivateFolders;
 
 /// What to do about a ledger that is not sound.
 pub(crate) const REMEDY: &str = "a running coordinator refills it from the sites, but a standby does so \
@@ -84,7 +85,9 @@ pub(crate) async fn run(
             print_report(&report, None, output)
         }
         LedgerCommand::Backup(CopyArgs { backup, ledger }) => {
-            let head = maintenance::backup(&LedgerCopy::open(&ledger.url).await?, &backup).await?;
+            let source = LedgerCopy::open(&ledger.url).await?;
+            PrivateFolders::new([("BACKUP", backup.clone())]).close_for_command()?;
+            let head = maintenance::backup(&source, &backup).await?;
             print_head(&backup.display().to_string(), head, output)
         }
         LedgerCommand::Restore(CopyArgs { backup, ledger }) => {
@@ -92,6 +95,7 @@ pub(crate) async fn run(
                 Some(url) => LedgerCopy::open(url).await?,
                 None => LedgerCopy::open_directory(&backup)?,
             };
+            PrivateFolders::new([("--ledger", ledger.url.clone().into())]).close_for_command()?;
             print_head("the ledger", maintenance::restore(&backup, &ledger.url).await?, output)
         }
         LedgerCommand::Repair { source, ledger } => {

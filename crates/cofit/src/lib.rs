@@ -35,6 +35,7 @@ mod outgoing_key;
 mod output;
 mod phenotypes;
 mod presence;
+mod private_folders;
 mod qc;
 mod reload;
 pub mod scan;
@@ -204,6 +205,7 @@ fn run(command: Command, profile: &AnalystProfile, output: &Printer) -> Result<(
         Command::Panel(command) => output.print_value(&command.run()?),
         Command::Impute(args) => {
             output.keep_out_of(&args.out);
+            private_folders::close_new_files();
             output.print_value(&args.run()?)
         }
         Command::Freeze(args) => block_on(genotypes::freeze(args, profile, output)),

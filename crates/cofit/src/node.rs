@@ -35,6 +35,7 @@ use crate::exporter::MetricsExporter;
 use crate::local::PidFile;
 use crate::memory::{peer_memory_bytes, worker_memory_bytes};
 use crate::presence;
+use crate::private_folders::PrivateFolders;
 use crate::reload::{GatewayDialer, NodeFiles};
 
 /// The options of every long-running role.
@@ -101,6 +102,7 @@ pub(crate) fn coordinator(args: &NodeArgs) -> Result<()> {
     use_small_pages();
     let config = Loaded::<CoordinatorConfig>::read(&args.config)?;
     args.require_own([config.ledger_url().into(), crate::web::files(&config).index])?;
+    PrivateFolders::of_coordinator(&config).close_for_node()?;
     let CoordinatorConfig { key, listen: address, metrics, .. } = &config.settings;
     announce(args, &config, key, [Some(address), metrics.as_ref()]);
     let files = NodeFiles::of_coordinator(&config)?;
@@ -148,6 +150,7 @@ pub(crate) fn gateway(args: &NodeArgs) -> Result<()> {
     let mut config = Loaded::<GatewayConfig>::read(&args.config)?;
     let GatewayConfig { state_dir, history_dir, .. } = &config.settings;
     args.require_own([state_dir, history_dir].map(|folder| config.path(folder)))?;
+    PrivateFolders::of_gateway(&config)?.close_for_node()?;
     let GatewayConfig { key, listen: address, metrics, imputation, .. } = &config.settings;
     let for_imputing = imputation.as_ref().map(|imputation| &imputation.address);
     announce(args, &config, key, [Some(address), metrics.as_ref(), for_imputing]);
@@ -253,6 +256,7 @@ pub(crate) fn worker(WorkerArgs { node: args, exit_when_idle }: &WorkerArgs) -> 
     let mut config = Loaded::<WorkerConfig>::read(&args.config)?;
     // A store is written through pinned paths, and a scratch file gets a new name.
     args.require_own([])?;
+    PrivateFolders::of_worker(&config).close_for_node()?;
     announce(args, &config, &config.settings.key, [config.settings.metrics.as_ref()]);
     config.settings.threads = args.threads.or(config.settings.threads);
     let settings = &config.settings;
@@ -313,6 +317,7 @@ pub(crate) fn custodian(args: &NodeArgs) -> Result<()> {
     let config = Loaded::<CustodianConfig>::read(&args.config)?;
     let settings = &config.settings;
     args.require_own([&settings.state_dir, &settings.release_log].map(|it| config.path(it)))?;
+    PrivateFolders::of_custodian(&config).close_for_node()?;
     announce(args, &config, &settings.key, [Some(&settings.listen)]);
     let files = NodeFiles::read(&config, &settings.charter, &settings.key)?;
     let path = config.path(&settings.charter);

@@ -1,5 +1,6 @@
 //! `cofit site`, whose `init` makes all that a new site needs besides the consortium's own files.
 
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -99,7 +100,7 @@ fn init(
     };
     gateway.insert("genotypes".into(), Value::try_from(genotypes)?);
     gateway.insert("allowed_columns".into(), Value::from(crate::scan::expand_ranges(allow)));
-    let list = std::fs::File::options().create(true).append(true).open("withdrawn.txt");
+    let list = std::fs::File::options().create(true).append(true).mode(0o600).open("withdrawn.txt");
     list.context("cannot create withdrawn.txt")?;
     // The gateway's settings come last, so that an interrupted run can be repeated.
     for (name, text) in [

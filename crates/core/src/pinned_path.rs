@@ -7,7 +7,7 @@ use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStringExt;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, Gid, Mode, OFlags, Uid, chownat, mkdirat, openat, readlinkat};
@@ -22,8 +22,14 @@ pub enum MissingFolders {
     Refuse,
     /// Create it.
     Create,
-    /// Create it, and give it the owner of its parent.
+    /// Create it closed to other users, and give it the owner of its parent.
     CreateForOwner,
+}
+
+impl MissingFolders {
+    fn mode(self) -> u32 {
+        if self == Self::CreateForOwner { 0o700 } else { 0o777 }
+    }
 }
 
 /// A name for a file that stays within the folder that was checked. It dereferences to that name, which
@@ -44,7 +50,10 @@ impl PinnedPath {
         let unchanged = Self { path: path.into(), _folder: None };
         let Some(name) = path.file_name().filter(|_| is_root()) else {
             if missing != MissingFolders::Refuse {
-                fs::create_dir_all(folder_of(path))?;
+                fs::DirBuilder::new()
+                    .recursive(true)
+                    .mode(missing.mode())
+                    .create(folder_of(path))?;
             }
             return Ok(unchanged);
         };
@@ -112,8 +121,9 @@ impl Walk {
             let parent = self.folder.metadata()?;
             let entry = match (open_entry(&self.folder, name), foreign.first()) {
                 (Err(Errno::NOENT), Some(link)) => return Err(link.refusal()),
-                (Err(Errno::NOENT), None) if missing != MissingFolders::Refuse => self
-                    .create(name, (missing == MissingFolders::CreateForOwner).then_some(&parent))?,
+                (Err(Errno::NOENT), None) if missing != MissingFolders::Refuse => {
+                    self.create(name, missing, &parent)?
+                }
                 (entry, _) => entry?,
             };
             let metadata = entry.metadata()?;
@@ -140,11 +150,11 @@ impl Walk {
         Ok(foreign)
     }
 
-    fn create(&self, name: &Path, owner: Option<&Metadata>) -> io::Result<File> {
-        let made = mkdirat(&self.folder, name, Mode::from_raw_mode(0o777));
+    fn create(&self, name: &Path, missing: MissingFolders, parent: &Metadata) -> io::Result<File> {
+        let made = mkdirat(&self.folder, name, Mode::from_raw_mode(missing.mode() as _));
         made.or_else(|error| if error == Errno::EXIST { Ok(()) } else { Err(error) })?;
-        if let Some(owner) = owner.filter(|owner| made.is_ok() && owner.uid() != 0) {
-            let (user, group) = (Uid::from_raw(owner.uid()), Gid::from_raw(owner.gid()));
+        if missing == MissingFolders::CreateForOwner && made.is_ok() && parent.uid() != 0 {
+            let (user, group) = (Uid::from_raw(parent.uid()), Gid::from_raw(parent.gid()));
             chownat(&self.folder, name, Some(user), Some(group), AtFlags::SYMLINK_NOFOLLOW).ok();
         }
         Ok(open_entry(&self.folder, name)?)

@@ -51,7 +51,7 @@ use serde::{Deserialize, Serialize};
 
 pub use error::{LedgerError, Result};
 pub use memory::{MemoryLedger, MemorySnapshot};
-pub use postgres::{PostgresLedger, check_url};
+pub use postgres::{PostgresLedger, check_url, has_password};
 pub use record::{Entry, LedgerRecord, RecordFilter};
 pub use sqlite::{SqliteLedger, run_helper_if_asked};
 
@@ -388,6 +388,11 @@ pub enum Location<'a> {
     Directory(&'a Path),
     /// The URL of a PostgreSQL database, which may have a password.
     Postgres(&'a str),
+}
+
+/// Returns whether the place of a ledger is a directory, and not the description of a database.
+pub fn is_directory(url: &str) -> bool {
+    matches!(Location::parse(url), Ok(Location::Directory(_)))
 }
 
 impl<'a> Location<'a> {

@@ -14,25 +14,14 @@ use rustix::fs::{Access, AtFlags, CWD};
 use rustix::io::Errno;
 
 use super::Findings;
+use crate::private_folders::{GATEWAY_FOLDERS, PrivateFolders};
 
 /// The free disk space below which the doctor warns. It is a rough allowance for a few scans in the
 /// ledger, or for some days of audit log.
 const MIN_SPARE_BYTES: u64 = 2_000_000_000;
 /// How often the ledger's server is tried with a small write, while the ledger is being checked.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
-/// The folders that a gateway writes in its `state_dir` or its `history_dir`, apart from the store.
-const GATEWAY_FOLDERS: [&str; 9] = [
-    "accepted",
-    "audit",
-    "checks",
-    "columns",
-    "consent",
-    "inputs",
-    "ledger",
-    "logged-approvals",
-    "requests",
-];
-/// Those of them without which scans go on.
+/// Those of the [`GATEWAY_FOLDERS`] without which scans go on.
 const OPTIONAL_FOLDERS: [&str; 2] = ["logged-approvals", "requests"];
 const USE_FOLDER: Access = Access::READ_OK.union(Access::WRITE_OK).union(Access::EXEC_OK);
 
@@ -53,6 +42,26 @@ pub(crate) fn owned(folders: &[std::path::PathBuf], findings: &mut Findings) {
     if let Err(error) = folders.iter().try_for_each(|it| cofit_core::own_folders::require(it)) {
         let remedy = "if the node runs as another user, run `cofit doctor` as that user too";
         findings.warn("user", format!("root cannot start this node: {error}"), remedy);
+    }
+}
+
+/// Checks that no other user can read the folders that hold people's data or the ledger. An empty one
+/// is closed before anything is written into it.
+pub(crate) fn private(folders: &PrivateFolders, findings: &mut Findings) {
+    for folder in
+        folders.0.iter().filter(|it| it.is_exposed() && entries(&it.path).next().is_some())
+    {
+        let path = folder.path.display();
+        let remedy = format!("restart the node, which closes it, or run `chmod go= {path}`");
+        findings.fail(folder.setting, format!("other users can read {path}"), remedy);
+    }
+}
+
+/// Checks that only its owner can read a settings file that has a password.
+pub(crate) fn secret_settings(path: &Path, findings: &mut Findings) {
+    if crate::private_folders::is_open_to_others(path, None) {
+        let (path, problem) = (path.display(), "other users can read the ledger's password in");
+        findings.fail("settings", format!("{problem} {path}"), format!("chmod go= {path}"));
     }
 }
 

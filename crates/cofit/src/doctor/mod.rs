@@ -31,6 +31,7 @@ use crate::config::{
     AnalystConfig, AnalystProfile, CoordinatorConfig, CustodianConfig, GatewayConfig, Loaded,
 };
 use crate::output::Printer;
+use crate::private_folders::PrivateFolders;
 
 /// The options of `cofit doctor`.
 #[derive(clap::Args)]
@@ -68,7 +69,11 @@ async fn examine(path: &Path, findings: &mut Findings) -> Option<()> {
     } else if has(&["release_log", "panel"]) {
         custodian(&settings(path, "a custodian", findings)?, findings).await
     } else if has(&["ledger", "listen"]) {
-        coordinator(&settings(path, "a coordinator", findings)?, findings).await
+        let config = settings::<CoordinatorConfig>(path, "a coordinator", findings)?;
+        if cofit_ledger::has_password(&config.settings.ledger) {
+            files::secret_settings(path, findings);
+        }
+        coordinator(&config, findings).await
     } else if has(&["groups"]) {
         findings.fail("settings", "this is a charter", "run `cofit charter check` on it instead");
         None
@@ -151,6 +156,11 @@ async fn analyst(config: &Loaded<AnalystConfig>, findings: &mut Findings) -> Opt
 async fn gateway(config: &Loaded<GatewayConfig>, findings: &mut Findings) -> Option<()> {
     let GatewayConfig { charter, key, listen, state_dir, history_dir, .. } = &config.settings;
     files::owned(&[state_dir, history_dir].map(|it| config.path(it)), findings);
+    let folders =
+        findings.require("worker_group", PrivateFolders::of_gateway(config), SEE_SETTINGS);
+    if let Some(folders) = folders {
+        files::private(&folders, findings);
+    }
     let member = membership("site", &config.path(charter), &config.path(key), findings);
     let member = member.map(|site| site.with_proxy(config.settings.proxy.as_deref()));
     let proposed = crate::config::read_charter(&crate::reload::proposal_path(config));
@@ -215,6 +225,7 @@ async fn coordinator(config: &Loaded<CoordinatorConfig>, findings: &mut Findings
         );
     }
     files::owned(&[config.ledger_url().into(), crate::web::files(config).index], findings);
+    files::private(&PrivateFolders::of_coordinator(config), findings);
     files::ledger(&config.ledger_url(), findings).await;
     let node = Node { role: "coordinator", key: config.path(key), member: member.as_ref() };
     node.check("listen", listen, findings).await;
@@ -234,6 +245,7 @@ async fn custodian(config: &Loaded<CustodianConfig>, findings: &mut Findings) ->
         files::readable(setting, &config.path(path), findings);
     }
     files::owned(&[state_dir, release_log].map(|it| config.path(it)), findings);
+    files::private(&PrivateFolders::of_custodian(config), findings);
     files::writable("state_dir", &config.path(state_dir), 0, findings);
     let node = Node { role: "custodian", key: config.path(key), member: member.as_ref() };
     node.check("listen", listen, findings).await;

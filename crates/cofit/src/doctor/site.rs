@@ -28,12 +28,14 @@ pub(crate) async fn worker(config: &Loaded<WorkerConfig>, findings: &mut Finding
     let settings = &config.settings;
     let identity = files::key(&config.path(&settings.key), findings);
     let store = config.path(&settings.store);
+    files::private(&crate::private_folders::PrivateFolders::of_worker(config), findings);
     let importer = findings.require("genotypes", config.store_importer(), "fix `shard`").flatten();
     if let Some((genotypes, importer)) = settings.genotypes.as_ref().zip(importer) {
         imported_store(config, genotypes, &importer, &store, findings);
     } else {
         let remedy = "`store` must be the gateway's store, on a file system that this machine \
-                      shares; run `cofit import --gateway` there first";
+                      shares; run `cofit import --gateway` there first. A worker that runs as \
+                      another user must be in the gateway's `worker_group`";
         match Store::open(&store) {
             Ok(open) => check_some_chunks(&open, &store, findings),
             Err(error) if settings.imputation.is_some() => {

@@ -34,6 +34,7 @@ pub(crate) fn init(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<L
     std::fs::create_dir_all(&directory)
         .with_context(|| format!("cannot make {}", directory.display()))?;
     let mut cluster = LocalCluster { directory, node_list: NodeList { data, nodes: Vec::new() } };
+    cluster.close_folders()?;
     let mut ports = PortAllocator::within(args.ports.clone());
     let (custodian, model) = cluster.add_custodian(ports.address()?)?.unzip();
     variant_list(&cluster.node_list.data, &sites, model.as_ref())?
@@ -257,6 +258,7 @@ impl LocalCluster {
             ledger_quota_mb: None,
             peer_memory_mb: None,
             store: None,
+            worker_group: None,
             threads: None,
             metrics: None,
             delegate_consent: true,

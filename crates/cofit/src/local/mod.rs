@@ -40,6 +40,7 @@ use self::changes::LocalFreeze;
 use crate::charter::policy::RuleArgs;
 use crate::config::{AnalystProfile, GatewayConfig, Loaded};
 use crate::output::{Printer, table};
+use crate::private_folders::PrivateFolders;
 
 /// The subcommands of `cofit local`.
 #[derive(Subcommand)]
@@ -171,6 +172,7 @@ pub(crate) async fn run(command: LocalCommand, output: &Printer) -> Result<()> {
             let found = found
                 .with_context(|| format!("there is no node {node}; see `cofit local status`"))?;
             cluster.check_is_original()?;
+            cluster.close_folders()?;
             cluster.upgrade_files()?;
             let pid = cluster.restart(found)?;
             output.print(
@@ -203,6 +205,7 @@ pub(crate) async fn up(args: &UpArgs) -> Result<LocalCluster> {
         cluster.check_is_original()?;
         args.ledger.as_deref().map_or(Ok(()), |ledger| cluster.check_ledger(ledger))?;
         eprintln!("starting the cluster in {state} again, with the settings that it has");
+        cluster.close_folders()?;
         cluster.upgrade_files()?;
         cluster.warn_of_unused_rules(args)?;
         cluster.require_same_panel()?;
@@ -230,6 +233,13 @@ impl LocalCluster {
         let cluster = Self { directory: std::path::absolute(directory)?, node_list };
         cluster.require_this_machine()?;
         Ok(cluster)
+    }
+
+    /// Closes the folders that this command writes itself, or that keep the files of former sites. The
+    /// settings may have a database's password. Each node closes its own folders too.
+    fn close_folders(&self) -> Result<()> {
+        let folders = ["state", "archive", "config"].map(|it| ("--state", self.directory.join(it)));
+        PrivateFolders::new(folders).close_for_command()
     }
 
     fn profile_path(&self) -> PathBuf {

@@ -1,9 +1,9 @@
 //! The file by which a running node is found.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -25,6 +25,8 @@ impl PidFile {
         let path = self.0.display();
         let file = File::options().create(true).write(true).truncate(false).open(&self.0);
         let mut file = file.with_context(|| format!("cannot open {path}"))?;
+        // Whoever supervises the node may be another user.
+        file.set_permissions(Permissions::from_mode(0o644)).ok();
         let mut locked = Ok(());
         poll_until(LOCK_RELEASE_TIMEOUT, || {
             locked = file.try_lock();

@@ -29,6 +29,7 @@ use crate::{
 use connection::HostConnection;
 pub(crate) use maintenance::PostgresCopy;
 use queries::Queries;
+pub use url::has_password;
 
 /// How long [`PostgresLedger::open`] waits for one of several hosts to become the primary.
 const MAX_FAILOVER_WAIT: Duration = Duration::from_secs(60);

@@ -47,6 +47,12 @@ pub(super) fn hosts(url: &str) -> Result<Vec<PostgresHost>> {
     hosts_in_environment(url, |name| std::env::var(name).ok().filter(|value| !value.is_empty()))
 }
 
+/// Returns whether `url` is that of a database, and has a password.
+pub fn has_password(url: &str) -> bool {
+    let after_scheme = url.split_once("://").map(|(_, rest)| split_login(rest));
+    after_scheme.is_some_and(|(login, rest)| login.contains(':') || rest.contains("password="))
+}
+
 fn hosts_in_environment(
     url: &str,
     variable: impl Fn(&str) -> Option<String>,
