@@ -22,6 +22,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [thread-scaling](thread-scaling.md) | What keeps a worker's threads busy, and what does a gateway cost? |
 | [site-timeout](site-timeout.md) | When is a site lost, and not merely slow? |
 | [transport](transport.md) | Why frames over TLS, and not gRPC? |
+| [flagging-credible-sets](flagging-credible-sets.md) | What can be said of a set whose causal variant may be withheld, or absent at some sites? |
 | [private-folders](private-folders.md) | How are people's data kept from a machine's other users, in existing installations too? |
 | [operating](operating.md) | How do keys rotate, and what may the doctor and the metrics touch? |
 | [python-package](python-package.md) | Why does the Python package run the program, and how is the wheel built? |

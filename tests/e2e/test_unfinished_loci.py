@@ -69,7 +69,8 @@ def test_the_locus_keeps_only_its_true_leads(search, locus, leads, reason):
 def test_a_variant_that_was_refused_as_too_rare_does_not_block_its_neighbour(search):
     table, notices = search
     assert list(table.CREDIBLE_SET[table.LOCUS == "4"]) == [variant_id(LOCI[3][0])]
-    assert "locus 4" not in notices
+    assert list(table.FLAGS[table.LOCUS == "4"]) == ["WITHHELD"]
+    assert notices.count("locus 4") == notices.count("locus 4 has withheld variants") == 1
 
 
 def test_a_proxy_does_not_replace_a_withheld_variant_that_the_lead_masks(tmp_path):

@@ -46,7 +46,7 @@ use cofit_transport::{Dial, Link};
 
 pub use copied_rows::{checked_rows, copied_rows};
 pub use evidence::{Evidence, EvidenceError, ProvenExport, SignedEvidence, prove};
-pub use look_up::FoundVariants;
+pub use look_up::{FoundVariants, genome_build};
 pub use provenance::provenance;
 pub use reader::{
     CheckedBatch, CoordinatorApi, FrozenVariants, ScanReader, freeze, frozen, snapshot,

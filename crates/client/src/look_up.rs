@@ -8,7 +8,9 @@ use cofit_protocol::analyst::{Reply, Request, ScanState, Snapshot};
 use cofit_protocol::{FreezeOutline, ScanRequest, Selection, Signed, keys};
 use cofit_report::Results;
 
-use crate::{Analyst, BatchSpool, Error, Evidence, ScanReader, ask, freeze, untrusted};
+use crate::{
+    Analyst, BatchSpool, CoordinatorApi, Error, Evidence, ScanReader, ask, freeze, untrusted,
+};
 
 /// Variants of a freeze that include all that a query asked for.
 pub struct FoundVariants {
@@ -21,6 +23,27 @@ pub struct FoundVariants {
 /// Returns the requests for a freeze, and for those of its variants that `query` asks for.
 fn requests_for_excerpt(freeze: Digest, query: &VariantQuery) -> Vec<Request> {
     vec![Request::Document(keys::freeze(&freeze)), Request::Variants(freeze, query.clone())]
+}
+
+/// Returns the genome build of a freeze's list, if that is known. The newest freeze of that list
+/// that has one decides, since an earlier release recorded none, and a list's may have been corrected.
+///
+/// # Errors
+///
+/// Returns [`Error::Untrusted`] if one of those freezes does not verify.
+pub async fn genome_build(
+    source: &mut impl CoordinatorApi,
+    digest: Digest,
+) -> Result<Option<String>, Error> {
+    let own = freeze(source, digest).await?;
+    let freezes = ask!(source, Request::Freezes, Freezes);
+    for later in freezes.into_iter().rev().take_while(|other| *other != digest) {
+        let later = freeze(source, later).await?;
+        if later.list == own.list && later.build.is_some() {
+            return Ok(later.build);
+        }
+    }
+    Ok(own.build)
 }
 
 impl Analyst {
@@ -43,24 +66,6 @@ impl Analyst {
     /// Returns [`Error::Untrusted`] if the freeze does not verify.
     pub async fn freeze_outline(&mut self, digest: Digest) -> Result<FreezeOutline, Error> {
         freeze(self, digest).await
-    }
-
-    /// Returns the genome build of a freeze's list, if that is known. The newest freeze of that list
-    /// that has one decides, since an earlier release recorded none, and a list's may have been corrected.
-    ///
-    /// # Errors
-    ///
-    /// Returns [`Error::Untrusted`] if one of those freezes does not verify.
-    pub async fn genome_build(&mut self, digest: Digest) -> Result<Option<String>, Error> {
-        let own = freeze(self, digest).await?;
-        let freezes = ask!(self, Request::Freezes, Freezes);
-        for later in freezes.into_iter().rev().take_while(|other| *other != digest) {
-            let later = freeze(self, later).await?;
-            if later.list == own.list && later.build.is_some() {
-                return Ok(later.build);
-            }
-        }
-        Ok(own.build)
     }
 
     /// Fetches and verifies the variants of a freeze that `query` asks for, with some others. Without

@@ -8,10 +8,13 @@ use cofit_protocol::{
     Certified, OnSiteLoss, Plan, ScanId, ScanLabels, ScanRequest, Selection, Signed, SourceInputs,
     keys, near_duplicate,
 };
-use cofit_report::signals::{Conditioning, Region};
+use cofit_report::signals::{Conditioning, Region, Signal};
 
 use crate::reader::{document, snapshot};
 use crate::{CoordinatorApi, Error};
+
+/// The most variants that [`lacking_names`] gives, which keeps a table's cell readable.
+pub const MAX_NAMED_LACKING: usize = 20;
 
 /// Returns the request of the complete scan `source`, labelled so that the sites run it and its
 /// conditional scans only on the inputs that it had. Returns `None` if its plan has no pins.
@@ -67,6 +70,14 @@ pub fn member_name(list: &VariantList, index: VariantIndex) -> String {
         true => variant.positional_id(),
         false => variant.id_or_position(),
     }
+}
+
+/// Names the variants that a signal's set lacks. A dense list has thousands, so only the
+/// [`MAX_NAMED_LACKING`] nearest to the lead are named, the nearest first.
+pub fn lacking_names(list: &VariantList, signal: &Signal) -> Vec<String> {
+    let mut lacking = Vec::from_iter(signal.lacking.iter().copied());
+    lacking.sort_by_key(|&variant| list.position(variant).abs_diff(list.position(signal.lead)));
+    lacking.iter().take(MAX_NAMED_LACKING).map(|&variant| member_name(list, variant)).collect()
 }
 
 /// Returns the request for the next step of `region`. It has the model of `source`, which is a

@@ -2,7 +2,7 @@
 
 import * as api from "./api.js";
 import { variantName } from "./links.js";
-import { count, element, fill, pValue, table } from "./text.js";
+import { badge, count, element, fill, pValue, table } from "./text.js";
 
 /** The most variants of a credible set that are listed. */
 const MAX_LISTED = 20;
@@ -34,6 +34,8 @@ export async function showSignals(scan, row, onPick) {
     ["Lead", ({ lead }) => variantName(lead)],
     ["Unconditioned p", ({ lead }) => pValue(lead.estimate?.log10p), "number"],
     ["Set size", ({ set }) => (set.length ? count(set.length) : "NA"), "number"],
+    ["Flags", ({ flags }) => flags.flatMap((flag) => [badge(flag, "warn"), " "])],
+    ["May lack", (signal) => element("span", { title: signal.lacking.join(", ") }, count(signal.lacking_count)), "number"],
     ["95% credible set, with probabilities", members, "members"],
   ];
   fill("signals", table(columns, found.signals), found.caveats.map((caveat) => note(`Locus ${locus} ${caveat}.`)));

@@ -5,7 +5,8 @@
 use std::sync::Arc;
 
 use cofit_client::stepwise::{
-    conditional_request, member_name, note_refusal, pinned_request, scan_name, variant_name,
+    conditional_request, lacking_names, member_name, note_refusal, pinned_request, scan_name,
+    variant_name,
 };
 use cofit_client::{checked_rows, snapshot};
 use cofit_core::VariantIndex;
@@ -71,7 +72,13 @@ pub(crate) async fn describe(
     let member = |&(number, pip): &(VariantIndex, f64)| json!({ "number": number, "id": member_name(list, number), "pip": pip });
     let signal = |signal: &Signal| {
         let set = Vec::from_iter(signal.credible_set.iter().map(member));
-        json!({ "lead": row(list, signal.lead, status(signal.lead)), "set": set })
+        json!({
+            "lead": row(list, signal.lead, status(signal.lead)),
+            "set": set,
+            "flags": Vec::from_iter(signal.flags.iter().map(|flag| flag.label())),
+            "lacking_count": signal.lacking.len(),
+            "lacking": lacking_names(list, signal),
+        })
     };
     Ok(json!({
         "signals": Vec::from_iter(signals.iter().map(signal)),

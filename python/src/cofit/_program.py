@@ -93,7 +93,7 @@ class Program:
         import pandas
 
         texts = ["SCAN", "NAME", "TRAIT", "CHROM", "ID", "REF", "ALT", "SITES", "GENE"]
-        texts += ["CREDIBLE_SET", "PIP"]
+        texts += ["CREDIBLE_SET", "PIP", "FLAGS", "LACKING"]
         with tempfile.TemporaryDirectory(prefix="cofit-") as folder:
             path = Path(folder, "table.tsv")
             self.run(*words, f"--out={path}")

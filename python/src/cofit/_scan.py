@@ -117,7 +117,8 @@ class Scan:
         """Returns the lead of each significant locus, with its nearest gene in a GTF file.
 
         With `stepwise` it runs conditional scans, and returns each independent signal with its
-        credible set. `partial` is as in `export`.
+        credible set. `FLAGS` says why a set may mislead, and `LACKING` names variants that it could
+        not have held. `partial` is as in `export`.
         """
         if not partial and (status := self.status()).state != "complete":
             raise ScanNotComplete(status)

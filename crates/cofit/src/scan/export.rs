@@ -122,7 +122,7 @@ pub(crate) struct Exported {
 
 /// Fails unless `stated` names the build to which the list of this freeze is anchored, if that is known.
 async fn check_assembly(analyst: &mut Analyst, freeze: Digest, stated: &str) -> Result<()> {
-    match analyst.genome_build(freeze).await? {
+    match cofit_client::genome_build(analyst, freeze).await? {
         Some(build) if usual_build_name(stated) != Some(&build) => bail!(
             "--assembly is {stated}, but the scan's variant list is anchored to {build}; pass \
              `--assembly {build}`"

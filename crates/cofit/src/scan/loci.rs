@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cofit_client::Analyst;
-use cofit_client::stepwise::member_name;
+use cofit_client::stepwise::{lacking_names, member_name};
 use cofit_report::signals::Signal;
 use cofit_report::summary::{GENOME_WIDE_LOG10P, loci};
 use cofit_report::{Genes, Results, TableRow, write_table};
@@ -14,6 +14,9 @@ use super::export::{check_table_name, print_notices, require_rows};
 use super::{ScanIdArg, full_id, stepwise};
 use crate::last_copy::require_replaceable;
 use crate::output::Printer;
+
+/// The columns that `--stepwise` adds.
+const SET_COLUMNS: [&str; 5] = ["CREDIBLE_SET", "PIP", "FLAGS", "N_LACKING", "LACKING"];
 
 /// The options of `cofit scan loci`.
 #[derive(clap::Args)]
@@ -40,6 +43,16 @@ pub(super) async fn run(analyst: &mut Analyst, args: LociArgs, output: &Printer)
     let genes = args.genes.as_ref().map(read).transpose()?;
     let id = full_id(analyst, &args.scan.id).await?;
     require_rows(analyst, &id).await?;
+    if let Some(genes) = &genes {
+        let freeze = analyst.status(&id).await?.freeze;
+        match genes.check_build(cofit_client::genome_build(analyst, freeze).await?.as_deref()) {
+            Ok(true) => {}
+            Ok(false) => eprintln!(
+                "notice: the genes' build was not checked, as their file or the freeze names none"
+            ),
+            Err(problem) => bail!("{problem}; pass a file of that build as --genes"),
+        }
+    }
     let results = analyst.results(&id).await?;
     require_replaceable(analyst, &results, &args.out).await?;
     print_notices(&results, &id);
@@ -62,21 +75,28 @@ pub(super) async fn run(analyst: &mut Analyst, args: LociArgs, output: &Printer)
     );
     let mut after = vec!["GENE", "HET_Q", "HET_DF", "HET_P"];
     if args.stepwise {
-        after.extend(["CREDIBLE_SET", "PIP"]);
+        after.extend(SET_COLUMNS);
     }
-    let rows = lines.iter().map(|([locus, signal], lead, [ids, pips], gene)| TableRow {
+    let rows = lines.iter().map(|([locus, signal], lead, set, gene)| TableRow {
         before: vec![Some(locus), Some(signal)],
         results: &results,
         variant: *lead,
-        after: [gene.as_deref(), None, None, None, ids.as_deref(), pips.as_deref()][..after.len()]
-            .into(),
+        after: [gene, &None, &None, &None]
+            .into_iter()
+            .chain(set)
+            .take(after.len())
+            .map(Option::as_deref)
+            .collect(),
     });
     write_table(&args.out, (&["LOCUS", "SIGNAL"], &after), &[&results], rows)?;
     let signals = if args.stepwise { format!("; signals: {}", lines.len()) } else { String::new() };
+    let flagged = loci.iter().flatten().filter(|signal| !signal.flags.is_empty()).count();
+    let signals =
+        if flagged > 0 { format!("{signals}, of which flagged: {flagged}") } else { signals };
     let text = format!("significant loci: {}{signals}; see {}", loci.len(), args.out.display());
     output.print(
         &text,
-        &json!({ "out": args.out.to_string_lossy(), "loci": loci.len(), "signals": lines.len() }),
+        &json!({ "out": args.out.to_string_lossy(), "loci": loci.len(), "signals": lines.len(), "flagged": flagged }),
     )
 }
 
@@ -84,14 +104,18 @@ pub(super) async fn run(analyst: &mut Analyst, args: LociArgs, output: &Printer)
 fn leads(results: &Results) -> Vec<Vec<Signal>> {
     let mut leads = Vec::from_iter(loci(results, GENOME_WIDE_LOG10P).iter().map(|it| it.lead));
     leads.sort_unstable();
-    leads.into_iter().map(|lead| vec![Signal { lead, credible_set: Vec::new() }]).collect()
+    leads.into_iter().map(|lead| vec![Signal::new(lead, Vec::new())]).collect()
 }
 
-/// Returns a signal's `CREDIBLE_SET` and `PIP`.
-fn set_cells(results: &Results, signal: &Signal) -> [Option<String>; 2] {
+/// Returns a signal's cells in the [`SET_COLUMNS`].
+fn set_cells(results: &Results, signal: &Signal) -> [Option<String>; 5] {
     let cells = signal.credible_set.iter().map(|&(variant, probability)| {
         (member_name(&results.list, variant), format!("{probability:.6}"))
     });
     let (ids, probabilities): (Vec<String>, Vec<String>) = cells.unzip();
-    [ids, probabilities].map(|cells| (!cells.is_empty()).then(|| cells.join(",")))
+    let flags = signal.flags.iter().map(|flag| flag.label().into()).collect();
+    let (count, lacking) =
+        (vec![signal.lacking.len().to_string()], lacking_names(&results.list, signal));
+    [ids, probabilities, flags, count, lacking]
+        .map(|cells| (!cells.is_empty()).then(|| cells.join(",")))
 }

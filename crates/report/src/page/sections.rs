@@ -7,6 +7,7 @@ use super::html::{grouped, note, rounded, scientific_p, table};
 use crate::export::method_name;
 use crate::plot::escape;
 use crate::provenance::PROGRAM;
+use crate::signals::{region_spans, without_estimate};
 use crate::summary::{Locus, MAX_LOCUS_GAP_BASES, caveat_regions, inflation_by_frequency};
 
 /// The number of loci shown at first. Further ones are in a collapsed table.
@@ -88,7 +89,9 @@ impl Report<'_> {
         }
         html += &note(&format!(
             "Significant variants within {} kb of each other are one locus, whatever their linkage. \
-             Effects and frequencies are those of ALT.",
+             Effects and frequencies are those of ALT. The last column counts the variants around a \
+             locus that are withheld or have no estimate. If one of them is causal, the lead and any \
+             credible set are only its proxies.",
             MAX_LOCUS_GAP_BASES / 1000
         ));
         let listed = &self.loci[..self.loci.len().min(MAX_LISTED_LOCI)];
@@ -102,10 +105,13 @@ impl Report<'_> {
     }
 
     fn lead_table(&self, loci: &[Locus]) -> String {
+        let spans = region_spans(&self.results.list, self.loci.clone());
         let row = |locus: &Locus| {
             let (variant, status) =
                 (self.results.list.get(locus.lead), self.results.get(locus.lead));
             let estimate = status.estimate()?;
+            let span = spans.iter().find(|span| span.variants.contains(&locus.lead));
+            let around = span.map_or(0..0, |span| span.variants.clone());
             let is_linear = estimate.method == Method::LeastSquares;
             Some([
                 escape(&shortened(variant.id, 30)),
@@ -120,6 +126,7 @@ impl Report<'_> {
                 method_name(estimate.method).into(),
                 grouped(locus.significant),
                 grouped((locus.end - locus.start).div_ceil(1000)),
+                grouped(without_estimate(around, |at| self.results.get(at)).count() as u64),
             ])
         };
         let headings = [
@@ -135,6 +142,7 @@ impl Report<'_> {
             "Method",
             "#Significant",
             "#Span (kb)",
+            "#No estimate",
         ];
         table(headings, loci.iter().filter_map(row))
     }
