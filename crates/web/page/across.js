@@ -3,7 +3,7 @@
 import * as api from "./api.js";
 import { GENOME_WIDE_LOG10P } from "./drawing.js";
 import { acrossLink, briefModel, geneLinks, placeOf, scanLink, variantName, whyNotFound } from "./links.js";
-import { count, element, fill, pValue, real, table } from "./text.js";
+import { badge, count, element, fill, pValue, real, table } from "./text.js";
 
 /** How long an answer is kept while only running scans can have changed it. */
 const RUNNING_REFRESH_MS = 15_000;
@@ -11,14 +11,14 @@ const RUNNING_REFRESH_MS = 15_000;
 let shown = {};
 
 /** Searches again if the query is new, a scan has changed its state, or rows may have come in. */
-export async function showAcross(query, scans, whyNoGenes) {
-  const basis = JSON.stringify([whyNoGenes, scans.map((scan) => [scan.id, scan.state])]);
+export async function showAcross(query, id, scans, whyNoGenes) {
+  const basis = JSON.stringify([id, whyNoGenes, scans.map((scan) => [scan.id, scan.state])]);
   const isRunning = scans.some((scan) => scan.state === "running");
   const isDue = isRunning ? performance.now() - shown.at > RUNNING_REFRESH_MS : shown.unindexed > 0;
   if (query === shown.query && basis === shown.basis && !isDue) return;
   if (query !== shown.query) show(query, "Searching…");
   const asked = (shown = { query, basis, at: performance.now() });
-  const matches = await api.searchAll(query).catch((error) => ({ error }));
+  const matches = await api.searchAll(query, id).catch((error) => ({ error }));
   if (asked !== shown) return;
   if (matches.error) {
     shown.basis = null;
@@ -27,12 +27,12 @@ export async function showAcross(query, scans, whyNoGenes) {
   shown.unindexed = matches.unindexed;
   if (!matches.is_found) {
     const genes = whyNoGenes ? ` Genes cannot be searched: ${whyNoGenes}.` : "";
-    return show(query, whyNotFound(query, matches.gene_region) + genes);
+    return show(query, whyNotFound(query, matches) + genes);
   }
   const byId = new Map(scans.map((scan) => [scan.id, scan]));
   const rows = matches.rows.map((row) => ({ ...row, scan: byId.get(row.scan) })).filter((row) => row.scan);
   rows.sort((a, b) => (b.estimate?.log10p ?? -1) - (a.estimate?.log10p ?? -1));
-  if (matches.variant) showVariant(matches.variant, rows);
+  if (matches.variant) showVariant(matches, rows);
   else showRegion(query, matches, rows);
 }
 
@@ -62,33 +62,56 @@ function significanceColumns(rows) {
   return [["p", (row) => pValue(row.estimate?.log10p), "number"], ["−log₁₀ p, square-root scale", bar]];
 }
 
-function showVariant(variant, rows) {
+const siteShare = ({ sites, of }) => `${sites} of ${of} sites`;
+const warnings = (texts) => texts.filter(Boolean).flatMap((text) => [" ", badge(text, "warn")]);
+
+/** Says what a scan lacks in a region, since a stronger variant may be among those. */
+function regionStatus({ scan, estimate, gaps: { variants, asked, missing, reduced } }) {
+  const gaps = warnings([
+    missing > 0 && `${scan.state}: no row for ${count(missing)} of ${count(asked)} variants`,
+    ...reduced.map(([share, rows]) => `${siteShare(share)} at ${count(rows)} variants`),
+    asked < variants && `covers ${count(asked)} of ${count(variants)} variants`,
+  ]);
+  return gaps.length ? gaps : estimate ? "OK" : "No variant has an estimate";
+}
+
+function buildNote({ build, on_other_build: others }) {
+  return others ? ` Scans on another genome build${build ? ` than ${build}` : ""} are left out: ${count(others)}.` : "";
+}
+
+function showVariant(matches, rows) {
+  const { variant } = matches;
+  const published = rows.filter((row) => row.sites).length;
+  const isOtherwiseListed = (row) => row.id !== variant.id || row.position !== variant.position;
   const { chromosome, position, reference, alternate, gene } = variant;
   const note = [
     `${chromosome}:${count(position)} ${reference}/${alternate} · effects are of ${alternate}`,
     ...(gene ? [" · nearest gene ", ...geneLinks(variant)] : []),
-    ` · published in ${count(rows.length)} ${rows.length === 1 ? "scan" : "scans"}`,
+    ` · published in ${count(published)} ${published === 1 ? "scan" : "scans"}.${buildNote(matches)}`,
   ];
   const columns = [
     ...scanColumns(placeOf),
+    ...(rows.some(isOtherwiseListed) ? [["Listed as", (row) => `${row.id} at ${row.chromosome}:${count(row.position)}`]] : []),
     ["Called", (row) => (row.calls ? count(row.calls.people) : "NA"), "number"],
     ["Alt freq.", (row) => real(row.calls?.alt_frequency), "number"],
     ["Beta", (row) => real(row.estimate?.beta), "number"],
     ["SE", (row) => real(row.estimate?.se), "number"],
     ...significanceColumns(rows),
-    ["Status", (row) => row.status],
+    ["Status", (row) => [row.status, ...warnings(row.gaps.reduced.map(([share]) => siteShare(share)))]],
   ];
   show(variantName(variant), note, table(columns, rows));
 }
 
-function showRegion(query, { gene_region: geneRegion, unindexed }, rows) {
+function showRegion(query, matches, rows) {
+  const { gene_region: geneRegion, unindexed } = matches;
   const where = geneRegion ? `this gene and its flanks, ${geneRegion}` : "this region";
   const lacking = unindexed ? ` Scans that are still running or being summarised are left out: ${count(unindexed)}.` : "";
   const columns = [
     ...scanColumns(() => query),
-    ["Top variant", (row) => acrossLink(row)],
-    ["Position", (row) => `${row.chromosome}:${count(row.position)}`],
+    ["Top variant", (row) => (row.estimate ? acrossLink(row) : "NA")],
+    ["Position", (row) => (row.estimate ? `${row.chromosome}:${count(row.position)}` : "NA")],
     ...significanceColumns(rows),
+    ["Status", regionStatus],
   ];
-  show(query, `Each scan's strongest variant in ${where}.${lacking}`, table(columns, rows));
+  show(query, `Each scan's strongest variant in ${where}.${lacking}${buildNote(matches)}`, table(columns, rows));
 }

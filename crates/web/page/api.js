@@ -32,7 +32,7 @@ export const signOut = () => localStorage.removeItem("pass");
 export const consortium = async () => (await request("consortium")).json();
 export const traits = async () => (await request("traits")).json();
 export const genes = async (region) => (await request(`genes?${new URLSearchParams(region)}`)).json();
-export const searchAll = async (query) => (await request(`search?${new URLSearchParams({ query })}`)).json();
+export const searchAll = async (query, id) => (await request(`search?${new URLSearchParams({ query, ...(id && { id }) })}`)).json();
 export const scan = async (id) => (await ofScan(id)).json();
 export const variant = async (id, number) => (await ofScan(id, "/variant", { number })).json();
 export const search = async (id, query) => (await ofScan(id, "/search", { query })).json();

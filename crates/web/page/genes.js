@@ -19,11 +19,15 @@ export function setWhyNoGenes(reason) {
   whyNoGenes = reason;
 }
 
-export function showGenes(plot) {
+/** `conflict` says why the genes do not fit this scan's build, if they do not. */
+export function showGenes(plot, conflict) {
   const isLocus = plot.genome && plot.visible.length === 1 && plot.to - plot.from <= MAX_SPAN_BASES;
   byId("genes").hidden = !isLocus;
   if (!isLocus) return;
-  if (whyNoGenes) return fill("genes", element("small", {}, `No genes are drawn: ${whyNoGenes}.`));
+  if (whyNoGenes ?? conflict) {
+    loaded = {};
+    return fill("genes", element("small", {}, `No genes are drawn: ${whyNoGenes ?? conflict}.`));
+  }
   const [{ name: chromosome, offset }] = plot.visible;
   const [first, last] = [Math.max(0, plot.from - offset), plot.to - offset];
   if (loaded.chromosome !== chromosome || first < loaded.first || last > loaded.last) {

@@ -17,14 +17,15 @@ export const scanLink = (scan, at) =>
 export const briefModel = ({ model }) =>
   element("span", { title: model }, model.split("; ").filter((part) => !part.startsWith("covariates ")).join(" · "));
 
-/** Links to a variant's results in all scans. */
-export const acrossLink = (row, text = variantName(row)) => element("a", { href: fragmentOf({ find: placeOf(row) }) }, text);
+/** Links to a variant's results in all scans. Another build may have another variant at its place. */
+export const acrossLink = (row, text = variantName(row)) => element("a", { href: fragmentOf({ find: placeOf(row), id: row.id }) }, text);
 
 export const geneLink = (name) => element("a", { href: fragmentOf({ find: name }) }, name);
 export const geneLinks = (row) => (row.gene?.split(",") ?? []).flatMap((name, index) => [index > 0 && ", ", geneLink(name)]);
 
-/** Says why a search found nothing. `geneRegion` is the region that was searched, if the query is a gene. */
-export function whyNotFound(query, geneRegion) {
+/** Says why a search found nothing. If the query is a gene, the answer has its region, or why that cannot be used. */
+export function whyNotFound(query, { gene_region: geneRegion, why_no_genes: whyNoGenes }) {
+  if (whyNoGenes) return `Genes cannot be searched: ${whyNoGenes}.`;
   if (geneRegion) return `There is no variant in this gene or its flanks, ${geneRegion}.`;
   if (/:.*\d\s*([km]b?|bp)\b/i.test(query)) return "Write positions in bases and without a unit, as in 6:25000000-35000000.";
   return "No such variant or gene, or no variant there.";

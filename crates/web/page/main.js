@@ -50,7 +50,7 @@ function showView({ scans: all, steps, why_no_genes: whyNoGenes }) {
   fill("unknown-id", id);
   showScans(listed, chosen);
   if (isTraits) return showTraits(traits);
-  if (query) return showAcross(query, traits, whyNoGenes);
+  if (query) return showAcross(query, given.get("id"), traits, whyNoGenes);
   return chosen && showScan(chosen, all.filter((scan) => stepIds.has(scan.id)).map((scan) => scan.state).join());
 }
 

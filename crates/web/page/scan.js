@@ -20,10 +20,10 @@ const plot = new Plot(byId("plot"), {
   points: (view) => api.points(shown.id, view),
   onMove: (place) => {
     fill("place", place);
-    showGenes(plot);
+    showGenes(plot, shown.why_no_genes);
   },
   onHover: showTip,
-  onPick: (number) => lookUp(number, pick),
+  onPick: pickNumber,
 });
 
 export function hideScan() {
@@ -169,9 +169,15 @@ function pick(row, show = choose) {
   show(row);
 }
 
+/** Picks a clicked variant, unless something else has been clicked or searched for when its row arrives. */
+function pickNumber(number) {
+  const { at } = Object.assign(shown, { clicked: number });
+  lookUp(number, (row) => shown.clicked === number && shown.at === at && pick(row));
+}
+
 function focusOn(row) {
   shown.focus = row;
-  showSignals(shown, row, (number) => lookUp(number, pick));
+  showSignals(shown, row, pickNumber);
 }
 
 function choose(row) {
@@ -220,10 +226,15 @@ function showMiss(message, hasFailure = false) {
 
 async function find(query) {
   const scan = shown;
-  const { variant, region, gene_region: geneRegion, error } = await api.search(scan.id, query).catch((error) => ({ error }));
-  if (scan !== shown || !scan.results) return;
-  if (error) return showMiss(`Cannot search: ${api.explain(error)}`, true);
-  showMiss(!variant && !region && whyNotFound(query, geneRegion));
+  const answer = await api.search(scan.id, query).catch((error) => ({ error }));
+  // A later search or click has changed `at`, and its answer may have come first.
+  if (scan !== shown || !scan.results || scan.at !== query) return;
+  const { variant, region, error } = answer;
+  if (error) {
+    choose(null);
+    return showMiss(`Cannot search: ${api.explain(error)}`, true);
+  }
+  showMiss(!variant && !region && whyNotFound(query, answer));
   if (variant) goTo(variant);
   else choose(null);
   if (!region) return;

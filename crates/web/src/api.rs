@@ -3,6 +3,7 @@
 //! A handler that takes a [`LocalClient`] or [`ScanView`] runs only if the request has a valid
 //! session token.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -104,10 +105,16 @@ async fn consortium(State(state): State<Arc<AppState>>, mut client: LocalClient)
 async fn traits(State(state): State<Arc<AppState>>, mut client: LocalClient) -> ApiResult {
     let (scans, genes) =
         (state.with_indexes(client.known_scans().await?).await?, state.genes.clone());
+    let mut builds = BTreeMap::new();
+    for freeze in
+        BTreeSet::from_iter(scans.iter().filter(|it| it.1.is_some()).map(|it| it.0.freeze))
+    {
+        builds.insert(freeze, state.builds.get(client.clone(), freeze).await?);
+    }
     let headlines = move || {
         let headlines = scans.into_iter().filter_map(|(status, index)| {
             let mut headline = serde_json::from_str::<Value>(&index?.head.headline).ok()?;
-            genes.annotate(&mut headline["top"]);
+            genes.annotate(&mut headline["top"], &builds[&status.freeze]);
             Some((status.id.0, headline))
         });
         Json(Map::from_iter(headlines).into())
@@ -133,9 +140,11 @@ async fn genes(
 
 async fn scan(scan: ScanView) -> ApiResult {
     let (mut description, genes) = (scan.description().await, scan.state.genes.clone());
+    let build = scan.build().await?;
+    description["why_no_genes"] = json!(genes.conflict_with(&build));
     let annotate = move || {
         let loci = description.pointer_mut("/results/loci").and_then(Value::as_array_mut);
-        loci.into_iter().flatten().for_each(|locus| genes.annotate(&mut locus["lead"]));
+        loci.into_iter().flatten().for_each(|locus| genes.annotate(&mut locus["lead"], &build));
         Json(description)
     };
     scan.state.compute(annotate).await
@@ -160,7 +169,7 @@ async fn variant(scan: ScanView, Query(VariantQuery { number }): Query<VariantQu
 
 async fn annotated_row(scan: &ScanView, number: VariantIndex) -> ApiResult<Value> {
     let mut row = scan.row(number).await?;
-    scan.state.genes.annotate(&mut row);
+    scan.state.genes.annotate(&mut row, &scan.build().await?);
     Ok(row)
 }
 
@@ -176,10 +185,19 @@ async fn signals(scan: ScanView, Query(LocusQuery { locus }): Query<LocusQuery>)
 #[derive(Deserialize)]
 struct SearchQuery {
     query: String,
+    /// The ID of the variant at the query's place, which tells apart two builds' variants there.
+    id: Option<String>,
 }
 
-async fn search_one(scan: ScanView, Query(SearchQuery { query }): Query<SearchQuery>) -> ApiResult {
+async fn search_one(
+    scan: ScanView,
+    Query(SearchQuery { query, .. }): Query<SearchQuery>,
+) -> ApiResult {
     let (list, gene_region) = (scan.list().await?, scan.state.genes.region_of(&query));
+    let conflict = scan.state.genes.conflict_with(&scan.build().await?);
+    if let Some(conflict) = conflict.filter(|_| gene_region.is_some()) {
+        return Ok(Json(json!({ "why_no_genes": conflict })));
+    }
     let query = gene_region.clone().unwrap_or(query);
     Ok(Json(match scan.state.compute(move || search(&list, &lay_out(&list), &query)).await? {
         Some(SearchResult::Variant(number)) => {
@@ -193,7 +211,7 @@ async fn search_one(scan: ScanView, Query(SearchQuery { query }): Query<SearchQu
 async fn search_all(
     State(state): State<Arc<AppState>>,
     client: LocalClient,
-    Query(SearchQuery { query }): Query<SearchQuery>,
+    Query(SearchQuery { query, id }): Query<SearchQuery>,
 ) -> ApiResult<Json<Matches>> {
-    Ok(Json(across_scans::find(&state, client, query).await?))
+    Ok(Json(across_scans::find(&state, client, query, id).await?))
 }

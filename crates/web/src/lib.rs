@@ -25,7 +25,9 @@ mod access;
 mod across_scans;
 mod api;
 mod assets;
+mod builds;
 mod cache_budget;
+mod coverage;
 mod description;
 mod download;
 mod error;
@@ -36,6 +38,7 @@ mod indexer;
 mod ledger_rows;
 mod listener;
 mod local_client;
+mod meant_variant;
 mod plot_index;
 mod replica;
 mod saved_links;
@@ -57,6 +60,7 @@ use cofit_transport::Live;
 use tokio::sync::Semaphore;
 
 use access::AccessControl;
+use builds::FreezeBuilds;
 use error::HttpError;
 use genes::GeneFile;
 use index_folder::IndexFolder;
@@ -86,6 +90,7 @@ struct AppState {
     access: AccessControl,
     cache: Arc<ScanCache>,
     genes: GeneFile,
+    builds: FreezeBuilds,
     queries: Arc<Semaphore>,
     /// Allows one download at a time, because each takes about 100 MB.
     downloads: Arc<Semaphore>,
@@ -163,6 +168,7 @@ pub async fn serve(
         access: AccessControl::new(charter, identity, SavedLinks(files.index.join("links"))),
         cache: Arc::new(ScanCache::new(IndexFolder::new(files.index))),
         genes: GeneFile::read(files.genes),
+        builds: FreezeBuilds::default(),
         queries: Arc::new(Semaphore::new(MAX_CONCURRENT_QUERIES)),
         downloads: Arc::new(Semaphore::new(1)),
         coordinator,

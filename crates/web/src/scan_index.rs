@@ -18,11 +18,12 @@ use cofit_report::summary::PlotPoint;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::coverage::Coverage;
 use crate::plot_index::PlotIndex;
 use crate::replica::ReplicaContents;
 
 /// Raise this when the layout or the description changes. Files are never migrated.
-const LAYOUT_VERSION: u32 = 2;
+const LAYOUT_VERSION: u32 = 3;
 const PAGE_VARIANTS: u32 = 512;
 /// A variant's position and -log10 p, as a little-endian `u32` and `f32`. NaN means no point.
 const POINT_BYTES: usize = 8;
@@ -93,6 +94,7 @@ pub(crate) struct IndexHead {
     pub headline: String,
     /// The variants that the scan asked for.
     pub asked: Selection,
+    pub coverage: Coverage,
     /// The numbers of the pages that the file has, in ascending order.
     pages: Vec<u32>,
 }
@@ -120,6 +122,7 @@ impl ScanIndex {
             description: contents.description().to_string(),
             headline: contents.headline().to_string(),
             asked,
+            coverage: Coverage::of(results),
             pages: pages.collect(),
         };
         let parts = [

@@ -12,6 +12,7 @@ use cofit_report::summary::PlotPoint;
 use serde_json::{Value, json};
 
 use crate::AppState;
+use crate::builds::Build;
 use crate::description::row;
 use crate::error::HttpError;
 use crate::ledger_rows::published_row;
@@ -96,6 +97,10 @@ impl ScanView {
 
     pub(crate) async fn list(&self) -> Result<Arc<VariantList>, HttpError> {
         Ok(self.state.cache.list(self.status.freeze, self.client.clone()).await?)
+    }
+
+    pub(crate) async fn build(&self) -> Result<Build, HttpError> {
+        Ok(self.state.builds.get(self.client.clone(), self.status.freeze).await?)
     }
 
     /// Describes the signals of a locus, which is counted from one in genome order.

@@ -51,7 +51,12 @@ fn one_or_region(
     Some(SearchResult::Region { from: place(first)?, to: place(last)? })
 }
 
-fn by_position(list: &VariantList, genome: &[AxisChromosome], query: &str) -> Option<SearchResult> {
+/// Resolves a query that is a position or a range of them, and not a name.
+pub(crate) fn by_position(
+    list: &VariantList,
+    genome: &[AxisChromosome],
+    query: &str,
+) -> Option<SearchResult> {
     let without_commas = query.replace(',', "");
     let (place, mut parts) = (Variant::from_name(&without_commas), query.split(':'));
     let name = place.map(|place| place.chromosome).or(parts.next())?;
