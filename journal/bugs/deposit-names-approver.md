@@ -4,12 +4,13 @@
 
 **Found by.** A trial of a consortium's whole paper.
 
-**How it showed.** GWAS-SSF's `author_notes`, which the GWAS Catalog publishes, had `approved_by` with the reason. Parquet's footer and the sidecar had it too, and all three had the same of an accepted loss.
+**How it showed.** GWAS-SSF's `author_notes`, which the GWAS Catalog publishes, had `approved_by` with the reason. Parquet's footer had it too, also as a notice, and both had the same of an accepted loss.
 
 **Cause.** Every field of the provenance went into every export.
 
-**Fix.** `Provenance::exported_fields` is the one way into an export. It drops the approvals, and gives a loss as a digest, by which a later export still knows whether it may replace the file.
+**Fix.** Those two take only `Provenance::public_fields`, which drops the approvals, and gives a loss as a digest, by which a later export still knows whether it may replace the file.
+A first fix cleaned the sidecar's fields too. That was useless, since its evidence has the plan that the sites signed, with the notice of the approval.
 
-**Cost.** Who approved a scan must be read from its status, its page or its report.
+**Cost.** The sidecar must stay out of a deposit, as it already had to for a filtered export. A Parquet file without its sidecar has no notices.
 
-**Test.** `no_exported_file_has_an_approvers_name_or_reason` in `crates/report/tests/report/formats.rs`.
+**Test.** `only_the_sidecar_has_an_approvers_name_or_reason` in `crates/report/tests/report/formats.rs`.

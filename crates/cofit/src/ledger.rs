@@ -37,7 +37,7 @@ pub(crate) enum LedgerCommand {
     },
     /// As an approver, carry on with a ledger whose newest entries are lost for good
     AcceptLoss {
-        /// Why no newer copy exists. It is kept in the ledger, and shown in every report
+        /// Why no newer copy exists. It is kept in the ledger, and shown in every report and sidecar
         #[arg(long, value_name = "TEXT")]
         reason: String,
         /// Give up the sites' history for the one with this hash, which the coordinator's refusal shows

@@ -31,10 +31,10 @@ impl Provenance {
         self.fields.push((MIXTURE_FIELD.into(), notice));
     }
 
-    /// Returns the fields as exports have them. An export may be deposited in public, so it has neither
-    /// an approver's name nor a reason.
-    pub(crate) fn exported_fields(&self) -> Vec<(String, String)> {
-        self.fields.iter().filter_map(exported_field).collect()
+    /// Returns the fields for a file that may be deposited in public. They have neither an approver's
+    /// name nor a reason.
+    pub(crate) fn public_fields(&self) -> Vec<(String, String)> {
+        self.fields.iter().filter_map(public_field).collect()
     }
 
     /// Returns the value of the first field with this name.
@@ -43,8 +43,8 @@ impl Provenance {
     }
 }
 
-/// Returns a field as exports have it, if they do. A digest still tells one loss from another.
-pub(crate) fn exported_field((name, value): &(String, String)) -> Option<(String, String)> {
+/// Returns a field as a public file has it, if it does. A digest still tells one loss from another.
+pub(crate) fn public_field((name, value): &(String, String)) -> Option<(String, String)> {
     let digest = || Digest::of("cofit ledger loss", value);
     let value = match name.as_str() {
         "approved_by" => return None,

@@ -471,6 +471,14 @@ impl<'a> VariantStatus<'a> {
 }
 
 impl Results {
+    /// Returns the description for a file that may be deposited in public. The notices name approvers too.
+    pub(crate) fn public_description(&self) -> serde_json::Value {
+        let mut description = self.description();
+        description["fields"] = serde_json::json!(self.provenance.public_fields());
+        description["notices"] = serde_json::json!([]);
+        description
+    }
+
     /// Returns the provenance as JSON, together with the notices, the row counts and the site sets.
     pub(crate) fn description(&self) -> serde_json::Value {
         let site_sets = self.site_sets().iter().filter(|site_set| site_set.rows > 0).map(|site_set| {
@@ -481,7 +489,7 @@ impl Results {
         serde_json::json!({
             "program": PROGRAM,
             "scan": self.provenance.scan,
-            "fields": self.provenance.exported_fields(),
+            "fields": self.provenance.fields,
             "notices": std::collections::BTreeSet::from_iter(&self.notices),
             "variant_list": list.to_string(),
             "variants": variants,

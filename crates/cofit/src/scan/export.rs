@@ -171,6 +171,11 @@ pub(crate) async fn export(
         if rows < published {
             eprintln!("notice: GWAS-SSF takes only estimates, for alleles of A, C, G and T");
         }
+        if ["approved_by", "ledger_loss"].iter().any(|it| results.provenance.field(it).is_some()) {
+            eprintln!(
+                "notice: the sidecar may name an approver, so leave it out of a public deposit"
+            );
+        }
         if assembly.is_none() || !out.to_string_lossy().ends_with(".tsv.gz") {
             eprintln!("notice: for the GWAS Catalog, pass --assembly and name the file .tsv.gz");
         }

@@ -10,7 +10,7 @@ use serde::Deserialize;
 use super::output::with_prefix;
 use super::sidecar::read_description;
 use crate::Results;
-use crate::provenance::exported_field;
+use crate::provenance::public_field;
 
 /// What an export says of itself.
 #[derive(Deserialize)]
@@ -29,10 +29,10 @@ fn may_be_last_copy(results: &Results, path: &Path) -> bool {
     let provenance = &results.provenance;
     let losses = || provenance.fields.iter().filter(|(name, _)| name == "ledger_loss");
     let is_replaceable = |file: &Described| {
-        // Exports up to release 0.4.0 have each loss in full.
+        // A sidecar has each loss in full, and a Parquet footer its digest.
         let is_later = losses().all(|loss| {
             file.fields.contains(loss)
-                || exported_field(loss).is_some_and(|it| file.fields.contains(&it))
+                || public_field(loss).is_some_and(|it| file.fields.contains(&it))
         });
         if file.scan != provenance.scan {
             return is_later;

@@ -154,7 +154,8 @@ pub(super) fn write_table(results: &Results, files: &mut OutputFiles) -> io::Res
 }
 
 fn write<L: Layout>(results: &Results, file: impl Write + Send) -> Result<()> {
-    let provenance = KeyValue::new(PROVENANCE_KEY.into(), format!("{:#}\n", results.description()));
+    let provenance =
+        KeyValue::new(PROVENANCE_KEY.into(), format!("{:#}\n", results.public_description()));
     let mut properties = WriterProperties::builder()
         .set_compression(Compression::ZSTD(ZstdLevel::default()))
         .set_key_value_metadata(Some(vec![provenance]));

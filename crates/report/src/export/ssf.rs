@@ -143,7 +143,7 @@ fn metadata(results: &Results, path: &Path, md5: &str) -> String {
     );
     // The format has no key for the rest of the model, or for a scan that lacks rows.
     let is_noted = |name: &str| !["analyst", "consortium", "freeze", "version"].contains(&name);
-    let fields = provenance.exported_fields().into_iter();
+    let fields = provenance.public_fields().into_iter();
     let fields = fields.filter(|(name, value)| is_noted(name) && !value.is_empty());
     let notes = notes.chain(fields.map(|(name, value)| format!(" {name}: {value}.")));
     let freeze = provenance.field("freeze").unwrap_or("unknown");

@@ -164,10 +164,11 @@ fn extra_columns_are_exported_and_verified() {
 }
 
 #[test]
-fn no_exported_file_has_an_approvers_name_or_reason() {
+fn only_the_sidecar_has_an_approvers_name_or_reason() {
     let (mut results, folder) = (synthetic::scan(200), tempfile::tempdir().unwrap());
     let fields = [("approved_by", "Quentin: minute 12"), ("ledger_loss", "Quentin: minute 13")];
     results.provenance.fields.extend(fields.map(|(name, value)| (name.into(), value.into())));
+    results.notices.push("the scan was approved by Quentin: minute 12".into());
     for (number, write) in WRITERS.iter().enumerate() {
         let path = folder.path().join(number.to_string());
         write(&results, &path);
@@ -175,6 +176,7 @@ fn no_exported_file_has_an_approvers_name_or_reason() {
     }
     for file in fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().path()) {
         let text = String::from_utf8_lossy(&fs::read(&file).unwrap()).into_owned();
-        assert!(!text.contains("Quentin") && !text.contains("minute"), "{}", file.display());
+        let is_sidecar = file.to_string_lossy().ends_with(".provenance.json");
+        assert_eq!(text.contains("Quentin") || text.contains("minute"), is_sidecar, "{file:?}");
     }
 }
