@@ -25,14 +25,13 @@ def stranger(cluster):
         process.kill()
 
 
-def down(cluster, flock=None):
-    """Runs `local down`, with `flock` as the body of the system's call if it is given."""
+def down(cluster, mock=None):
+    """Runs `local down`, with the C function `mock` in place of the system's."""
     env = dict(os.environ)
-    if flock:
-        env["LD_PRELOAD"] = str(cluster.state.with_name("flock.so"))
-        source = f"#include <errno.h>\nint flock(int file, int how) {{ {flock} }}"
+    if mock:
+        env["LD_PRELOAD"] = str(cluster.state.with_name("mock.so"))
         words = ["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", env["LD_PRELOAD"]]
-        subprocess.run(words, input=source, text=True, check=True)
+        subprocess.run(words, input=f"#include <errno.h>\n{mock}", text=True, check=True)
     return cofit("local", "down", "--state", cluster.state, env=env, check=False)
 
 
@@ -45,12 +44,12 @@ def test_another_machines_lock_kills_nobody_here(cluster, stranger):
 
 
 def test_failing_locks_kill_nobody(cluster, stranger):
-    assert down(cluster, "errno = ENOLCK; return -1;").returncode == 0
+    assert down(cluster, "int flock() { errno = ENOLCK; return -1; }").returncode == 0
     assert stranger.poll() is None
 
 
 def test_nodes_are_stopped_although_their_locks_are_not_seen(cluster):
-    assert down(cluster, "return 0;").returncode == 0
+    assert down(cluster, "int flock() { return 0; }").returncode == 0
     assert not processes_under(cluster.state)
 
 
@@ -63,3 +62,12 @@ def test_a_cluster_of_another_machine_is_left_alone_until_it_has_stopped(cluster
             assert done.returncode and "was started on login2" in done.stderr
     cluster.up()
     assert stranger.poll() is None
+
+
+def test_free_locks_on_lustre_do_not_show_that_another_machine_has_stopped(cluster, stranger):
+    lustre = "int statfs64(char *path, long *kind) { *kind = 0x0BD00BD0; return 0; }"
+    (cluster.state / "run/host").write_text("login2")
+    done = down(cluster, lustre)
+    assert done.returncode and f"delete {cluster.state}/run/host" in done.stderr
+    (cluster.state / "run/host").unlink()
+    assert down(cluster, lustre).returncode == 0

@@ -35,6 +35,7 @@
 
 mod claims;
 mod error;
+mod file_system;
 pub mod maintenance;
 mod memory;
 mod postgres;
@@ -50,6 +51,7 @@ use cofit_core::{Digest, LedgerPosition, LogEntry};
 use serde::{Deserialize, Serialize};
 
 pub use error::{LedgerError, Result};
+pub use file_system::network_file_system;
 pub use memory::{MemoryLedger, MemorySnapshot};
 pub use postgres::{PostgresLedger, check_url, has_password};
 pub use record::{Entry, LedgerRecord, RecordFilter};

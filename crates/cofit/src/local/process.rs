@@ -32,7 +32,8 @@ impl LocalCluster {
         ensure!(
             host == crate::host_name()
                 || pid_files().any(|file| file.pid().is_some())
-                || !pid_files().any(|file| file.is_locked()),
+                || !pid_files().any(|file| file.is_locked())
+                    && cofit_ledger::network_file_system(&self.directory).is_none(),
             "this cluster was started on {}, and may still be running; run this command there. If \
              its nodes are gone, as after a Slurm job has ended, delete {}",
             host.escape_debug(),
