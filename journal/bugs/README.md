@@ -180,6 +180,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A copied access control list shut a file's former owner out](copied-acl-shuts-owner-out.md)
 - [The advice to copy a charter to every coordinator erased a revocation](copied-charter-erases-revocation.md)
 - [A second ALT gets the first one's dosages in a file without calls](copied-dosages-without-calls.md)
+- [Every user of a site's machine can read cofit's copies of the records](copies-readable-by-all.md)
 - [A scan's copy of the dictionary is not the dictionary](copy-misreads-dictionary.md)
 - [A site went on declining a scan after its clock was set right](corrected-clock-still-declines.md)
 - [Insertions that plink2 corrected end the doubt about those that it did not](corrected-insertions-end-doubt.md)
@@ -564,6 +565,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A polygenic scan made no progress while sites kept restarting](polygenic-plan-starts-over.md)
 - [With `--polygenic`, a freeze that corrected one person showed their other genotypes](polygenic-repeat-after-correction.md)
 - [An analyst's position from another consortium marks a new ledger as rolled back](position-of-another-consortium.md)
+- [Genes and searches take positions from one genome build to another](positions-across-builds.md)
 - [A damaged PostgreSQL page defeats export, check, backup and repair](postgres-damaged-page.md)
 - [A coordinator that restarts while PostgreSQL's disk is full serves nothing](postgres-restart-on-full-disk.md)
 - [The ledger's TLS to PostgreSQL trusts what libpq refuses, and refuses what it trusts](postgres-tls-unlike-libpq.md)
@@ -711,6 +713,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A scan moves between two coordinators for ever](scan-moves-for-ever.md)
 - [A small `peer_memory_mb` or a saturated link restarts scans for ever](scans-restart-for-ever.md)
 - [The web page's search found the mirrored indel](search-finds-mirrored-indel.md)
+- [The page's search of all scans passes off partial and reduced scans as whole](search-hides-gaps.md)
 - [The page's search showed only the first variant of an ID or a position](search-hides-second-allele.md)
 - [`--stepwise` breaks ties by chance, and its probabilities are approximate](search-trusts-approximate-rows.md)
 - [A sound scan with two coded covariates was refused](second-coded-covariate-refuses-scan.md)
@@ -726,6 +729,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [The null fit missed separation](separation-missed.md)
 - [A scan fails if its separation needs a site covariate's code](separation-needs-coded-covariate.md)
 - [A credible set drops a variant that does not converge](set-drops-unconverged-variant.md)
+- [A credible set silently lacks a withheld causal variant](set-lacks-withheld-variant.md)
 - [A site that had settled was said to keep reconnecting](settled-site-called-reconnecting.md)
 - [The check of sex goes by a column's name](sex-check-goes-by-name.md)
 - [The comparison of the sexes declined a sound X, and missed halved males](sexes-compared-wrongly.md)
@@ -754,6 +758,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Two slow admissions abort each other](slow-admissions-abort.md)
 - [A slow expected failure becomes a skip](slow-expected-failures-are-skipped.md)
 - [With two coordinators, neither started on a ledger that was slow to read](slow-ledger-never-starts.md)
+- [The page shows one search's row under another's name](slow-search-replaces-later.md)
 - [One small site makes a bound on age in days fail](small-site-refuses-bound.md)
 - [Sound dosages are left out as stale](sound-dosages-taken-for-stale.md)
 - [A sound file with haploid GP from plink2 is refused](sound-haploid-gp-refused.md)
