@@ -276,3 +276,8 @@ def test_site_init_makes_the_operator_choose_the_columns(cluster, tmp_path):
     earlier = cluster.config(GATEWAY).read_text().replace('allowed_columns = ["*"]', "")
     (tmp_path / "earlier.toml").write_text(earlier)
     assert says(doctor(tmp_path / "earlier.toml")["allowed_columns"], "warn", "every column")
+
+
+def test_a_password_is_not_shown_as_part_of_a_directorys_name(examine):
+    findings = examine(COORDINATOR, ledger="host=127.0.0.1 password=Xk3")
+    assert says(findings["ledger"], "fail", "postgres://USER") and "Xk3" not in str(findings)

@@ -171,7 +171,7 @@ fn not_owned(path: &Path) -> (String, String) {
 
 /// Checks every entry of the ledger and its database's settings, without creating anything.
 pub(crate) async fn ledger(url: &str, findings: &mut Findings) {
-    if !url.contains("://") {
+    if cofit_ledger::is_directory(url) {
         writable("ledger", Path::new(url), 0, findings);
         if Path::new(url).read_dir().ok().and_then(|mut entries| entries.next()).is_none() {
             let remedy = "that is right for a new consortium; otherwise run `cofit ledger restore`";
@@ -232,7 +232,7 @@ pub(crate) async fn ledger(url: &str, findings: &mut Findings) {
 /// Runs `check`, unless the ledger's server hangs before or during it. A check's own time limits
 /// allow for a very large ledger.
 async fn unless_it_hangs<T>(url: &str, check: impl Future<Output = T>) -> Option<T> {
-    if !url.contains("://") {
+    if cofit_ledger::is_directory(url) {
         return Some(check.await);
     }
     let mut connection = None;
