@@ -30,8 +30,11 @@ use crate::decode::decode_first;
 /// in format 1 that starts with a number, a length or an enum starts like this.
 const MARK: [u8; 2] = [0x80, 0x00];
 
-/// The most memory that a decoded value may take, which equals a link's default frame limit.
+/// The most memory that a value from a peer may take, which equals a link's default frame limit.
 const MAX_VALUE_BYTES: usize = 256 << 20;
+/// The further memory that each byte of a node's own file may take. Derived: the worst case among the
+/// stored types is an empty string or list, which is one byte in a file and counts as 40 in memory.
+const MAX_BYTES_PER_STORED_BYTE: usize = 64;
 
 /// The reason why stored bytes cannot be read. Each variant holds the [`Stored::NAME`] of the type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -67,7 +70,8 @@ pub trait Stored: Serialize + DeserializeOwned {
         Err(FormatError::Retired(Self::NAME, format))
     }
 
-    /// Decodes the postcard encoding of a value that is known to be in `format`.
+    /// Decodes the postcard encoding of a value that is known to be in `format`. It may come from a
+    /// peer, so its memory has a fixed limit.
     ///
     /// # Errors
     ///
@@ -83,12 +87,17 @@ pub trait Stored: Serialize + DeserializeOwned {
 
     /// Decodes what [`Stored::to_stored`] wrote, in this release or an earlier one.
     ///
+    /// A node must be able to read whatever it has written, so the limit on memory grows with the
+    /// length of `bytes`. Use [`Stored::from_format`] for bytes that a peer has chosen.
+    ///
     /// # Errors
     ///
     /// Fails as [`Stored::from_format`] does.
     fn from_stored(bytes: &[u8]) -> Result<Self, FormatError> {
-        let (format, body) = split(bytes);
-        Self::from_format(format, body)
+        match split(bytes) {
+            (format, body) if format == Self::FORMAT => decode_own(Self::NAME, body),
+            (format, body) => Self::from_format(format, body),
+        }
     }
 
     /// Encodes the value together with its format version.
@@ -119,13 +128,30 @@ pub fn split(bytes: &[u8]) -> (u8, &[u8]) {
     }
 }
 
-/// Decodes one postcard value that fills `body`, within a limit on memory.
+/// Decodes one postcard value that fills `body`, within a fixed limit on memory.
 ///
 /// # Errors
 ///
 /// Returns [`FormatError::Damaged`] with `name` if that is not what `body` holds.
 pub fn decode<T: DeserializeOwned>(name: &'static str, body: &[u8]) -> Result<T, FormatError> {
-    let decoded = decode_first(body, MAX_VALUE_BYTES).ok();
+    decode_whole(name, body, MAX_VALUE_BYTES)
+}
+
+/// Does what [`decode`] does for a node's own file, whose length sets the limit.
+///
+/// # Errors
+///
+/// Fails as [`decode`] does.
+pub fn decode_own<T: DeserializeOwned>(name: &'static str, body: &[u8]) -> Result<T, FormatError> {
+    decode_whole(name, body, MAX_VALUE_BYTES + MAX_BYTES_PER_STORED_BYTE * body.len())
+}
+
+fn decode_whole<T: DeserializeOwned>(
+    name: &'static str,
+    body: &[u8],
+    limit_bytes: usize,
+) -> Result<T, FormatError> {
+    let decoded = decode_first(body, limit_bytes).ok();
     let whole = decoded.filter(|decoded| decoded.rest.is_empty());
     whole.map(|decoded| decoded.value).ok_or(FormatError::Damaged(name))
 }
@@ -155,6 +181,23 @@ mod tests {
             let bytes = postcard::to_stdvec(&number).unwrap();
             assert_eq!(Count::from_stored(&bytes), Ok(Count(number, false)));
         }
+    }
+
+    #[derive(Serialize, serde::Deserialize)]
+    struct Names(Vec<String>);
+
+    impl Stored for Names {
+        const NAME: &'static str = "names";
+        const FORMAT: u8 = 1;
+    }
+
+    #[test]
+    fn a_node_reads_its_own_value_of_any_size_but_not_a_peers() {
+        let count = 2 * MAX_VALUE_BYTES / size_of::<String>();
+        let mut stored = encode(Names::FORMAT, &count);
+        stored.resize(stored.len() + count, 0);
+        assert_eq!(Names::from_stored(&stored).map(|names| names.0.len()), Ok(count));
+        assert!(Names::from_format(Names::FORMAT, split(&stored).1).is_err());
     }
 
     #[test]

@@ -58,7 +58,7 @@ impl Stored for Seen {
 
     fn from_earlier(_format: u8, body: &[u8]) -> Result<Self, FormatError> {
         let (samples, listed, has_recode): (Digest, Vec<Vec<bool>>, bool) =
-            format::decode(Self::NAME, body)?;
+            format::decode_own(Self::NAME, body)?;
         let files = listed.into_iter().map(|flags| SeenFile::Flags(samples, flags)).collect();
         Ok(Self { files, recode: has_recode.then(BTreeMap::new), absent_columns: BTreeSet::new() })
     }
