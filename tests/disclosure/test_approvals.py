@@ -1,6 +1,7 @@
 """Approvals, and the consent of sites whose operators have not delegated it."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from e2e.cluster import SMALL_GROUPS, Cluster, Failed, until
@@ -95,6 +96,31 @@ def test_an_approval_is_in_the_provenance_and_in_every_sites_audit_log(cluster):
     assert any("minute 12" in path.read_text() for path in export.parent.glob(f"{export.name}.*"))
     for site in SITES:
         assert f"scan {scan_id} was approved by approver (minute 12)" in audit_log(cluster, site)
+
+
+def test_an_approval_is_on_record_unless_the_approver_is_told_that_none_was_needed(cluster):
+    """A rebuild releases both scans while the approval of one is on its way."""
+    for trait in ("y4", "y5"):
+        passes(cluster, trait)
+    for trait in ("y4", "y5"):
+        correct(cluster, "b", trait)
+    overtaken, late = (is_held(cluster, "pair check", trait) for trait in ("y4", "y5"))
+    (point := cluster.state / "pause-points/approval").mkdir(parents=True)
+    with ThreadPoolExecutor() as pool:
+        approval = pool.submit(cluster.approve, overtaken, "minute 13")
+        try:
+            until(point.with_suffix(".waiting").exists, "the approval to arrive")
+            cluster.rebuild()
+            until(lambda: cluster.scan_status(overtaken)["people"], "the scan's admission")
+        finally:
+            point.rmdir()
+    assert "can expose" in approval.result().stderr
+    assert cluster.outcome(overtaken)["approvals"] == ["approver: minute 13"]
+    until(lambda: "minute 13" in audit_log(cluster, "a"), "the audit log's line")
+
+    cluster.wait(late)
+    assert "nothing to approve" in cluster.approve(late).stderr
+    assert cluster.outcome(late)["approvals"] == []
 
 
 def test_an_approval_lapses_if_the_data_change(cluster):

@@ -181,6 +181,7 @@ impl RequestHandler<'_> {
                 self.coordinator.control(self.scan(&request.body.scan)?, request).await?
             }
             Request::Approve(id, approval) => {
+                crate::pause::point("approval", &id).await;
                 self.coordinator.approve(self.scan(&id)?, approval).await?
             }
             Request::Rebuild(request) => self.coordinator.rebuild(request).await?,

@@ -38,15 +38,19 @@ impl Coordinator {
         if state.has_ended() && state != ScanState::Held && scan.admission.hold.is_some() {
             return Err(rejected(format!("scan {id} is {state}, and not held")));
         }
-        // A scan that has been admitted meanwhile needs no approval, and a retry finds it so.
+        let is_recorded = |old: &Signed<Approval>| old.signature == approval.signature;
         if scan.admission.hold.is_some() {
-            let is_recorded = |old: &Signed<Approval>| old.signature == approval.signature;
             let is_repeated = scan.admission.approval.as_ref().is_some_and(is_recorded);
             self.site_connections.broadcast(&ToSite::Approved(Box::new(approval.clone())));
             let event = LedgerEvent::Admission(AdmissionEvent::Approved(scan.id, approval));
             if !is_repeated || state == ScanState::Held {
                 self.record_request(vec![event.entry(None)]).await?;
             }
+        } else if !scan.admission.signed_approvals.iter().any(is_recorded) {
+            // The scan was admitted meanwhile, but its approver is about to be told that this is on record.
+            let key = Digest::of("cofit late approval", &(approval.digest(), approval.signer));
+            let event = LedgerEvent::Admission(AdmissionEvent::ApprovedLate(scan.id, approval));
+            self.record_request(vec![event.entry(Some(format!("approval/{key}")))]).await?;
         }
         self.confirm_request().await?;
         Ok(Reply::Done)

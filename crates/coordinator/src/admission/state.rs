@@ -23,6 +23,8 @@ pub(crate) enum AdmissionEvent {
     Consented,
     /// The sites rebuilt their histories.
     Rebuilt,
+    /// An approver released a scan that had been admitted since they read its hold.
+    ApprovedLate(ScanId, Signed<Approval>),
 }
 
 /// The effect of a decision on its scan.
@@ -68,6 +70,17 @@ pub(crate) struct ScanAdmission {
     pub signed_approvals: Vec<Signed<Approval>>,
 }
 
+impl ScanAdmission {
+    fn list_approval(&mut self, approval: &Signed<Approval>, charter: &CharterChain) {
+        let approver = approval.past_analyst(charter).unwrap_or("(revoked)");
+        let note = format!("{approver}: {}", approval.body.reason);
+        if !self.approvals.contains(&note) {
+            self.approvals.push(note);
+            self.signed_approvals.push(approval.clone());
+        }
+    }
+}
+
 impl ScanRegistry {
     /// Applies one event.
     pub(crate) fn apply_admission(
@@ -92,12 +105,7 @@ impl ScanRegistry {
             }
             AdmissionEvent::Approved(scan, approval) => {
                 let Some(scan) = self.scans.get_mut(&scan) else { return };
-                let approver = approval.past_analyst(charter).unwrap_or("(revoked)");
-                let note = format!("{approver}: {}", approval.body.reason);
-                if !scan.admission.approvals.contains(&note) {
-                    scan.admission.approvals.push(note);
-                    scan.admission.signed_approvals.push(approval.clone());
-                }
+                scan.admission.list_approval(&approval, charter);
                 // A late copy of an earlier approval does not displace that of the latest hold.
                 let is_latest = |a: &Signed<Approval>| Some(a.body.hold) == scan.admission.hold;
                 if is_latest(&approval) || !scan.admission.approval.as_ref().is_some_and(is_latest)
@@ -105,6 +113,10 @@ impl ScanRegistry {
                     scan.admission.approval = Some(approval);
                 }
                 self.check_held_scans_again(sequence);
+            }
+            AdmissionEvent::ApprovedLate(scan, approval) => {
+                let Some(scan) = self.scans.get_mut(&scan) else { return };
+                scan.admission.list_approval(&approval, charter);
             }
             AdmissionEvent::Consented => self.check_held_scans_again(sequence),
             AdmissionEvent::Rebuilt => {
