@@ -15,10 +15,9 @@ until the ledger is that long or an approver accepts the loss. A coordinator doe
 The watermark has no hash, so it may be what is damaged. It gives way if the database's structure is sound, and either the sites' log ends exactly at the head or, in SQLite, the database has the sites' log, or the head is the backup's recorded end or differs from the watermark in one bit.
 PostgreSQL's structure alone shows nothing, since the rows of a zeroed page vanish from its indices too.
 
-An outside test of the first fix found these faults, which are mended. An accepted loss came back when a coordinator started on the damaged database, so the mark is not passed on if the sites have a later decision. A first backup kept a damaged watermark as its end for good. A restore copied nothing and left no mark if the head could not be read. A site that came back was not asked for a position without a hash. A flipped watermark beside an unpublished tail needed an approver in SQLite too. The first rule for an accepted loss went by the approver's clock alone, so a database that had itself recorded the acceptance forgot its end. The sites must now have a later term too. [One fault is open](kill-forgets-lost-end.md).
+An outside test of the first fix found these faults, which are mended. An accepted loss came back when a coordinator started on the damaged database, so the mark is not passed on if the sites have a later decision. A first backup kept a damaged watermark as its end for good. A restore copied nothing and left no mark if the head could not be read. A site that came back was not asked for a position without a hash. A flipped watermark beside an unpublished tail needed an approver in SQLite too. The first rule for an accepted loss went by the approver's clock alone, so a database that had itself recorded the acceptance forgot its end. The sites must now have a later term too. [Further faults](kill-forgets-lost-end.md) were mended later.
 
 **Cost.** Any other watermark that damage has raised cannot be told from a lost end, and needs an approver or a restore into an empty place. In a PostgreSQL without data checksums, that is one in a standby's database or beside an unpublished tail.
-In SQLite, an approver is also needed if the check of the database runs before the sites have stored such a tail. That order was read in the code and not seen, and is older than this fix.
 If the watermark is lost too, an index of the entries shows the end, or in PostgreSQL the claims of the last batch. Entries of which no trace is left are remembered only by the sites and analysts.
 
 **Test.** `tests/faults/test_lost_end.py`.

@@ -1,6 +1,6 @@
 # A kill just after a damaged database is set aside forgets where it ended
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of [the fix for a head that was moved back](head-moved-back.md).
 
@@ -9,16 +9,18 @@ Killed a second later, it waited for an approver.
 
 **Cause.** The mark that names the lost end is written into the new database in a second step. The old one still has its watermark, but its coverage is `Unknown`, which holds no coordinator.
 
-**Fix.** None was tried. Reading the end from the old database at every election would also revive a damaged watermark that the sites had refuted, since that verdict is stored nowhere. Both back ends would have to create the new database with the mark in it.
+**Fix.** `Ledger::set_aside` takes the marks, and the new database is created with them. PostgreSQL inserts them in the transaction that renames the schema. A repair does the same.
+Reading the end from the old database at every election was rejected, since it would revive a damaged watermark that the sites had refuted.
 
-By reading, the end is also forgotten if a loss was accepted earlier, and the damaged database has never led and cannot show its generation. Treating such a database as newer than the acceptance was tried, and asked for a second acceptance of the same loss.
+SQLite needs several renames, and a kill between them left no database, so an empty one was made. The finished replacement now goes first into the folder to which the old database will move. Whoever finds the database gone, and both files in one folder, finishes the renames.
 
-**Test.** `test_a_kill_just_after_setting_a_database_aside_forgets_no_published_entry` in `tests/known_issues/test_ledger.py`, which is expected to fail.
+Reading the code showed four more ways to forget an end, which are mended too.
 
-## Known issue: Lost data, rank 20
+- **After an accepted loss.** A database that had never led has no term, so it passed for older than the acceptance. Treating it as newer had been tried, and asked for a second acceptance of the same loss. It now counts as given up only if the sites' log has another entry in the place of one that it can show. If nothing shows either, an approver is asked.
+- **A longer history.** An end without a hash was met by any log of that length, and no mark was made at all if the sites' log was longer. So a damaged database gave way to another history without a word, where a sound one stops at the fork. The newest published entry that can be read is now a mark too.
+- **Earlier marks** were dropped if the database was set aside again, for a fork or for damage that left its structure sound. They are now passed on.
+- **A read that failed once,** as on a lost connection, counted as "nothing to remember". It is now an error, and the step is tried again.
 
-**A coordinator that is killed just as it sets a damaged database aside can forget that database's last published entries,** if they cannot be read and every site is on an old disk that lacks them.
+**What remains.** Two histories that part within the entries that cannot be read cannot be told apart, since those hashes are gone.
 
-**Meanwhile.** Keep any database that `cofit doctor` says to keep. Analysts who saw those entries still notice.
-
-**Shown by.** `test_a_kill_just_after_setting_a_database_aside_forgets_no_published_entry`
+**Test.** `tests/faults/test_setting_aside.py` kills a coordinator at a pause point in both back ends, and after each of SQLite's five renames. The last two ways have no test of their own.

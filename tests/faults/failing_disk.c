@@ -10,6 +10,8 @@
 //   quota        of the writes that would extend the file, FIRST to LAST fail with EDQUOT
 //   hang         a write whose bytes contain NAME never returns
 //   stall        a stat waits until the rule is removed
+//   rename       the process hangs for good just after call FIRST
+//   statfs       the file system's type is FIRST
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -19,6 +21,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -76,20 +79,23 @@ ssize_t pread64(int fd, void *into, size_t size, off64_t at) {
     return fails("read", fd, NULL, at) ? -1 : NEXT(pread64)(fd, into, size, at);
 }
 
+static int exceeds_quota(int fd, off64_t at) {
+    struct stat file;
+    return !fstat(fd, &file) && at >= file.st_size && fails("quota", fd, NULL, at) &&
+           (errno = EDQUOT);
+}
+
 ssize_t pwrite64(int fd, const void *from, size_t size, off64_t at) {
     char wanted[16], name[256];
     long first, last;
     if (read_rule(wanted, name, &first, &last) && !strcmp(wanted, "hang") &&
         memmem(from, size, name, strlen(name)))
         for (count_call(); 1;) pause();
-    return NEXT(pwrite64)(fd, from, size, at);
+    return exceeds_quota(fd, at) ? -1 : NEXT(pwrite64)(fd, from, size, at);
 }
 
 ssize_t pwrite(int fd, const void *from, size_t size, off_t at) {
-    struct stat file;
-    if (!fstat(fd, &file) && at >= file.st_size && fails("quota", fd, NULL, at))
-        return errno = EDQUOT, -1;
-    return NEXT(pwrite)(fd, from, size, at);
+    return exceeds_quota(fd, at) ? -1 : NEXT(pwrite)(fd, from, size, at);
 }
 
 static int has_rule(void) { return !access(getenv("FAILING_DISK"), F_OK); }
@@ -106,3 +112,26 @@ int statx(int fd, const char *path, int flags, unsigned mask, struct statx *into
 int fsync(int fd) { return fails("sync", fd, NULL, -1), NEXT(fsync)(fd); }
 
 int fdatasync(int fd) { return fails("sync", fd, NULL, -1), NEXT(fdatasync)(fd); }
+
+int rename(const char *from, const char *to) {
+    int result = NEXT(rename)(from, to), error = errno;
+    if (applies("rename", -1, from, -1))
+        for (;;) pause();
+    errno = error;
+    return result;
+}
+
+static void change_type(const char *path, __fsword_t *type) {
+    char wanted[16], name[256];
+    long first, last;
+    if (read_rule(wanted, name, &first, &last) && !strcmp(wanted, "statfs") && strstr(path, name))
+        *type = first;
+}
+
+int statfs(const char *path, struct statfs *into) {
+    return NEXT(statfs)(path, into) ?: (change_type(path, &into->f_type), 0);
+}
+
+int statfs64(const char *path, struct statfs64 *into) {
+    return NEXT(statfs64)(path, into) ?: (change_type(path, &into->f_type), 0);
+}

@@ -16,10 +16,6 @@ from faults.test_keepers import (
 from faults.test_last_copies import lose_all_rows
 from faults.test_ledger_damage import COORDINATOR, batch_of, damage, new_study, stop_coordinator
 from faults.test_lost_end import (
-    await_refusal,
-    keep_copies,
-    lose_end,
-    publish_all,
     put_back,
     scan_beyond_old_disks,
 )
@@ -141,25 +137,6 @@ def test_a_scan_can_be_resumed_after_its_unconfirmed_cancel_was_lost(start):
     start_nodes(cluster, *[node["name"] for node in cluster.nodes()])
     until(lambda: cluster.run("scan", "resume", scan, check=False).returncode == 0, "the resume")
     require(completes_soon(cluster, scan), cluster.scan_status(scan)["reason"])
-
-
-@known_issue("the mark of a lost end is written only after the database has been set aside")
-def test_a_kill_just_after_setting_a_database_aside_forgets_no_published_entry(tmp_path):
-    """The kill is imitated: the mark is deleted, and the sites forget what they were told since."""
-    with new_study(tmp_path, "embedded") as study:
-        cluster = study.cluster
-        publish_all(study)
-        keep_copies(cluster, tmp_path / "disks")
-        published = lose_end(study) + 1
-        study.alter(f"UPDATE watermark SET witnessed = {published}")
-        cluster.start(COORDINATOR)
-        await_refusal(cluster, f"remembers entry {published},")
-        stop_coordinator(cluster)
-        study.alter("DELETE FROM leases")
-        put_back(study, tmp_path / "disks")
-        cluster.start(COORDINATOR)
-        listed = cluster.run("scan", "list", check=False)
-        require(listed.returncode != 0, "the ledger is served without a published entry")
 
 
 @known_issue("a coordinator takes no entries from a database that it has set aside")

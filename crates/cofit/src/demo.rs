@@ -10,6 +10,7 @@ use cofit_protocol::analyst::ScanState;
 use cofit_report::{Format, Report, Results, read_provenance, write_export};
 use serde_json::json;
 
+use crate::local::ledger_place::local_scratch_directory;
 use crate::local::{self, LocalCluster, UpArgs};
 use crate::output::{Printer, table};
 use crate::scan::{SubmitArgs, follow, requests};
@@ -57,7 +58,9 @@ pub(crate) async fn run(args: DemoArgs, output: &Printer) -> Result<()> {
     // Listen before the first node starts, so that an interrupt leaves no node running.
     let mut interrupt = tokio::signal::unix::signal(tokio::signal::unix::SignalKind::interrupt())?;
     let up = [OsStr::new("up"), data.as_os_str(), "--state".as_ref(), state.as_os_str()];
-    let cluster = local::up(&UpArgs::parse_from(up)).await?;
+    let ledger = cofit_ledger::network_file_system(&state).and_then(|_| local_scratch_directory());
+    let elsewhere = ledger.iter().flat_map(|it| ["--ledger".as_ref(), it.path().as_os_str()]);
+    let cluster = local::up(&UpArgs::parse_from(up.into_iter().chain(elsewhere))).await?;
     let results = tokio::select! {
         results = scan(&cluster, covariates, &args.out) => results,
         _ = interrupt.recv() => Err(anyhow::anyhow!("interrupted")),

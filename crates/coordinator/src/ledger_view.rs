@@ -185,6 +185,8 @@ pub(crate) struct LedgerView {
     fault: Mutex<Option<String>>,
     /// Whether a check of the whole database has found that fault, so that it will not pass.
     pub is_fault_lasting: AtomicBool,
+    /// Whether the stored watermark was found beyond the head. It then says nothing of what is published.
+    pub has_false_watermark: AtomicBool,
     /// The position before an event that matches its hash but cannot be decoded.
     pub before_unreadable: Mutex<Option<LedgerPosition>>,
     /// How often the view has been reset. Sequence numbers from before a reset may name other entries.
@@ -208,6 +210,7 @@ impl LedgerView {
             published: Mutex::default(),
             fault: Mutex::default(),
             is_fault_lasting: AtomicBool::default(),
+            has_false_watermark: AtomicBool::default(),
             before_unreadable: Mutex::default(),
             resets: AtomicU64::default(),
             registry: watch::Sender::default(),
@@ -340,13 +343,17 @@ impl LedgerView {
     /// Applies the events a page at a time, so that a call which fails or is dropped keeps its progress.
     async fn read_new_events(&self, witnessed: u64) -> Result<(), LedgerError> {
         let known = *self.head.borrow();
-        let Confirmed { head, witnessed } = match self.ledger.confirm(witnessed).await {
+        let Confirmed { head, witnessed: stored } = match self.ledger.confirm(witnessed).await {
             Err(LedgerError::DiskFull(_)) => {
                 let stored = self.ledger.confirm_by_reading().await?;
                 Confirmed { witnessed: stored.witnessed.max(witnessed), ..stored }
             }
             confirmed => confirmed?,
         };
+        if stored > head.sequence {
+            self.has_false_watermark.store(true, SeqCst);
+            self.suspend();
+        }
         if head != known {
             self.require_position(known).await?;
             let mut page = self.read_events(known.sequence, head.sequence).await?;
@@ -359,7 +366,8 @@ impl LedgerView {
             }
             self.apply_events(page, head)?;
         }
-        self.raise_watermark(witnessed.min(head.sequence));
+        let published = if self.has_false_watermark.load(SeqCst) { witnessed } else { stored };
+        self.raise_watermark(published.min(head.sequence));
         Ok(())
     }
 
@@ -466,6 +474,7 @@ impl LedgerView {
         *lock(&self.fault) = None;
         *lock(&self.before_unreadable) = None;
         self.is_fault_lasting.store(false, SeqCst);
+        self.has_false_watermark.store(false, SeqCst);
         published
     }
 
@@ -519,7 +528,7 @@ impl LedgerView {
     /// Starts serving, unless a fault has been found meanwhile.
     pub(crate) fn verify(&self) {
         let fault = lock(&self.fault);
-        if fault.is_none() {
+        if fault.is_none() && !self.has_false_watermark.load(SeqCst) {
             self.set_status(LedgerStatus::Verified);
         }
     }

@@ -110,7 +110,8 @@ impl Coordinator {
                     ));
                 }
                 let mut ends = BTreeSet::new();
-                for scan in registry.scans.values() {
+                // A database that is old or half refilled can have a cancel without its resume.
+                for scan in registry.scans.values().filter(|_| is_verified) {
                     // A scan that is resumed can end again.
                     let end = (scan.id.clone(), scan.controls.next_number());
                     if scan.needs_no_columns()

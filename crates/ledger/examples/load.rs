@@ -70,7 +70,7 @@ async fn run(url: &str, batches: u32, together: u32) -> Result<(), Box<dyn std::
 /// Sets the database aside, and times the import of its log and the filling of its bodies.
 async fn refill(ledger: &dyn Ledger) -> Result<(), Box<dyn std::error::Error>> {
     let log = ledger.log(0, u64::MAX, usize::MAX).await?;
-    println!("set the database aside in {}", ledger.set_aside().await?);
+    println!("set the database aside in {}", ledger.set_aside(&[]).await?);
     let (start, mut head) = (Instant::now(), Default::default());
     for page in log.chunks(4096) {
         head = ledger.import(head, page.iter().map(|(_, entry)| entry.clone()).collect()).await?;

@@ -51,7 +51,8 @@ use cofit_core::{Digest, LedgerPosition, LogEntry};
 use serde::{Deserialize, Serialize};
 
 pub use error::{LedgerError, Result};
-pub use file_system::network_file_system;
+pub use file_system::{network_file_system, require_local_disk};
+use maintenance::RestoreMark;
 pub use memory::{MemoryLedger, MemorySnapshot};
 pub use postgres::{PostgresLedger, check_url, has_password};
 pub use record::{Entry, LedgerRecord, RecordFilter};
@@ -202,8 +203,8 @@ pub trait Ledger: Send + Sync {
     async fn fill(&self, bodies: Vec<(u64, Vec<u8>)>) -> Result<()>;
 
     /// Keeps the database under another name, even if it cannot be read, and says where. This handle
-    /// then has an empty ledger with no leases, in term 0.
-    async fn set_aside(&self) -> Result<String>;
+    /// then has an empty ledger in term 0, with no leases but `marks`. No crash leaves it without those.
+    async fn set_aside(&self, marks: &[RestoreMark]) -> Result<String>;
 
     /// Raises the ledger's term to `term`, and returns the durable head. Nothing more is written
     /// under a lease of an earlier term, until its holder has renewed it.
@@ -360,9 +361,10 @@ fn body(record: LedgerRecord) -> Result<(u64, Vec<u8>)> {
 ///
 /// # Errors
 ///
-/// Fails if the URL is invalid, or if the database is unreachable, damaged or has another schema
-/// version.
+/// Fails if the URL is invalid, or if the database is unreachable, damaged, has another schema
+/// version, or [is on a network file system](require_local_disk).
 pub async fn open(url: &str) -> Result<Arc<dyn Ledger>> {
+    require_local_disk(url)?;
     Location::parse(url)?.open().await
 }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use tokio::time::Instant;
 
+use crate::maintenance::RestoreMark;
 use crate::record::{BATCH, EntryColumns, LogPage, bitmap, take_within_bytes};
 use crate::{
     Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, MissingBody, PublishedCount,
@@ -270,7 +271,8 @@ impl Ledger for MemoryLedger {
         })
     }
 
-    async fn set_aside(&self) -> Result<String> {
+    /// It keeps no marks, since only a database with a location can be asked for them.
+    async fn set_aside(&self, _marks: &[RestoreMark]) -> Result<String> {
         self.write(|disk| {
             *disk = MemorySnapshot::default();
             Ok("no place, since it was in memory".into())

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use cofit_core::{LedgerPosition, LogEntry};
+use cofit_ledger::maintenance::RestoreMark;
 use cofit_ledger::{
     Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, MemoryLedger, MissingBody,
     PublishedCount, RecordFilter, Result,
@@ -197,9 +198,9 @@ impl Ledger for FlakyLedger {
         self.call(self.server().fill(bodies)).await
     }
 
-    async fn set_aside(&self) -> Result<String> {
+    async fn set_aside(&self, marks: &[RestoreMark]) -> Result<String> {
         self.transmit().await?;
-        let place = self.server().set_aside().await?;
+        let place = self.server().set_aside(marks).await?;
         lock(&self.damaged).clear();
         self.forget_position();
         self.transmit().await.and(Ok(place))

@@ -68,7 +68,9 @@ impl LocalCluster {
         Ok(nodes)
     }
 
-    fn coordinators(&self) -> impl Iterator<Item = (&LocalNode, Loaded<CoordinatorConfig>)> {
+    pub(super) fn coordinators(
+        &self,
+    ) -> impl Iterator<Item = (&LocalNode, Loaded<CoordinatorConfig>)> {
         let nodes = self.node_list.nodes.iter().filter(|node| node.role == NodeRole::Coordinator);
         // A coordinator whose settings cannot be read says so when it starts.
         nodes.filter_map(|node| Some((node, Loaded::read(&self.config_path(&node.name)).ok()?)))
@@ -100,7 +102,11 @@ impl LocalCluster {
             // The URLs are not shown, since they may have passwords.
             ensure!(
                 config.settings.ledger == wanted
-                    || is_same_place(config.ledger_url().as_ref(), wanted.as_ref()),
+                    || is_same_place(config.ledger_url().as_ref(), wanted.as_ref())
+                    || is_same_place(
+                        config.ledger_url().as_ref(),
+                        &Path::new(wanted).join(&node.name)
+                    ),
                 "this cluster has another ledger than --ledger names; leave the option out, or move the \
                  ledger with `cofit ledger restore` and set `ledger` in {}",
                 self.config_path(&node.name).display()

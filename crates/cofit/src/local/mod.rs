@@ -14,6 +14,7 @@
 mod changes;
 mod init;
 mod inputs;
+pub(crate) mod ledger_place;
 mod location;
 mod members;
 mod panel;
@@ -86,8 +87,8 @@ pub(crate) struct UpArgs {
     /// The number of coordinators
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     coordinators: u32,
-    /// A postgres:// URL, which all coordinators share [default: an embedded ledger for each, under DIR/ledger]
-    #[arg(long, value_name = "URL")]
+    /// A directory on a local disk or a postgres:// URL, which all coordinators share [default: an embedded ledger for each, under DIR/ledger]
+    #[arg(long, value_name = "URL", value_parser = ledger_place::parse)]
     ledger: Option<String>,
     /// The loopback ports that a new cluster's nodes may listen on
     #[arg(long, value_name = "FIRST-LAST", env = "COFIT_PORTS")]
@@ -203,6 +204,7 @@ pub(crate) async fn up(args: &UpArgs) -> Result<LocalCluster> {
             "{state} holds a cluster over {other}; choose another --state"
         );
         cluster.check_is_original()?;
+        cluster.leave_network_storage(args.ledger.as_deref())?;
         args.ledger.as_deref().map_or(Ok(()), |ledger| cluster.check_ledger(ledger))?;
         eprintln!("starting the cluster in {state} again, with the settings that it has");
         cluster.close_folders()?;
@@ -214,6 +216,8 @@ pub(crate) async fn up(args: &UpArgs) -> Result<LocalCluster> {
         cluster.follow_genotypes()?;
         cluster
     } else {
+        let ledger = args.ledger.as_ref().map_or_else(|| directory.join("ledger"), PathBuf::from);
+        ledger_place::require_local(&ledger)?;
         init::init(directory, data, args)?
     };
     let started = cluster.start_and_freeze().await;

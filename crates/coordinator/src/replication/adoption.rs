@@ -9,7 +9,8 @@ use std::time::Duration;
 use cofit_core::{LedgerPosition, SiteSet};
 use cofit_ledger::LedgerError;
 use cofit_ledger::maintenance::{
-    end_to_remember, lacks_hash, missing_end, restored_positions, unfinished_replacement,
+    RestoreMark, lacks_hash, marks_for_successor, missing_end, newest_sound_position,
+    restored_positions, unfinished_replacement,
 };
 use cofit_protocol::log::MAX_PIECE_BYTES;
 use cofit_protocol::{LedgerGeneration, WitnessedPosition};
@@ -18,8 +19,9 @@ use tokio::time::{Instant, sleep};
 
 use super::decision::Fork;
 use super::evidence::Publication;
-use super::refilling::Refill;
+use super::refilling::{FETCH_LIMITS, Refill};
 use super::sharing::Sharers;
+use super::sources::Sources;
 use super::{POLL_INTERVAL, Replicator};
 use crate::ledger_view::LedgerStatus;
 use crate::lock;
@@ -101,15 +103,8 @@ impl Replicator<'_> {
             self.links.states().map(|state| (state.generation, state.published.sequence)).max();
         let has_copy = best.sequence > 0 || view.ledger.witnessed().await == Ok(0);
         if has_copy && best.sequence >= known.map_or(0, |(_, published)| published) {
-            let end = match self.predates_acceptance().await {
-                true => None,
-                false => end_to_remember(&*view.ledger, best).await,
-            };
-            self.set_aside(&error).await?;
-            if let Some(end) = end {
-                end.write(&*view.ledger).await?;
-            }
-            return Ok(());
+            let marks = marks_for_successor(&*view.ledger, best).await?;
+            return self.set_aside(&error, marks, best).await;
         }
         view.invalidate(format!(
             "{error}. The sites have no whole copy of it yet, so nothing is served until it is \
@@ -125,16 +120,28 @@ impl Replicator<'_> {
 
     /// Returns whether the sites have a decision that was made after anybody led with this database. That
     /// gave up whatever it alone has. Damage may hide the database's generation, so its term dates it.
-    async fn predates_acceptance(&self) -> bool {
+    ///
+    /// A database that has never led, such as a restored one, has no term. It counts as given up only if
+    /// the sites' log, which ends at `best`, has another entry in the place of one that it can show.
+    async fn predates_acceptance(&self, best: LedgerPosition) -> Result<bool, LedgerError> {
         let view = &self.coordinator.view;
-        let Ok(last_led_ms) = view.ledger.term().await else { return false };
+        let Ok(last_led_ms) = view.ledger.term().await else { return Ok(false) };
         let own = view.registry.borrow().generation.0;
         // A generation is dated by the approver's clock, so the sites must have a later term too.
-        self.links.states().map(|state| state.accepted).any(|term| {
+        let has_later_decision = self.links.states().map(|state| state.accepted).any(|term| {
             term.generation > own
                 && term.generation >= last_led_ms / 1000
                 && term.number > last_led_ms
-        })
+        });
+        if !has_later_decision || last_led_ms > 0 {
+            return Ok(has_later_decision);
+        }
+        let Some(ours) = newest_sound_position(&*view.ledger, best.sequence).await? else {
+            return Ok(false);
+        };
+        let sources = Sources::new(&SiteSet::default(), &self.links.alive(), FETCH_LIMITS[0]);
+        let theirs = self.fetch_from_any(&sources, (ours.sequence, ours.sequence), &mut 0).await;
+        Ok(theirs.is_some_and(|piece| piece.after != ours))
     }
 
     async fn read_whole_log(&self) -> Result<(), LedgerError> {
@@ -147,10 +154,21 @@ impl Replicator<'_> {
         missing_end(&**ledger, LedgerPosition::default()).await?.map_or(Ok(()), Err)
     }
 
-    pub(super) async fn set_aside(&mut self, reason: &str) -> Result<(), LedgerError> {
+    /// Replaces the database with one that has only `marks`, or nothing if an approver has given those up.
+    /// The sites' log ends at `best`.
+    pub(super) async fn set_aside(
+        &mut self,
+        reason: &str,
+        mut marks: Vec<RestoreMark>,
+        best: LedgerPosition,
+    ) -> Result<(), LedgerError> {
         let view = &self.coordinator.view;
         view.set_status(LedgerStatus::Unverified);
-        let place = view.ledger.set_aside().await?;
+        if !marks.is_empty() && self.predates_acceptance(best).await? {
+            marks.clear();
+        }
+        let place = view.ledger.set_aside(&marks).await?;
+        crate::pause::point("set-aside", view.resets()).await;
         tracing::error!("{reason}. The database is set aside as {place}, and the sites refill it");
         self.reset_view().await;
         self.damage = Damage::default();

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use cofit_core::{LedgerPosition, LogEntry, SiteSet};
 use cofit_ledger::LedgerError;
+use cofit_ledger::maintenance::marks_beyond;
 use cofit_protocol::log::Piece;
 use futures::{StreamExt, stream};
 use tokio::time::Instant;
@@ -19,7 +20,7 @@ use crate::ledger_view::LedgerStatus;
 
 /// How long a site may take over one piece: first briefly, and then for long enough to send the
 /// largest entry at 1 Mbit/s.
-const FETCH_LIMITS: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(300)];
+pub(super) const FETCH_LIMITS: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(300)];
 /// The most bytes of fetched entries that wait in memory until the whole log has been checked. The
 /// rest is fetched again afterwards.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
@@ -106,7 +107,8 @@ impl Replicator<'_> {
             if ledger.head().await? != own {
                 return Ok(Refill::Failed);
             }
-            self.set_aside("the ledger has entries that the sites' log does not have").await?;
+            let reason = "the ledger has entries that the sites' log does not have";
+            self.set_aside(reason, marks_beyond(&**ledger, target).await?, target).await?;
         }
         let pieces = pieces.into_iter().map(|piece| self.with_entries(sources, piece));
         let mut pieces = stream::iter(pieces).buffered(MAX_PARALLEL_FETCHES);

@@ -83,6 +83,11 @@ impl Replicator<'_> {
             self.coordinator.replication.confirmed_ms.fetch_max(now_ms, SeqCst);
         }
         view.publish(published.unwrap_or(0)).await?;
+        // Such a database leads only until the sites have all of its entries, and can refill it.
+        if view.has_false_watermark.load(SeqCst) && published >= Some(view.head.borrow().sequence) {
+            view.report_damage(LedgerError::Corrupt("its watermark is beyond its end".into()));
+            return Ok(());
+        }
         // Any entry of the adopted log may have been served before.
         if *view.witnessed.borrow() >= self.adopted || self.waived.is_some() {
             self.start_serving();

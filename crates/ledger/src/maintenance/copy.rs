@@ -18,7 +18,7 @@ use super::{
 };
 use crate::error::unless_damaged;
 use crate::record::BATCH;
-use crate::sqlite::{forget_head, record_head};
+use crate::sqlite::{finish_replacement, forget_head, record_head};
 use crate::{Ledger, LedgerError, LedgerRecord, Location, MissingBody, Result};
 
 /// The most bodies that are filled in by one commit.
@@ -44,7 +44,7 @@ pub async fn backup(source: &LedgerCopy, directory: &Path) -> Result<LedgerPosit
     require_another_place(source, destination)?;
     let target = destination.open().await?;
     if has_dropped_tail(&*target, source).await? {
-        let place = target.set_aside().await?;
+        let place = target.set_aside(&[]).await?;
         tracing::warn!(
             "the backup ended in entries that were never published, so it was set aside in {place}"
         );
@@ -89,6 +89,7 @@ pub async fn backup(source: &LedgerCopy, directory: &Path) -> Result<LedgerPosit
 /// if an entry could not be copied, after it has copied all that it can verify.
 pub async fn restore(backup: &LedgerCopy, url: &str) -> Result<LedgerPosition> {
     let destination = Location::parse(url)?;
+    crate::require_local_disk(url)?;
     require_another_place(backup, destination)?;
     let target = destination.open().await?;
     if backup.contains(target.head().await?).await? {
@@ -146,6 +147,9 @@ pub async fn replay(source: &LedgerCopy, target: &dyn Ledger) -> Result<LedgerPo
 /// be mended stays in the report.
 pub async fn repair(url: &str, source: &LedgerCopy) -> Result<(usize, CheckReport)> {
     let location = Location::parse(url)?;
+    if let Location::Directory(directory) = location {
+        finish_replacement(directory)?;
+    }
     let damaged = LedgerCopy::open_at(location).await?;
     let found = check_database(&damaged).await?;
     let (mut unfinished, is_marked) = (Vec::new(), unfinished_restore(&damaged).await?.is_some());
@@ -181,11 +185,9 @@ pub async fn repair(url: &str, source: &LedgerCopy) -> Result<(usize, CheckRepor
 async fn rebuild(location: Location<'_>, damaged: LedgerCopy, source: &LedgerCopy) -> Result<()> {
     let target = location.start()?;
     let recorded = unless_damaged(damaged.0.recorded_head().await)?.unwrap_or_default();
-    let marks = RestoreMark::all_in(&damaged).await?;
-    let place = target.set_aside().await?;
-    for mark in marks {
-        mark.write(&*target).await?;
-    }
+    let mut marks = RestoreMark::all_in(&damaged).await?;
+    marks.extend(damaged.lost_end().await?.map(RestoreMark::ending_at));
+    let place = target.set_aside(&marks).await?;
     if let (Location::Directory(directory), 1..) = (location, recorded.sequence) {
         record_head(directory, recorded)?;
     }

@@ -81,7 +81,7 @@ impl LedgerCopy {
 
     /// Returns whether the sites' log, which ends at `best`, shows together with the copy's structure that
     /// no entry is lost. Only indices that notice lost rows allow for an unpublished tail.
-    async fn agrees_with_sites(&self, best: LedgerPosition) -> bool {
+    pub(super) async fn agrees_with_sites(&self, best: LedgerPosition) -> bool {
         let has_tail = self.0.notices_lost_rows() && self.contains(best).await == Ok(true);
         best.sequence > 0
             && (has_tail || self.0.head().await == Ok(best))
@@ -133,18 +133,4 @@ pub async fn missing_end(ledger: &dyn Ledger, best: LedgerPosition) -> Result<Op
     let Some(damage) = unless_damaged(copy.missing_end().await)?.flatten() else { return Ok(None) };
     let may_lead = copy.0.head().await != Ok(best) && copy.agrees_with_sites(best).await;
     Ok((!may_lead).then_some(damage))
-}
-
-/// Returns the mark that the successor of a damaged `ledger` needs, if that had published entries which
-/// can neither be read nor are in the sites' log. That log ends at `best`.
-pub async fn end_to_remember(ledger: &dyn Ledger, best: LedgerPosition) -> Option<RestoreMark> {
-    let copy = LedgerCopy::open_at(ledger.location()?).await.ok()?;
-    if copy.agrees_with_sites(best).await {
-        return None;
-    }
-    copy.lost_end()
-        .await
-        .ok()?
-        .filter(|end| end.sequence > best.sequence)
-        .map(RestoreMark::ending_at)
 }

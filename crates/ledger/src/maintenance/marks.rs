@@ -65,6 +65,9 @@ pub struct RestoreMark {
 }
 
 impl RestoreMark {
+    /// The holder of each such mark's lease.
+    pub(crate) const HOLDER: &str = "restore";
+
     /// Describes `backup`, even if its end is damaged.
     pub(super) async fn of(backup: &LedgerCopy) -> Result<Self> {
         // A backup that shows nothing had at least one entry.
@@ -79,11 +82,16 @@ impl RestoreMark {
         Self { length: published.sequence, published }
     }
 
+    /// Names a position that the log must pass through, and says nothing of the log's length.
+    pub(super) fn passing(published: LedgerPosition) -> Self {
+        Self { length: 0, published }
+    }
+
     pub(super) fn published(&self) -> LedgerPosition {
         self.published
     }
 
-    fn name(&self) -> String {
+    pub(crate) fn name(&self) -> String {
         let LedgerPosition { sequence, hash } = self.published;
         format!("{RESTORE_PREFIX}{}/{sequence}/{hash}", self.length)
     }
@@ -101,11 +109,11 @@ impl RestoreMark {
     ///
     /// Fails if the database cannot be written.
     pub async fn write(&self, ledger: &dyn Ledger) -> Result<()> {
-        ledger.lease(&self.name(), "restore", Duration::ZERO).await.map(drop)
+        ledger.lease(&self.name(), Self::HOLDER, Duration::ZERO).await.map(drop)
     }
 
     pub(super) async fn all_in(copy: &LedgerCopy) -> Result<Vec<Self>> {
-        let names = unless_damaged(copy.0.lease_names("restore").await)?.unwrap_or_default();
+        let names = unless_damaged(copy.0.lease_names(Self::HOLDER).await)?.unwrap_or_default();
         Ok(names.iter().filter_map(|name| Self::parse(name)).collect())
     }
 }

@@ -9,6 +9,7 @@ mod end;
 mod marks;
 mod mend;
 mod set_aside;
+mod successor;
 mod walk;
 
 use std::path::Path;
@@ -18,12 +19,13 @@ use cofit_core::{LedgerPosition, LogEntry};
 
 pub use check::{CheckReport, check, check_complete, scrub};
 pub use copy::{backup, repair, replay, restore};
-pub use end::{end_to_remember, lacks_hash, missing_end};
+pub use end::{lacks_hash, missing_end};
 pub use marks::{
     RestoreMark, forget_restores, mark_as_behind, mark_as_current, require_current,
     restored_positions,
 };
 pub use set_aside::{Coverage, SetAside, salvage, set_aside_databases, unfinished_replacement};
+pub use successor::{marks_beyond, marks_for_successor, newest_sound_position};
 
 use crate::claims::StoredClaims;
 use crate::error::unless_damaged;

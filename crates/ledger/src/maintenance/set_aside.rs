@@ -100,7 +100,7 @@ pub(super) async fn coverage(ledger: &LedgerCopy, old: &LedgerCopy) -> Result<Co
 }
 
 /// Returns the position of the newest entry up to `upto` that matches its hash.
-async fn newest_sound(copy: &LedgerCopy, upto: u64) -> Result<LedgerPosition> {
+pub(super) async fn newest_sound(copy: &LedgerCopy, upto: u64) -> Result<LedgerPosition> {
     if upto == 0 {
         return Ok(LedgerPosition::default());
     }

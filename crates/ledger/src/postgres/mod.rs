@@ -21,6 +21,7 @@ use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
 
 use crate::claims;
+use crate::maintenance::RestoreMark;
 use crate::record::{AcknowledgedPosition, EntryColumns};
 use crate::{
     BodyState, Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, Location, MissingBody,
@@ -219,8 +220,8 @@ impl Ledger for PostgresLedger {
         with_connection!(self.writes, fill(bodies))
     }
 
-    async fn set_aside(&self) -> Result<String> {
-        with_connection!(self.writes, set_aside())
+    async fn set_aside(&self, marks: &[RestoreMark]) -> Result<String> {
+        with_connection!(self.writes, set_aside(marks))
     }
 
     async fn begin_term(&self, term: u64) -> Result<LedgerPosition> {

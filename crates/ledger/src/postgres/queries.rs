@@ -13,6 +13,7 @@ use tokio_postgres::types::{FromSql, Type};
 use super::connection::{HostConnection, SqlParameter};
 use super::reads::Tables;
 use crate::claims::StoredClaims;
+use crate::maintenance::RestoreMark;
 use crate::record::{AcknowledgedPosition, EntryColumns, to_sql_integer};
 use crate::{Confirmed, Lease, LedgerError, LedgerRecord, RecordFilter, Result};
 
@@ -53,10 +54,11 @@ impl<'a> Queries<'a> {
         check_version(self.connection).await
     }
 
-    pub(super) async fn set_aside(self) -> Result<String> {
+    pub(super) async fn set_aside(self, marks: &[RestoreMark]) -> Result<String> {
         let microseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros();
         let schema = format!("cofit_set_aside_{microseconds}");
-        let script = format!(
+        // A script is one transaction. It takes no parameters, but a mark's name needs no quoting.
+        let mut script = format!(
             "{LOCK_SCHEMA}
              DO $$ BEGIN
                  IF to_regclass('cofit.watermark') IS NOT NULL THEN LOCK cofit.watermark; END IF;
@@ -64,6 +66,13 @@ impl<'a> Queries<'a> {
              END $$;
              {CREATE_SCHEMA}"
         );
+        for mark in marks {
+            let (name, holder) = (mark.name(), RestoreMark::HOLDER);
+            script += &format!(
+                "; INSERT INTO cofit.leases VALUES ('{name}', 1, '{holder}', now(), now())
+                 ON CONFLICT DO NOTHING"
+            );
+        }
         self.connection.script(&script, 0).await?;
         self.acknowledged.forget();
         Ok(format!("the schema {schema}"))

@@ -46,9 +46,10 @@ impl SqliteDatabase {
     ) -> Vec<u8> {
         let result = match request {
             SqliteRequest::Create => self.create().map(|()| encode_ok(())),
-            SqliteRequest::SetAside => {
+            SqliteRequest::SetAside { marks } => {
                 self.open = None;
-                files::set_aside(&self.directory).map(|folder| encode_ok(folder.to_string_lossy()))
+                files::set_aside(&self.directory, marks)
+                    .map(|folder| encode_ok(folder.to_string_lossy()))
             }
             SqliteRequest::Checkpoint => self.checkpoint().map(encode_ok),
             request => self.transact(acknowledged, request),
@@ -78,7 +79,10 @@ impl SqliteDatabase {
 
     /// Returns a connection. Unless the caller `writes`, a full disk may make it a read-only one.
     fn connection(&mut self, writes: bool) -> Result<&mut Connection> {
-        let files = self.files()?;
+        let mut files = self.files()?;
+        if files[0].is_none() && files::finish_replacement(&self.directory)? {
+            files = self.files()?;
+        }
         if files[0].is_none() {
             return Err(LedgerError::Corrupt(format!("{DATABASE_FILE} has vanished")));
         }
@@ -235,7 +239,7 @@ pub(super) fn check_version(connection: &Connection) -> Result<i64> {
 
 fn run(db: &Connection, request: SqliteRequest) -> Result<Vec<u8>> {
     Ok(match request {
-        SqliteRequest::Create | SqliteRequest::SetAside | SqliteRequest::Checkpoint => {
+        SqliteRequest::Create | SqliteRequest::SetAside { .. } | SqliteRequest::Checkpoint => {
             unreachable!("it needs no transaction")
         }
         SqliteRequest::Log { after, upto, max_bytes } => {
@@ -288,6 +292,8 @@ fn encode_ok(value: impl Serialize) -> Vec<u8> {
 
 impl From<rusqlite::Error> for LedgerError {
     fn from(error: rusqlite::Error) -> Self {
+        // SQLite reports a quota as any failed write. Its own `sqlite3_system_errno` is this value too.
+        let cause = io::Error::last_os_error();
         let reason = error.to_string();
         // An error that is not SQLite's own means that a column does not hold what was written.
         let Some(failure) = error.sqlite_error() else { return Self::damaged(reason) };
@@ -297,6 +303,11 @@ impl From<rusqlite::Error> for LedgerError {
             }
             ErrorCode::DiskFull => Self::DiskFull(reason),
             _ if failure.extended_code.get() == ffi::SQLITE_IOERR_SHMSIZE => Self::DiskFull(reason),
+            _ if failure.extended_code.get() == ffi::SQLITE_IOERR_WRITE
+                && cause.kind() == io::ErrorKind::QuotaExceeded =>
+            {
+                cause.into()
+            }
             ErrorCode::DatabaseCorrupt
             | ErrorCode::NotADatabase
             | ErrorCode::TooBig

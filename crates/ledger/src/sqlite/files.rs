@@ -2,15 +2,20 @@
 //!
 //! Both happen under an exclusive lock on the directory. Connections are opened under a shared one,
 //! so that none pairs one database with another's write-ahead log.
+//!
+//! Setting a database aside takes several renames. Its finished replacement is first put in the folder
+//! to which it will move, so whoever finds the database gone can finish the rest.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use cofit_core::LedgerPosition;
 use rusqlite::Connection;
 
+use super::queries;
+use crate::maintenance::RestoreMark;
 use crate::{LedgerError, Result};
 
 pub(super) const DATABASE_FILE: &str = "ledger.sqlite";
@@ -20,11 +25,13 @@ pub(super) const LOG_INDEX_FILE: &str = "ledger.sqlite-shm";
 const HEAD_FILE: &str = "backup-head";
 /// The folder in which each database that was set aside has a folder of its own.
 const SET_ASIDE_FOLDER: &str = "set-aside";
+/// The database that is about to take the place of the one in such a folder.
+const REPLACEMENT_FILE: &str = "replacement.sqlite";
 
 /// Creates the directory and an empty database, unless there is one.
 pub(super) fn create(directory: &Path) -> Result<()> {
     let path = directory.join(DATABASE_FILE);
-    if path.try_exists()? {
+    if path.try_exists()? || finish_replacement(directory)? {
         return Ok(());
     }
     let _lock = lock(directory)?;
@@ -37,26 +44,67 @@ pub(super) fn create(directory: &Path) -> Result<()> {
             "{DATABASE_FILE} is missing, but its log is there"
         )));
     }
-    install(&write_draft(directory)?, directory)
+    install(&write_draft(directory, Vec::new())?, directory)
 }
 
-/// Moves the database into a new folder, which it returns, and puts an empty one in its place.
-pub(super) fn set_aside(directory: &Path) -> Result<PathBuf> {
+/// Moves the database into a new folder, which it returns, and puts one with only `marks` in its place.
+pub(super) fn set_aside(directory: &Path, marks: Vec<String>) -> Result<PathBuf> {
     let _lock = lock(directory)?;
+    if let Some(folder) = interrupted_replacement(directory)? {
+        return replace(directory, &folder).map(|()| folder);
+    }
+    // Any other replacement was left by a crash before its database had moved.
+    for folder in set_aside_folders(directory) {
+        if fs::remove_file(folder.join(REPLACEMENT_FILE)).is_ok() {
+            fs::remove_dir(folder).ok();
+        }
+    }
     // The draft is written first, so that a full disk leaves the database where it is.
-    let draft = write_draft(directory)?;
+    let draft = write_draft(directory, marks)?;
     let microseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros();
     let parent = directory.join(SET_ASIDE_FOLDER);
     let folder = parent.join(microseconds.to_string());
     fs::create_dir_all(&parent)?;
     fs::create_dir(&folder)?;
+    fs::rename(draft, folder.join(REPLACEMENT_FILE))?;
+    for changed in [&folder, &parent, directory] {
+        File::open(changed)?.sync_all()?;
+    }
+    replace(directory, &folder).map(|()| folder)
+}
+
+/// Finishes setting a database aside, if a crash has interrupted that. Returns whether one had.
+pub(crate) fn finish_replacement(directory: &Path) -> Result<bool> {
+    // Taking the lock would create a directory that has vanished.
+    if interrupted_replacement(directory)?.is_none() {
+        return Ok(false);
+    }
+    let _lock = lock(directory)?;
+    interrupted_replacement(directory)?.map_or(Ok(()), |folder| replace(directory, &folder))?;
+    Ok(true)
+}
+
+/// Returns the folder to which the database has moved, if its replacement is still there too.
+fn interrupted_replacement(directory: &Path) -> Result<Option<PathBuf>> {
+    if !directory.join(DATABASE_FILE).try_exists()? {
+        for folder in set_aside_folders(directory) {
+            let has = |file| folder.join(file).try_exists();
+            if has(REPLACEMENT_FILE)? && has(DATABASE_FILE)? {
+                return Ok(Some(folder));
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// Moves what is left of the database into `folder`, and installs the replacement that is there.
+fn replace(directory: &Path, folder: &Path) -> Result<()> {
     for file in [DATABASE_FILE, LOG_FILE, HEAD_FILE] {
         unless_absent(fs::rename(directory.join(file), folder.join(file)))?;
     }
-    File::open(&folder)?.sync_all()?;
-    File::open(&parent)?.sync_all()?;
-    install(&draft, directory)?;
-    Ok(folder)
+    File::open(folder)?.sync_all()?;
+    install(&folder.join(REPLACEMENT_FILE), directory)?;
+    Ok(File::open(folder)?.sync_all()?)
 }
 
 /// Returns the folders of the databases that were set aside, newest first.
@@ -106,8 +154,9 @@ fn lock(directory: &Path) -> io::Result<File> {
     Ok(handle)
 }
 
-/// Writes an empty database under a temporary name, so that `ledger.sqlite` is never incomplete.
-fn write_draft(directory: &Path) -> Result<PathBuf> {
+/// Writes a database with only `marks` under a temporary name, so that `ledger.sqlite` is never
+/// incomplete.
+fn write_draft(directory: &Path, marks: Vec<String>) -> Result<PathBuf> {
     let draft = directory.join("draft.sqlite");
     unless_absent(fs::remove_file(&draft))?;
     let connection = Connection::open(&draft)?;
@@ -115,8 +164,11 @@ fn write_draft(directory: &Path) -> Result<PathBuf> {
         "PRAGMA page_size = 8192; PRAGMA journal_mode = OFF; BEGIN;",
         include_str!("schema.sql"),
         include_str!("version2.sql"),
-        "COMMIT; PRAGMA journal_mode = WAL"
     ))?;
+    for name in marks {
+        queries::lease(&connection, name, RestoreMark::HOLDER, Duration::ZERO)?;
+    }
+    connection.execute_batch("COMMIT; PRAGMA journal_mode = WAL")?;
     connection.close().map_err(|(_, error)| error)?;
     File::open(&draft)?.sync_all()?;
     Ok(draft)

@@ -21,12 +21,13 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::claims::{self, StoredClaims};
+use crate::maintenance::RestoreMark;
 use crate::record::{AcknowledgedPosition, BATCH, EntryColumns};
 use crate::{
     BodyState, Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, Location, MissingBody,
     PublishedCount, RecordFilter, Result,
 };
-pub(crate) use files::{forget_head, record_head};
+pub(crate) use files::{finish_replacement, forget_head, record_head};
 use helper::RequestQueue;
 pub use helper::run_helper_if_asked;
 pub(crate) use maintenance::{SqliteCopy, in_thread};
@@ -55,7 +56,7 @@ enum SqliteRequest {
     MissingBodies { after: u64, limit: usize },
     Fill(Vec<(u64, serde_bytes::ByteBuf)>),
     NoteBodies(Vec<BodyState>),
-    SetAside,
+    SetAside { marks: Vec<String> },
     BeginTerm(u64),
     Term,
     Checkpoint,
@@ -80,7 +81,7 @@ impl SqliteRequest {
                 | Import { .. }
                 | Fill(_)
                 | NoteBodies(_)
-                | SetAside
+                | SetAside { .. }
                 | BeginTerm(_)
                 | Checkpoint
         )
@@ -210,8 +211,9 @@ impl Ledger for SqliteLedger {
         self.call(SqliteRequest::Fill(bodies.collect())).await
     }
 
-    async fn set_aside(&self) -> Result<String> {
-        let place = self.call(SqliteRequest::SetAside).await?;
+    async fn set_aside(&self, marks: &[RestoreMark]) -> Result<String> {
+        let marks = marks.iter().map(RestoreMark::name).collect();
+        let place = self.call(SqliteRequest::SetAside { marks }).await?;
         self.acknowledged.forget();
         Ok(place)
     }

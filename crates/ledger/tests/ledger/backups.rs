@@ -222,7 +222,7 @@ async fn rows_are_salvaged_from_a_database_that_was_set_aside() {
         let ledger = cofit_ledger::open(url).await.unwrap();
         ledger.append(None, vec![batch("a", [0], "same"), batch("a", [1], "fork")]).await.unwrap();
         for _ in 0..2 {
-            ledger.set_aside().await.unwrap();
+            ledger.set_aside(&[]).await.unwrap();
         }
         let sites = MemoryLedger::new();
         sites.append(None, vec![batch("a", [0], "same"), batch("a", [1], "other")]).await.unwrap();

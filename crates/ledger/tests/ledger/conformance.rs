@@ -324,7 +324,7 @@ pub(crate) async fn setting_aside_starts_afresh([one, two]: Handles) {
     let head = two.append(None, entries_of_every_kind()).await.unwrap();
     one.confirm(7).await.unwrap();
     let log = whole_log(&*one).await;
-    one.set_aside().await.unwrap();
+    one.set_aside(&[]).await.unwrap();
     starts_empty([one.clone(), two.clone()]).await;
     assert_eq!(one.import(LedgerPosition::default(), log).await, Ok(head));
     assert_eq!(two.append(Some(&lease), vec![]).await, Err(LedgerError::Fenced));

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use cofit_core::{LedgerPosition, LogEntry};
+use cofit_ledger::maintenance::RestoreMark;
 use cofit_ledger::{
     Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, MemoryLedger, MissingBody,
     PublishedCount, RecordFilter,
@@ -99,8 +100,8 @@ impl Ledger for StallingLedger {
         self.inner.fill(bodies).await
     }
 
-    async fn set_aside(&self) -> Result<String> {
-        self.inner.set_aside().await
+    async fn set_aside(&self, marks: &[RestoreMark]) -> Result<String> {
+        self.inner.set_aside(marks).await
     }
 
     async fn begin_term(&self, term: u64) -> Result<LedgerPosition> {
