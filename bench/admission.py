@@ -20,7 +20,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from e2e.cluster import synth  # noqa: E402
+from e2e.cluster import audit_files, synth  # noqa: E402
 from e2e.cohorts import COVARIATES  # noqa: E402
 from faults.rig import Rig  # noqa: E402
 
@@ -33,7 +33,7 @@ def processor_seconds(pid):
 
 
 def audit_lines(gateway):
-    logs = sorted(Path(gateway["state_dir"], "audit").glob("*.log"))
+    logs = audit_files(gateway["state_dir"])
     return [line for log in logs for line in log.read_text().splitlines()]
 
 

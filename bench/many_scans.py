@@ -21,7 +21,7 @@ import pandas as pd
 
 sys.path.insert(1, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from e2e.cluster import Cluster, synth  # noqa: E402
+from e2e.cluster import Cluster, audit_files, synth  # noqa: E402
 from meter import Meter  # noqa: E402
 from oracle import Data, Scan, compare, read_results  # noqa: E402
 
@@ -44,7 +44,7 @@ def add_traits(data: Path, count: int) -> None:
 
 
 def count_checks(gateway: dict) -> int:
-    logs = Path(gateway["state_dir"], "audit").glob("*.log")
+    logs = audit_files(gateway["state_dir"])
     return sum(log.read_bytes().count(b"\tchecks of ") for log in logs)
 
 

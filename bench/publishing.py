@@ -57,7 +57,9 @@ def publish(cluster: Cluster, count: int) -> tuple[list[str], dict[str, float]]:
         "publishing_s": meter.wall,
         **{f"{role}_cpu_s": seconds for role, seconds in meter.cpu.items()},
         "loopback_mb": (loopback_bytes() - before) / 1e6,
-        "all_audit_logs_mb": size_mb(cluster.state, "state/*/audit/*"),
+        "all_audit_logs_mb": sum(
+            size_mb(cluster.state, f"state/*/audit{it}") for it in ("/*", ".open")
+        ),
     }
 
 

@@ -118,6 +118,8 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [ledger-tables](ledger-tables.md) | How is a variant published only once, even by a paused writer? |
 | [ledger-failover](ledger-failover.md) | How does nothing acknowledged get lost in a failover? |
 | [ledger damage](ledger-damage.md) | How is a damaged or rolled-back ledger found, repaired or given up? |
+| [closing-audit-files](closing-audit-files.md) | How can an operator archive the audit log at any time? |
+| [returning-sites](returning-sites.md) | Which files does a site use when it joins a reduced scan? |
 | [witnesses](witnesses.md) | Who notices a ledger that has gone back in time? |
 | [ledger-elections](ledger-elections.md) | Who could lead the replicated ledger of 0.2.0? |
 | [replication-rules](replication-rules.md) | How do terms, long logs and changes of sites work, and what did the model find? |

@@ -18,7 +18,7 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 from analysts import CROWD, CROWD_REGION, HELD_TRAIT, MODELS, PATIENCE_S, Analysts, has_ended
-from e2e.cluster import cofit, until
+from e2e.cluster import audit_files, cofit, until
 from e2e.cohorts import plink2, read_phenotypes, write_phenotypes
 from faults.cohorts import draw_cohorts
 from faults.nemesis import DISKS, LINK_BYTES_PER_S, Nemesis, Step
@@ -38,7 +38,7 @@ class AuditedRig(Rig):
     def _keep_log(self, name: str, suffix: object) -> None:
         super()._keep_log(name, suffix)
         if name == f"{EDITING}-gateway":
-            days = sorted((self.disk(name) / "audit").glob("*"))
+            days = audit_files(self.disk(name))
             text = "".join(day.read_text(errors="replace") for day in days)
             (self.record.folder / f"logs/{name}.{suffix}.audit").write_text(text)
 

@@ -1,11 +1,10 @@
 """Ordinary cohorts with many complete traits, and ways to change their files as sites do."""
 
 import json
-from pathlib import Path
 
 import numpy as np
 import pandas as pd
-from e2e.cluster import until
+from e2e.cluster import audit_files, until
 from e2e.cohorts import read_phenotypes, write_phenotypes, write_vcf
 
 SITES = list("abcdef")
@@ -102,8 +101,8 @@ def wait_for_sites(cluster):
 
 
 def audit_log(cluster, site):
-    folder = Path(cluster.node(role="gateway", site=site)["state_dir"], "audit")
-    return "".join(log.read_text() for log in sorted(folder.glob("*.log")))
+    logs = audit_files(cluster.node(role="gateway", site=site)["state_dir"])
+    return "".join(log.read_text() for log in logs)
 
 
 def restart(cluster, sites, meanwhile=lambda: None):

@@ -120,6 +120,12 @@ def take_turns(stopped, running, condition, what):
     until(turn, what)
 
 
+def audit_files(state_dir):
+    """The files of a gateway's audit log, oldest first. The last is the open one, if it has one."""
+    closed = sorted(Path(state_dir).glob("audit/*.log"))
+    return [*closed, *Path(state_dir).glob("audit.open")]
+
+
 def processes_under(folder):
     """The ids of the live processes whose command lines name something in this folder."""
     found, wanted = [], os.fsencode(folder)

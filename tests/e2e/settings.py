@@ -3,9 +3,8 @@
 import json
 import re
 import tomllib
-from pathlib import Path
 
-from .cluster import until
+from .cluster import audit_files, until
 
 
 def settings_of(config):
@@ -26,8 +25,8 @@ def give_room_for_32_scans(cluster, site="site01"):
     """Restarts one of a site's workers with so little memory that just 32 scans have slots."""
 
     def last_report():
-        logs = Path(cluster.node(name=f"{site}-gateway")["state_dir"], "audit").glob("*.log")
-        text = "".join(log.read_text() for log in sorted(logs))
+        logs = audit_files(cluster.node(name=f"{site}-gateway")["state_dir"])
+        text = "".join(log.read_text() for log in logs)
         return re.findall(r"sent its room for scans: (\d+)", text)[-1]
 
     people = len((cluster.data / "sites" / site / "phenotypes.tsv").read_text().splitlines())

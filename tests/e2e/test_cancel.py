@@ -11,7 +11,7 @@ import pytest
 from faults.rig import repeating
 from faults.test_export_files import mounted
 
-from .cluster import NO_ADMISSION, Cluster, Failed, cofit, paused, synth, until
+from .cluster import NO_ADMISSION, Cluster, Failed, audit_files, cofit, paused, synth, until
 from .settings import amend
 
 WORKER, GATEWAY, COORDINATOR = "site01-worker-1", "site02-gateway", "coordinator-1"
@@ -40,7 +40,7 @@ def add_analyst(cluster, charter, name, *words):
 
 def sites_that_logged(cluster, line):
     def has_logged(node):
-        logs = (cluster.state / node["state_dir"] / "audit").glob("*.log")
+        logs = audit_files(cluster.state / node["state_dir"])
         return any(line in log.read_text() for log in logs)
 
     return sum(map(has_logged, cluster.nodes(role="gateway")))

@@ -8,7 +8,7 @@ from signal import SIGCONT, SIGSTOP
 import pytest
 from oracle import read_results
 
-from .cluster import NO_ADMISSION, Cluster, synth, until
+from .cluster import NO_ADMISSION, Cluster, audit_files, synth, until
 from .cohorts import read_phenotypes, write_phenotypes
 from .settings import give_room_for_32_scans
 
@@ -62,7 +62,7 @@ def half_done(cluster, model=LONG):
 
 
 def uploads(cluster):
-    logs = cluster.state_dir.glob("audit/*")
+    logs = audit_files(cluster.state_dir)
     return sum(log.read_text().count(" masked words") for log in logs)
 
 

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from faults.rig import Rig
 
-from .cluster import Cluster, synth, until
+from .cluster import Cluster, audit_files, synth, until
 
 MODEL = ("--pheno", "height", "--covar", "age,sex")
 UNUSED_VARIANTS = 200_000
@@ -54,7 +54,7 @@ def test_the_sites_check_their_data_once_while_a_look_up_runs(tmp_path):
     with Cluster(data, tmp_path / "state", policy="none") as cluster:
 
         def checks():
-            logs = cluster.state.glob("state/site01-gateway/audit/*.log")
+            logs = audit_files(cluster.state / "state/site01-gateway")
             return sum(log.read_text().count("is the quality control of scan") for log in logs)
 
         with cluster.only_one("batch"):

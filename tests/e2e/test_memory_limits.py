@@ -9,7 +9,7 @@ import pandas as pd
 import pytest
 from operating.support import restart
 
-from .cluster import NO_ADMISSION, SMALL_GROUPS, Cluster, synth, until
+from .cluster import NO_ADMISSION, SMALL_GROUPS, Cluster, audit_files, synth, until
 from .settings import amend
 
 COORDINATOR, GATEWAY, WORKER = "coordinator-1", "site02-gateway", "site01-worker-1"
@@ -45,7 +45,7 @@ def limit(cluster, name, megabytes):
 
 
 def audit_log(cluster, name):
-    logs = (cluster.state / cluster.node(name=name)["state_dir"] / "audit").glob("*.log")
+    logs = audit_files(cluster.state / cluster.node(name=name)["state_dir"])
     return "".join(log.read_text() for log in logs)
 
 

@@ -6,13 +6,12 @@ A paused worker holds the first batches in flight, so no test depends on the mac
 import re
 import sqlite3
 from contextlib import closing, contextmanager
-from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
 import pytest
 from oracle import read_results
 
-from .cluster import NO_ADMISSION, Cluster, synth, until
+from .cluster import NO_ADMISSION, Cluster, audit_files, synth, until
 from .cohorts import read_phenotypes, write_phenotypes
 
 WORKER, VARIANTS, BATCH = "site01-worker-1", 16_384, 512
@@ -34,12 +33,11 @@ def cluster(tmp_path_factory):
     options = {"workers": 1, "threads": 1, "coordinators": 2}
     with Cluster(folder / "data", folder / "state", NO_ADMISSION, **options) as cluster:
         cluster.leaver = leaver
-        cluster.audit = Path(cluster.node(name="site01-gateway")["state_dir"]) / "audit"
         yield cluster
 
 
 def audit_log(cluster):
-    return "".join(day.read_text() for day in sorted(cluster.audit.iterdir()))
+    return "".join(log.read_text() for log in audit_files(cluster.state / "state/site01-gateway"))
 
 
 def words_sent(cluster):
@@ -165,14 +163,14 @@ def test_thirty_scans_that_end_together_all_get_their_quality_control(cluster):
         cluster.signal(WORKER, SIGCONT)
     for scan in scans:
         assert "could not be compared" not in str(cluster.outcome(scan)["notices"])
-    for log in cluster.state.glob("state/*/audit/*.log"):
-        assert "it has too many such jobs" not in log.read_text()
+    for gateway in cluster.nodes(role="gateway"):
+        for log in audit_files(gateway["state_dir"]):
+            assert "it has too many such jobs" not in log.read_text()
 
 
 def test_a_long_scans_jobs_take_several_batches_and_give_the_same_rows(tmp_path):
     data = synth(tmp_path / "data", sites=3, people=600, variants=140 * BATCH, format="bed")
     with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
-        cluster.audit = Path(cluster.node(name="site01-gateway")["state_dir"]) / "audit"
         whole = read_results(cluster.scan("--pheno", "disease", "--covar", "age"))
         jobs = map(MEMBER.findall, audit_log(cluster).splitlines())
         assert EVERY_BATCH[:8] in ([int(first) for _, first in job] for job in jobs)

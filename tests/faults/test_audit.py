@@ -5,6 +5,7 @@ import shutil
 import time
 
 import pytest
+from e2e.cluster import audit_files
 
 from . import audit
 from .checker import Verdict
@@ -21,7 +22,7 @@ def truth(data, tmp_path_factory):
             rig.restart(*rig.named("coordinator"))
         assert rig.client.wait(scan)
         for name in rig.named("gateway"):
-            days = sorted((rig.disk(name) / "audit").iterdir())
+            days = audit_files(rig.disk(name))
             (rig.record.folder / f"logs/{name}.audit").write_text(
                 "".join(day.read_text() for day in days)
             )

@@ -20,6 +20,7 @@ from e2e.cluster import (
     NO_ADMISSION,
     SMALL_GROUPS,
     Cluster,
+    audit_files,
     pause,
     paused,
     processes_under,
@@ -36,7 +37,7 @@ BUSY = "it has too many such jobs"
 
 
 def audit_log(cluster, site):
-    days = Path(cluster.node(name=f"{site}-gateway")["state_dir"], "audit").glob("*.log")
+    days = audit_files(cluster.node(name=f"{site}-gateway")["state_dir"])
     return "".join(day.read_text() for day in days)
 
 

@@ -8,7 +8,7 @@ import time
 from contextlib import contextmanager
 
 import pytest
-from e2e.cluster import COFIT, Cluster, synth, until
+from e2e.cluster import COFIT, Cluster, audit_files, synth, until
 
 from .cohorts import draw_cohorts
 from .rig import Rig, repeating
@@ -111,7 +111,7 @@ def test_a_hung_site_is_lost_before_one_that_restarts(rig):
 
 def test_a_site_is_not_blamed_for_waiting_behind_another_scans_admission(rig):
     def count_in_audit(site, text):
-        days = (rig.disk(f"{site}-gateway") / "audit").iterdir()
+        days = audit_files(rig.disk(f"{site}-gateway"))
         return sum(day.read_text().count(text) for day in days)
 
     def let_two_rounds_pass():

@@ -7,7 +7,7 @@ import time
 from contextlib import contextmanager
 from shutil import copy, copytree, ignore_patterns
 
-from e2e.cluster import COFIT, cofit, until
+from e2e.cluster import COFIT, audit_files, cofit, until
 from e2e.ports import free_port
 from e2e.settings import amend
 
@@ -121,15 +121,18 @@ def test_a_site_without_workers_is_the_reason_of_running_and_queued_scans(rig):
 def test_nothing_goes_unrecorded_when_the_audit_log_is_moved_away(rig, tmp_path):
     assert rig.client.wait(submit(rig, *LINEAR))
     audit = rig.disk("site01-gateway") / "audit"
+    before = len(audit_files(audit.parent))
+    rig.restart("site01-gateway")
+    until(lambda: len(audit_files(audit.parent)) > before, "a new open file")
     moved = audit.rename(audit.with_name("moved"))
     scan = submit(rig, *LINEAR)
     assert rig.client.wait(scan)
     with rig.dead("site01-gateway"):
-        assert any(f"scan {scan}" in day.read_text() for day in audit.iterdir())
+        assert any(f"scan {scan}" in log.read_text() for log in audit_files(audit.parent))
         last_hash = re.search(r"hash is (\w+)", cofit("audit", "check", moved).stdout)[1]
         assert f"ended in {last_hash}" in cofit("audit", "check", audit).stdout
 
-        day = min(copytree(audit, tmp_path / "edited").iterdir())
+        day = max(copytree(moved, tmp_path / "edited").iterdir())
         day.write_text(day.read_text().replace("sent round 1:", "sent round 2:", 1))
         checked = cofit("audit", "check", day.parent, check=False)
         assert checked.returncode != 0 and "was changed" in checked.stderr

@@ -11,7 +11,17 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
-from e2e.cluster import COFIT, NO_ADMISSION, Cluster, cofit, paused, processes_under, synth, until
+from e2e.cluster import (
+    COFIT,
+    NO_ADMISSION,
+    Cluster,
+    audit_files,
+    cofit,
+    paused,
+    processes_under,
+    synth,
+    until,
+)
 from e2e.settings import give_room_for_32_scans
 
 from .failing_disk import FailingDisk
@@ -92,10 +102,12 @@ def test_a_start_with_a_wrong_clock_keeps_a_running_scans_columns(cluster):
         scan = cluster.submit(*HEIGHT)
         until(lambda: cluster.scan_status(scan)["people"], "the plan")
         kept = {path: path.stat().st_mtime_ns for path in columns.glob(f"{scan}*")}
+        before = len(audit_files(columns.parent))
         restart_with_clock(cluster, GATEWAY, "+60d")
-        audit = columns.with_name("audit")
-        later = lambda: max(audit.glob("*.log")).read_text()
-        until(lambda: len(list(audit.glob("*.log"))) > 1 and "is an epoch" in later(), "new work")
+        audit = lambda: audit_files(columns.parent)
+        until(
+            lambda: len(audit()) > before and "is an epoch" in audit()[-1].read_text(), "new work"
+        )
         assert kept and kept == {path: path.stat().st_mtime_ns for path in kept}
 
 
@@ -255,7 +267,7 @@ def test_a_disk_that_hangs_in_a_sync_is_named(cluster, tmp_path):
     disk = FailingDisk(tmp_path)
     disk.restart(cluster, GATEWAY)
     cluster.scan(*HEIGHT)
-    with disk.fault("sync", "/audit/", 75_000):
+    with disk.fault("sync", "/audit.open", 75_000):
         scan = cluster.submit(*DISEASE)
         until(lambda: "disk of site site02" in reason(cluster, scan), "the disk to be named")
     cluster.wait(scan)

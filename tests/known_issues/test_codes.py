@@ -4,6 +4,7 @@ import re
 
 import numpy as np
 import pandas as pd
+from e2e.cluster import audit_files
 from e2e.cohorts import declare_true_values
 from e2e.rounding_cohort import write_sites
 from e2e.separations import draw_with_codes
@@ -26,9 +27,9 @@ def submit(start, folder, drawn, people, sites):
     return cluster, cluster.submit(*model.arguments(), "--firth", "fallback")
 
 
-def most_rounds(audit):
+def most_rounds(state_dir):
     """The most rounds that any job has taken so far, by a site's audit log."""
-    logged = "".join(log.read_text() for log in audit.glob("*.log"))
+    logged = "".join(log.read_text() for log in audit_files(state_dir))
     return max(map(int, re.findall(r"round (\d+):", logged)))
 
 
@@ -40,11 +41,11 @@ def rounds_with_codes(start, folder, largest):
             values.clip(-largest, largest, out=values)
     people, sites = np.r_[:900, :450], np.r_[drawn.site, [3] * 450]
     cluster, scan = submit(start, folder, drawn, people, sites)
-    audit = cluster.state / cluster.nodes(role="gateway")[0]["state_dir"] / "audit"
+    state_dir = cluster.state / cluster.nodes(role="gateway")[0]["state_dir"]
     while not soon(lambda: state(cluster, scan) == "complete", seconds=1):
-        if most_rounds(audit) > MAX_ROUNDS:
+        if most_rounds(state_dir) > MAX_ROUNDS:
             break
-    return most_rounds(audit)
+    return most_rounds(state_dir)
 
 
 @known_issue("Firth's climb is followed in short steps, each of which takes several rounds")

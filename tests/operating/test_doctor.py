@@ -243,6 +243,7 @@ def test_what_another_user_has_put_back(cluster, tmp_path, node, setting, path):
     "path, level",
     [
         ("audit.end", "fail"),
+        ("audit.open", "fail"),
         ("audit/2020-01-02.log", "fail"),
         ("audit/2020-01-01.log", None),
         ("requests/note", "warn"),
@@ -252,7 +253,8 @@ def test_only_what_stops_a_gateway_is_a_failure(cluster, tmp_path, path, level):
     without("dac_override")
     rights = "--bounding-set=-dac_override,-dac_read_search"
     as_user, folder = ["setpriv", rights] if os.geteuid() == 0 else [], tmp_path / "restored"
-    for name in ("audit.end", "audit/2020-01-01.log", "audit/2020-01-02.log", "requests/note"):
+    logs = ("audit.end", "audit.open", "audit/2020-01-01.log", "audit/2020-01-02.log")
+    for name in (*logs, "requests/note"):
         (folder / name).parent.mkdir(parents=True, exist_ok=True)
         (folder / name).touch(0 if name == path else 0o644)
     config = Path(shutil.copy(cluster.config(GATEWAY), tmp_path))

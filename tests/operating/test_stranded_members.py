@@ -4,7 +4,7 @@ import shutil
 from pathlib import Path
 
 import pytest
-from e2e.cluster import NO_ADMISSION, Cluster, cofit, until
+from e2e.cluster import NO_ADMISSION, Cluster, audit_files, cofit, until
 from e2e.ports import free_port
 from e2e.settings import amend, settings_of
 from e2e.test_array_sites import synth_arrays
@@ -91,7 +91,7 @@ def test_sites_that_accept_a_move_before_the_coordinator_still_leave_their_endor
             accept(cluster, site, master)
 
         def has_shown(site):
-            logs = (disk(cluster, f"{site}-gateway") / "audit").iterdir()
+            logs = audit_files(disk(cluster, f"{site}-gateway"))
             return sum(it.read_bytes().count(b"showed charter") for it in logs if it.is_file()) > 1
 
         until(lambda: all(map(has_shown, SITES)), "the sites to show it again", timeout=60)

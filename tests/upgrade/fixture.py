@@ -57,7 +57,7 @@ def set_input_times(root):
 
 def save(root, fixture):
     """Copies the stopped cluster in `root` to `fixture`, without logs, paths or ports."""
-    skipped = shutil.ignore_patterns("*.log", "audit", "run", "*-shm")
+    skipped = shutil.ignore_patterns("*.log", "audit", "audit.open", "run", "*-shm")
     for part in ("data", "state"):
         shutil.copytree(root / part, fixture / part, ignore=skipped)
     numbers = defaultdict(lambda: len(numbers))

@@ -10,7 +10,6 @@ import argparse
 import json
 import os
 import random
-import shutil
 import sys
 import tarfile
 import tempfile
@@ -18,7 +17,7 @@ from pathlib import Path
 
 sys.path[0] = str(Path(__file__).resolve().parents[1])
 
-from e2e.cluster import SMALL_GROUPS, Cluster, cofit, flags
+from e2e.cluster import SMALL_GROUPS, Cluster, audit_files, cofit, flags
 from faults.plain_postgres import Server
 
 from upgrade.cohorts import write_data, write_table
@@ -120,7 +119,9 @@ def make_consortium(program, archive, policy, ports, imputes=False, postgres=Non
             cluster.run("ledger", "backup", "--ledger", source, fixture / "backup")
             gateway = cluster.nodes(role="gateway")[0]
         save(root, fixture)
-        shutil.copytree(Path(gateway["state_dir"], "audit"), fixture / "audit")
+        (fixture / "audit").mkdir()
+        log = b"".join(file.read_bytes() for file in audit_files(gateway["state_dir"]))
+        (fixture / f"audit/{log[:10].decode()}.log").write_bytes(log)
         (fixture / "scans.json").write_text(json.dumps(scans, indent=2) + "\n")
         if postgres:
             (fixture / "ledger.sql").write_text(postgres.run("pg_dump", ledger) + "\n")

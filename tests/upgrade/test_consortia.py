@@ -4,7 +4,7 @@ import json
 import shutil
 
 import pytest
-from e2e.cluster import cofit
+from e2e.cluster import audit_files, cofit
 from e2e.same_fit import assert_same_fit
 from oracle import read_results
 
@@ -118,7 +118,7 @@ def test_its_audit_log_is_continued(cluster):
 
     def checked_log():
         cofit("audit", "check", audit)
-        return b"".join(path.read_bytes() for path in sorted(audit.glob("*.log")))
+        return b"".join(path.read_bytes() for path in audit_files(audit.parent))
 
     before = checked_log()
     with cluster:

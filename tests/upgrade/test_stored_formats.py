@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pandas as pd
 import pytest
-from e2e.cluster import Failed, until
+from e2e.cluster import Failed, audit_files, until
 
 from .fixture import RELEASES, files_under, restore
 
@@ -160,7 +160,7 @@ class TestSecondRelease:
         scan_id = scans["stopped"]["held"]["id"]
 
         def checks():
-            logs = cluster.state.glob("state/a-gateway/audit/*.log")
+            logs = audit_files(cluster.state / "state/a-gateway")
             return sum(log.read_text().count(f"checks of {scan_id}") for log in logs)
 
         before = checks()

@@ -11,7 +11,7 @@ use crate::output::Printer;
 pub(crate) enum AuditCommand {
     /// Check that no line of a site's audit log was changed, added or removed
     Check {
-        /// The log's directory, which is `audit` in the gateway's `state_dir`
+        /// The log's directory, which is `audit` in the gateway's `state_dir`. `audit.open` beside it is checked too
         directory: PathBuf,
     },
 }

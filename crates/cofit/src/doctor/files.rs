@@ -124,21 +124,20 @@ pub(crate) fn gateway_folders(setting: &'static str, directory: &Path, findings:
             }
         }
     }
-    let end_of_log = directory.join("audit.end");
-    if is_denied(&end_of_log, Access::WRITE_OK) && end_of_log.exists() {
-        let (problem, remedy) = not_owned(&end_of_log);
-        findings.fail(setting, problem, remedy);
+    for file in ["audit.open", "audit.end"].map(|name| directory.join(name)) {
+        if is_denied(&file, Access::READ_OK | Access::WRITE_OK) && file.exists() {
+            let (problem, remedy) = not_owned(&file);
+            findings.fail(setting, problem, remedy);
+        }
     }
 }
 
-/// Returns whether this user may write the day's file of the audit log, and read the newest, which
-/// it continues. The others may have been archived.
+/// Returns whether this user may add files to the audit log, and read the newest, which it continues.
+/// The others may have been archived.
 fn is_usable_log(folder: &Path) -> bool {
-    let today = folder.join(format!("{:.10}.log", jiff::Timestamp::now().to_string()));
     let paths = entries(folder).map(|entry| entry.path());
     let newest = paths.filter(|path| path.extension().is_some_and(|end| end == "log")).max();
     !is_denied(folder, USE_FOLDER)
-        && !is_denied(&today, Access::WRITE_OK)
         && newest.is_none_or(|newest| !is_denied(&newest, Access::READ_OK))
 }
 
@@ -172,6 +171,13 @@ fn not_owned(path: &Path) -> (String, String) {
 /// Checks every entry of the ledger and its database's settings, without creating anything.
 pub(crate) async fn ledger(url: &str, findings: &mut Findings) {
     if cofit_ledger::is_directory(url) {
+        if let Err(error) = cofit_ledger::require_local_disk(url) {
+            findings.fail(
+                "ledger",
+                error,
+                "a coordinator does not start until the ledger has moved",
+            );
+        }
         writable("ledger", Path::new(url), 0, findings);
         if Path::new(url).read_dir().ok().and_then(|mut entries| entries.next()).is_none() {
             let remedy = "that is right for a new consortium; otherwise run `cofit ledger restore`";

@@ -1,10 +1,13 @@
 //! Checks the hash chain of an audit log.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader};
+use std::io::{self, BufRead, BufReader, Seek};
 use std::path::Path;
 
-use super::{AND_CUT, ChainEnd, NO_HASH, OPENED, chain, log_files, split_hash, synced_hash};
+use super::{
+    AND_CUT, ChainEnd, NO_HASH, Note, OPENED, beside, chain, log_files, open_path, split_hash,
+    unless_absent,
+};
 
 /// Began the opening line of release 0.2.0, which said nothing about cut lines.
 const OPENED_EARLIER: &str = "opened the log (format 2) after ";
@@ -61,7 +64,7 @@ pub struct ChainReport {
     pub breaks: Vec<String>,
 }
 
-/// Checks the hash chain of the audit log in `directory`.
+/// Checks the hash chain of the audit log in `directory`, and of the open file beside it.
 ///
 /// # Errors
 ///
@@ -69,11 +72,24 @@ pub struct ChainReport {
 pub fn check(directory: &Path) -> io::Result<ChainReport> {
     let mut report = ChainReport::default();
     let (mut end, mut unchained) = (ChainEnd::default(), None::<Unchained>);
-    // The note lies beside the gateway's name for the directory, and either name may be a link.
-    let names = [std::path::absolute(directory)?, directory.canonicalize()?];
-    let mut awaited = names.iter().find_map(|name| synced_hash(name));
-    for path in log_files(directory)? {
-        let (mut reader, mut bytes) = (BufReader::new(File::open(&path)?), Vec::new());
+    // The other files lie beside the gateway's name for the directory, and either name may be a link.
+    let given = std::path::absolute(directory)?;
+    let has_neighbours = beside(&given, ".end").exists() || open_path(&given).exists();
+    let name = if has_neighbours { given } else { directory.canonicalize()? };
+    // In this order, a file that is closed meanwhile is seen twice, and is never missed.
+    let (note, open) = (Note::read(&name), unless_absent(File::open(open_path(&name)))?);
+    let mut closed = log_files(directory)?;
+    if let (Some(open), Some(newest)) = (&open, closed.last())
+        && first_line(open)? == first_line(&File::open(newest)?)?
+    {
+        closed.pop();
+    }
+    let has_noted_file =
+        !note.is_from_earlier_release() && closed.contains(&directory.join(&note.file));
+    let mut awaited = note.synced.or(has_noted_file.then_some(note.end.hash));
+    let closed = closed.into_iter().map(|path| (File::open(&path), path));
+    for (file, path) in closed.chain(open.map(|file| (Ok(file), open_path(&name)))) {
+        let (mut reader, mut bytes) = (BufReader::new(file?), Vec::new());
         for number in 1_u64.. {
             bytes.clear();
             if reader.read_until(b'\n', &mut bytes)? == 0 {
@@ -107,6 +123,12 @@ pub fn check(directory: &Path) -> io::Result<ChainReport> {
     let lost = |hash| format!("its newest lines are gone, up to the one with the hash {hash}");
     report.breaks.extend(awaited.map(lost));
     Ok(report)
+}
+
+fn first_line(mut file: &File) -> io::Result<Vec<u8>> {
+    let mut line = Vec::new();
+    BufReader::new(file).read_until(b'\n', &mut line)?;
+    file.rewind().map(|()| line)
 }
 
 impl ChainReport {

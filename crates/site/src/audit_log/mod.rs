@@ -1,4 +1,8 @@
-//! The site's audit log: append-only text files, one for each day (UTC), linked by a hash chain.
+//! The site's audit log: text files that are linked by a hash chain.
+//!
+//! Lines are appended only to the *open file*, which lies beside the log's directory. It is *closed*,
+//! which moves it into the directory, every hour and at a start. No file there is ever written again, so
+//! an operator can move, compress or delete any of them at any time.
 //!
 //! A line has four fields, separated by tabs: the time, the coordinator, the event, and a hash of
 //! those and of the previous line's hash. Changing or removing a line therefore breaks the chain,
@@ -12,21 +16,24 @@
 //! that lacks it has lost its end.
 
 mod check;
-mod rescue;
+mod closing;
+mod note;
 #[cfg(test)]
 mod tests;
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use cofit_core::Digest;
+use cofit_core::durable::folder_of;
 use jiff::Timestamp;
-use jiff::civil::Date;
 
 pub use self::check::{ChainReport, check};
+use self::note::Note;
 
 const HASH_DIGITS: usize = 32;
 /// The hash that the first line of a new log continues from.
@@ -36,8 +43,8 @@ const NO_HASH: &str = "00000000000000000000000000000000";
 const OPENED: &str = "opened the log (format 3) after ";
 /// Continues that event with the digest of the lines without a hash that came before it, if any did.
 const AND_CUT: &str = " and a cut line ";
-/// Where the note of the log's end has the newest synced hash: after a line with a name and two hashes.
-const SYNCED_HASH_OFFSET: u64 = ("2000-01-01.log  \n".len() + 2 * HASH_DIGITS) as u64;
+/// How long a line stays in the open file at most, while the gateway runs.
+pub(crate) const CLOSING_INTERVAL: Duration = Duration::from_secs(3600);
 /// How much of a file's end is searched for its last hash. No line is nearly this long.
 const MAX_TAIL_BYTES: u64 = 8 << 20;
 /// The most files without a hash that are kept in memory at a start. Only release 0.1.0 left more.
@@ -58,11 +65,12 @@ struct WriterState {
     end: Option<ChainEnd>,
     /// The number of lines that this process has written.
     lines: u64,
-    /// The files that were written since the last sync began.
-    unsynced: Vec<Arc<File>>,
+    /// What this process has found in the note, or last written there.
+    note: Note,
 }
 
 /// What the next line of the log continues from.
+#[derive(Clone, PartialEq)]
 struct ChainEnd {
     /// The hash of the last whole line.
     hash: String,
@@ -87,16 +95,13 @@ impl ChainEnd {
     }
 }
 
-/// The file of the current day.
+/// The file to which lines are appended.
 struct OpenFile {
-    /// The day on which the file was opened.
-    day: String,
-    path: PathBuf,
     file: Arc<File>,
     inode: u64,
     length: u64,
-    /// Has this file's day and the chain's end, for a start after the files were moved away.
-    end_file: Arc<File>,
+    /// Whether an opening line has been written, and no write has failed since.
+    is_continued: bool,
 }
 
 impl AuditLog {
@@ -105,150 +110,147 @@ impl AuditLog {
         Self { directory, state: Mutex::default(), synced_lines: Mutex::default() }
     }
 
-    /// Appends one line. If the day's file has been moved, deleted or truncated, this starts a new
+    fn state(&self) -> MutexGuard<'_, WriterState> {
+        self.state.lock().expect("no writer panicked")
+    }
+
+    /// Appends one line. If the open file has been moved, deleted or truncated, this starts a new
     /// one, so that no line goes to a file that nobody can find.
     pub(crate) fn write(&self, coordinator: &str, event: &str) -> io::Result<()> {
-        let state = &mut *self.state.lock().expect("no writer panicked");
-        let time = format!("{:.3}", Timestamp::now());
-        let day = &time[.."2000-01-01".len()];
-        // The file is put back only on success, so a failed write is followed by a fresh start.
-        let mut current = state.file.take();
-        if let Some(left) = current.take_if(|open| open.day != day || !open.is_unchanged()) {
-            rescue::keep_if_deleted(&left.file, &left.path, &self.directory);
+        let (state, path) = (&mut *self.state(), open_path(&self.directory));
+        self.start(state)?;
+        if let Some(open) = &state.file
+            && !(open.is_continued && open.is_at(&path))
+        {
+            open.file.sync_data()?;
+            state.file = None;
         }
-        let is_new = current.is_none();
-        let mut open = current.map_or_else(|| self.open(day, &mut state.end), Ok)?;
-        let end = state.end.get_or_insert_default();
-        if is_new {
-            let is_empty = open.length == 0;
+        let open = match &mut state.file {
+            Some(open) => open,
+            None => state.file.insert(OpenFile::open(&self.directory)?),
+        };
+        let (time, end) = (format!("{:.3}", Timestamp::now()), state.end.get_or_insert_default());
+        if !open.is_continued {
             let cut =
                 if end.cut == NO_HASH { String::new() } else { format!("{AND_CUT}{}", end.cut) };
             open.append(&format!("{time}\t-\t{OPENED}{}{cut}", end.hash), end)?;
-            // Earlier files may now be archived, since the opening line says what came before.
-            if is_empty {
-                open.end_file.write_all_at(NO_HASH.as_bytes(), SYNCED_HASH_OFFSET)?;
-            }
         }
         open.append(&format!("{time}\t{coordinator}\t{}", event.escape_debug()), end)?;
         state.lines += 1;
-        if !state.unsynced.last().is_some_and(|file| Arc::ptr_eq(file, &open.file)) {
-            state.unsynced.push(open.file.clone());
-        }
-        state.file = Some(open);
         Ok(())
     }
 
     /// Returns once every line that has been written is on the disk. Others can write meanwhile.
     pub(crate) fn sync(&self) -> io::Result<()> {
-        let state = || self.state.lock().expect("no writer panicked");
-        let wanted = state().lines;
+        let wanted = self.state().lines;
         let mut synced = self.synced_lines.lock().expect("no sync panicked");
         if *synced < wanted {
-            let mut locked = state();
-            let (lines, files) = (locked.lines, std::mem::take(&mut locked.unsynced));
-            let hash = locked.end.as_ref().map_or(NO_HASH, |end| &end.hash).to_owned();
-            let note = locked.file.as_ref().map(|open| open.end_file.clone());
-            drop(locked);
-            if let Err(error) = files.iter().try_for_each(|file| file.sync_data()) {
-                state().unsynced.extend(files.last().cloned());
-                return Err(error);
+            let state = self.state();
+            let (lines, hash) = (state.lines, state.end.as_ref().map(|end| end.hash.clone()));
+            // A file is synced before it is let go.
+            let file = state.file.as_ref().map(|open| open.file.clone());
+            drop(state);
+            if let Some(file) = file {
+                file.sync_data()?;
+                let mut state = self.state();
+                if state.file.as_ref().is_some_and(|open| Arc::ptr_eq(&open.file, &file)) {
+                    state.note.synced = hash;
+                    state.note.write(&self.directory)?;
+                }
             }
-            note.map_or(Ok(()), |note| note.write_all_at(hash.as_bytes(), SYNCED_HASH_OFFSET))?;
             *synced = lines;
         }
         Ok(())
     }
 
-    /// Opens a day's file, and syncs the directories so that its name survives a power loss.
-    fn open(&self, day: &str, end: &mut Option<ChainEnd>) -> io::Result<OpenFile> {
-        fs::create_dir_all(&self.directory)?;
-        let files = log_files(&self.directory)?;
-        if end.is_none() {
-            *end = Some(self.find_end(&files)?);
-        }
-        let path = self.file_for(day, &files);
-        let end_file = File::options()
-            .create(true)
-            .write(true)
-            .truncate(false)
-            .open(end_path(&self.directory))?;
-        let mut file = File::options().create(true).read(true).append(true).open(&path)?;
-        File::open(&self.directory)?.sync_all()?;
-        File::open(self.directory.join(".."))?.sync_all()?;
-        if tail(&mut file, 1)?.last().is_some_and(|&byte| byte != b'\n') {
-            file.write_all(b"\n")?;
-        }
-        let metadata = file.metadata()?;
-        let (inode, length) = (metadata.ino(), metadata.len());
-        Ok(OpenFile {
-            day: day.into(),
-            path,
-            file: file.into(),
-            inode,
-            length,
-            end_file: end_file.into(),
-        })
+    /// Closes the file that the last process left open, unless a line of this one has done that.
+    pub(crate) fn close_earlier_file(&self) {
+        self.start(&mut self.state()).unwrap_or_else(|error| self.warn_of_unclosed_file(&error));
     }
 
-    /// Returns the file for the lines of `day`, given the `files` that exist.
-    fn file_for(&self, day: &str, files: &[PathBuf]) -> PathBuf {
-        // The files are read in the order of their names, also after the clock was set back.
-        if let Some(newest) = files.iter().rfind(|path| day_of(path) >= Some(day)) {
-            return newest.clone();
-        }
-        // The name of a file that was moved away is not used again, or the next move would overwrite that.
-        let noted = fs::read_to_string(end_path(&self.directory)).unwrap_or_default();
-        self.directory.join(match noted.starts_with(day) {
-            true => format!("{day}_{}.log", Timestamp::now().strftime("%H%M%S%6f")),
-            false => format!("{day}.log"),
-        })
+    /// Moves the open file into the directory. If that fails, it warns, and the file stays open.
+    pub(crate) fn close_file(&self) {
+        let state = &mut *self.state();
+        let closed = self.start(state).and_then(|()| closing::close(&self.directory, state));
+        closed.unwrap_or_else(|error| self.warn_of_unclosed_file(&error));
     }
 
-    /// Returns where the last process left the chain. The `files` show that, unless the one that it
-    /// wrote last has been moved away or has lost synced lines.
-    fn find_end(&self, files: &[PathBuf]) -> io::Result<ChainEnd> {
-        let mut tails = Vec::new();
-        let mut chained_file = None;
-        for path in files.iter().rev() {
-            let bytes = tail(&mut File::open(path)?, MAX_TAIL_BYTES)?;
-            let text = String::from_utf8_lossy(&bytes).into_owned();
-            let is_chained = text.split('\n').any(|line| split_hash(line).is_some());
-            if is_chained || tails.len() < MAX_UNCHAINED_FILES {
-                tails.push(text);
+    fn warn_of_unclosed_file(&self, error: &io::Error) {
+        let (file, directory) = (open_path(&self.directory), self.directory.display());
+        tracing::warn!(
+            "cannot move {} into {directory}: {error}; its lines stay there until that can be written",
+            file.display()
+        );
+    }
+
+    /// Finds where the last process left the chain and closes its file, unless that has been done.
+    fn start(&self, state: &mut WriterState) -> io::Result<()> {
+        if state.end.is_none() {
+            let note = Note::read(&self.directory);
+            state.end = Some(self.find_end(&note)?);
+            state.note = note;
+            let closed = closing::close(&self.directory, state);
+            closed.unwrap_or_else(|error| self.warn_of_unclosed_file(&error));
+        }
+        Ok(())
+    }
+
+    /// Returns where the last process left the chain. The open file shows that, or else the `note`, since
+    /// the closed files may have been moved away. They count only if they are newer than it.
+    fn find_end(&self, note: &Note) -> io::Result<ChainEnd> {
+        let (mut end, mut awaited) = (ChainEnd::default(), note.synced.as_ref());
+        let mut tails = vec![tail_text(&open_path(&self.directory))?];
+        if !is_chained(&tails[0]) {
+            let files = log_files(&self.directory)?;
+            let mut chained_file = None;
+            for path in files.iter().rev() {
+                let text = tail_text(path)?;
+                chained_file = path.file_name().filter(|_| is_chained(&text));
+                if chained_file.is_some() || tails.len() <= MAX_UNCHAINED_FILES {
+                    tails.push(text);
+                }
+                if chained_file.is_some() {
+                    break;
+                }
             }
-            if is_chained {
-                chained_file = path.file_name();
-                break;
+            if note.outranks(chained_file, &files) {
+                tails.truncate(1);
+                end = note.end.clone();
+                awaited = awaited.filter(|_| !note.is_from_earlier_release());
             }
         }
-        let noted = fs::read_to_string(end_path(&self.directory)).unwrap_or_default();
-        if let [name, hash, cut, ..] = noted.split_whitespace().collect::<Vec<_>>()[..]
-            && [hash, cut].iter().all(|digest| digest.len() == HASH_DIGITS)
-            && !files.iter().any(|path| day_of(path) == day_of(name.as_ref()))
-            && chained_file.is_none_or(|chained| chained < name)
-        {
-            return Ok(ChainEnd { hash: hash.into(), cut: cut.into() });
+        if let Some(hash) = awaited.filter(|&hash| !tails.iter().any(|text| text.contains(hash))) {
+            return Ok(ChainEnd { hash: hash.clone(), ..ChainEnd::default() });
         }
-        let is_lost = |hash: &String| !tails.iter().any(|text| text.contains(hash));
-        if let Some(hash) = synced_hash(&self.directory).filter(is_lost) {
-            return Ok(ChainEnd { hash, ..ChainEnd::default() });
-        }
-        let mut end = ChainEnd::default();
         tails.iter().rev().flat_map(|text| text.split('\n')).for_each(|line| end.pass(line));
         Ok(end)
     }
 }
 
 impl OpenFile {
-    fn is_unchanged(&self) -> bool {
-        fs::metadata(&self.path)
-            .is_ok_and(|now| (now.ino(), now.len()) == (self.inode, self.length))
+    /// Opens the file beside `directory`, and syncs their folder so that its name survives a power loss.
+    fn open(directory: &Path) -> io::Result<Self> {
+        fs::create_dir_all(directory)?;
+        let path = open_path(directory);
+        let mut file = File::options().create(true).read(true).append(true).open(&path)?;
+        File::open(folder_of(&path))?.sync_all()?;
+        if tail(&mut file, 1)?.last().is_some_and(|&byte| byte != b'\n') {
+            file.write_all(b"\n")?;
+        }
+        let metadata = file.metadata()?;
+        let (inode, length) = (metadata.ino(), metadata.len());
+        Ok(Self { file: file.into(), inode, length, is_continued: false })
+    }
+
+    fn is_at(&self, path: &Path) -> bool {
+        fs::metadata(path).is_ok_and(|now| (now.ino(), now.len()) == (self.inode, self.length))
     }
 
     /// Appends a line, and moves `end` past as much of it as was written.
     fn append(&mut self, text: &str, end: &mut ChainEnd) -> io::Result<()> {
         let line = format!("{text}\t{}\n", chain(&end.hash, text));
         let outcome = self.file.write_all(line.as_bytes());
+        self.is_continued = outcome.is_ok();
         let written = match outcome {
             Ok(()) => line.len() as u64,
             Err(_) => self.file.metadata()?.len().saturating_sub(self.length),
@@ -257,23 +259,12 @@ impl OpenFile {
         end.pass(&String::from_utf8_lossy(
             &line.as_bytes()[..(line.len() - 1).min(written as usize)],
         ));
-        // The note has one length and is written in place, so a full disk does not stop it.
-        let day = day_of(&self.path).unwrap_or(&self.day);
-        let note = format!("{day}.log {} {}\n", end.hash, end.cut);
-        outcome.and(self.end_file.write_all_at(note.as_bytes(), 0))
+        outcome
     }
 }
 
-/// Returns the date in the name of a file that is `DATE.log` or `DATE_TIME.log`.
-fn day_of(path: &Path) -> Option<&str> {
-    let stem = path.file_stem()?.to_str()?;
-    let (day, time) = stem.split_once('_').unwrap_or((stem, ""));
-    let is_date = day.len() == "2000-01-01".len() && day.parse::<Date>().is_ok();
-    (is_date && time.bytes().all(|byte| byte.is_ascii_digit())).then_some(day)
-}
-
-fn end_path(directory: &Path) -> PathBuf {
-    beside(directory, ".end")
+fn open_path(directory: &Path) -> PathBuf {
+    beside(directory, ".open")
 }
 
 /// Returns the directory's path with `suffix` added to its name.
@@ -283,11 +274,8 @@ fn beside(directory: &Path, suffix: &str) -> PathBuf {
     path.into()
 }
 
-/// Returns the hash of the newest line that is known to have reached the disk.
-fn synced_hash(directory: &Path) -> Option<String> {
-    let note = fs::read_to_string(end_path(directory)).ok()?;
-    let hash = note.get(SYNCED_HASH_OFFSET as usize..)?;
-    (hash.len() == HASH_DIGITS && hash != NO_HASH).then(|| hash.into())
+fn is_chained(text: &str) -> bool {
+    text.split('\n').any(|line| split_hash(line).is_some())
 }
 
 fn chain(previous: &str, text: &str) -> String {
@@ -302,12 +290,29 @@ fn split_hash(line: &str) -> Option<(&str, &str)> {
     (hash.len() == HASH_DIGITS && text.matches('\t').count() == 2).then_some((text, hash))
 }
 
+/// Returns the closed files, oldest first.
 fn log_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
-    let paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path()));
+    let paths = unless_absent(fs::read_dir(directory))?
+        .into_iter()
+        .flatten()
+        .map(|entry| Ok(entry?.path()));
     let mut paths = paths.collect::<io::Result<Vec<_>>>()?;
     paths.retain(|path| path.extension().is_some_and(|extension| extension == "log"));
     paths.sort();
     Ok(paths)
+}
+
+fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Returns the end of a file, or nothing if there is no such file.
+fn tail_text(path: &Path) -> io::Result<String> {
+    let Some(mut file) = unless_absent(File::open(path))? else { return Ok(String::new()) };
+    Ok(String::from_utf8_lossy(&tail(&mut file, MAX_TAIL_BYTES)?).into_owned())
 }
 
 fn tail(file: &mut File, max_bytes: u64) -> io::Result<Vec<u8>> {

@@ -1,10 +1,25 @@
 use super::*;
 
-/// Writes three lines as a new process would, and returns the day's file.
+/// Writes three lines as a new process would, and returns the open file.
 fn write_three(directory: &Path) -> PathBuf {
     let log = AuditLog::new(directory.join("audit"));
     ["one", "two\tparts", "three"].iter().for_each(|e| log.write("c", e).unwrap());
-    log_files(&directory.join("audit")).unwrap().pop().unwrap()
+    open_path(&log.directory)
+}
+
+/// Closes the open file as a new process would, and returns its new path.
+fn close(folder: &Path) -> PathBuf {
+    AuditLog::new(folder.join("audit")).close_file();
+    log_files(&folder.join("audit")).unwrap().pop().unwrap()
+}
+
+/// Writes the lines of two processes into the open file, as a directory that cannot be written does.
+fn write_twice(folder: &Path) -> PathBuf {
+    write_three(folder);
+    let (path, first) = (write_three(folder), log_files(&folder.join("audit")).unwrap().remove(0));
+    fs::write(&path, [fs::read(&first).unwrap(), fs::read(&path).unwrap()].concat()).unwrap();
+    fs::remove_file(first).and_then(|()| fs::remove_file(folder.join("audit.end"))).unwrap();
+    path
 }
 
 #[test]
@@ -31,8 +46,7 @@ fn a_changed_removed_or_added_line_breaks_the_chain() {
     ];
     for edit in edits {
         let folder = tempfile::tempdir().unwrap();
-        write_three(folder.path());
-        let path = write_three(folder.path());
+        let path = write_twice(folder.path());
         let mut lines = fs::read_to_string(&path).unwrap().lines().map(Into::into).collect();
         edit(&mut lines);
         fs::write(path, lines.join("\n")).unwrap();
@@ -45,6 +59,7 @@ fn a_file_that_was_moved_away_is_replaced_by_one_that_continues_it() {
     let folder = tempfile::tempdir().unwrap();
     let log = AuditLog::new(folder.path().join("audit"));
     log.write("c", "before").unwrap();
+    log.close_file();
     fs::rename(folder.path().join("audit"), folder.path().join("moved")).unwrap();
     log.write("c", "after").unwrap();
     let [moved, new] = ["moved", "audit"].map(|name| check(&folder.path().join(name)).unwrap());
@@ -53,38 +68,76 @@ fn a_file_that_was_moved_away_is_replaced_by_one_that_continues_it() {
 }
 
 #[test]
-fn a_line_between_a_files_compression_and_its_deletion_is_kept() {
+fn an_archive_of_every_closed_file_lacks_no_line_that_is_written_meanwhile() {
     let folder = tempfile::tempdir().unwrap();
-    let (log, path) = archived_without_its_last_line(folder.path());
-    log.write("c", "after").unwrap();
-    let kept = folder.path().join("audit.kept").join(path.file_name().unwrap());
-    assert!(fs::read_to_string(&kept).unwrap().contains("meanwhile"));
-    fs::rename(kept, path).unwrap();
-    let report = checked(folder.path());
-    assert_eq!((report.lines, report.breaks.len()), (5, 0));
+    let (log, archive) =
+        (AuditLog::new(folder.path().join("audit")), folder.path().join("archive"));
+    fs::create_dir(&archive).unwrap();
+    for _ in 0..3 {
+        log.write("c", "before").unwrap();
+        log.close_file();
+        // These are gzip's steps.
+        for path in log_files(&log.directory).unwrap() {
+            fs::copy(&path, archive.join(path.file_name().unwrap())).unwrap();
+            log.write("c", "meanwhile").and_then(|()| log.sync()).unwrap();
+            fs::remove_file(path).unwrap();
+        }
+    }
+    drop(log);
+    fs::rename(close(folder.path()), archive.join("9000-01-01.log")).unwrap();
+    let report = check(&archive).unwrap();
+    assert_eq!((report.lines, report.continues_from, report.breaks.len()), (10, None, 0));
 }
 
 #[test]
-#[should_panic(expected = "the line is lost")]
-fn a_line_of_a_deleted_file_outlives_a_gateway_that_stops_before_its_next_line() {
-    let folder = tempfile::tempdir().unwrap();
-    let (log, path) = archived_without_its_last_line(folder.path());
-    drop(log);
-    write_three(folder.path());
-    let kept = folder.path().join("audit.kept").join(path.file_name().unwrap());
-    assert!(kept.exists(), "the line is lost");
+fn a_crash_while_a_file_is_closed_repeats_no_line() {
+    for is_copied in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let (open, closed) = (write_three(folder.path()), close(folder.path()));
+        fs::copy(&closed, open).unwrap();
+        if !is_copied {
+            fs::remove_file(closed).unwrap();
+        }
+        for lines in [4, 8] {
+            let report = checked(folder.path());
+            assert_eq!((report.lines, report.breaks.len()), (lines, 0));
+            write_three(folder.path());
+        }
+    }
 }
 
-/// Does what gzip does to the log's file while a line is written, and returns the file's former path.
-fn archived_without_its_last_line(folder: &Path) -> (AuditLog, PathBuf) {
-    let log = AuditLog::new(folder.join("audit"));
-    log.write("c", "before").unwrap();
-    let path = log_files(&folder.join("audit")).unwrap().pop().unwrap();
-    fs::copy(&path, folder.join("archive")).unwrap();
-    log.write("c", "meanwhile").unwrap();
-    log.sync().unwrap();
-    fs::remove_file(&path).unwrap();
-    (log, path)
+#[test]
+fn the_loss_of_the_open_file_shows_after_the_others_were_archived() {
+    let folder = tempfile::tempdir().unwrap();
+    write_three(folder.path());
+    let (closed, log) = (close(folder.path()), AuditLog::new(folder.path().join("audit")));
+    log.write("c", "lost").and_then(|()| log.sync()).unwrap();
+    let archived = fs::read(&closed).unwrap();
+    fs::remove_file(&closed).and_then(|()| fs::remove_file(open_path(&log.directory))).unwrap();
+    write_three(folder.path());
+    fs::write(closed, archived).unwrap();
+    assert_eq!(checked(folder.path()).breaks.len(), 1);
+}
+
+#[test]
+fn the_note_of_an_earlier_release_continues_its_archived_files() {
+    for is_archived in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let text = fs::read(write_three(folder.path())).unwrap();
+        let hash = checked(folder.path()).newest_hash.unwrap();
+        let day = folder.path().join("audit/2000-01-01.log");
+        fs::rename(folder.path().join("audit.open"), &day).unwrap();
+        let note = format!("2000-01-01.log {hash} {NO_HASH}\n{hash}");
+        fs::write(folder.path().join("audit.end"), note).unwrap();
+        if is_archived {
+            fs::remove_file(&day).unwrap();
+        }
+        write_three(folder.path());
+        write_three(folder.path());
+        fs::write(day, text).unwrap();
+        let report = checked(folder.path());
+        assert_eq!((report.lines, report.breaks.len()), (12, 0));
+    }
 }
 
 fn checked(folder: &Path) -> ChainReport {
@@ -108,11 +161,10 @@ fn lines_that_were_added_while_the_gateway_was_down_break_the_chain() {
 #[test]
 fn a_log_that_was_cut_at_any_byte_and_continued_is_whole() {
     let folder = tempfile::tempdir().unwrap();
-    write_three(folder.path());
-    let path = write_three(folder.path());
-    let whole = fs::read(&path).unwrap();
+    let whole = fs::read(write_twice(folder.path())).unwrap();
     for length in 0..whole.len() {
-        fs::write(&path, &whole[..length]).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join("audit.open"), &whole[..length]).unwrap();
         assert_eq!(checked(folder.path()).breaks, [""; 0], "at {length}");
         write_three(folder.path());
         assert_eq!(checked(folder.path()).breaks, [""; 0], "after {length}");
@@ -138,7 +190,8 @@ fn the_logs_of_earlier_releases_are_continued() {
 fn a_start_continues_the_files_that_were_moved_away() {
     let folder = tempfile::tempdir().unwrap();
     let archived = folder.path().join("2000-01-01.log");
-    fs::rename(write_three(folder.path()), &archived).unwrap();
+    write_three(folder.path());
+    fs::rename(close(folder.path()), &archived).unwrap();
     write_three(folder.path());
     fs::rename(archived, folder.path().join("audit/2000-01-01.log")).unwrap();
     let report = checked(folder.path());
@@ -148,10 +201,13 @@ fn a_start_continues_the_files_that_were_moved_away() {
 #[test]
 fn a_file_that_a_wrong_clock_named_is_continued() {
     let folder = tempfile::tempdir().unwrap();
-    fs::rename(write_three(folder.path()), folder.path().join("audit/9000-01-01.log")).unwrap();
     write_three(folder.path());
+    fs::rename(close(folder.path()), folder.path().join("audit/9000-01-01.log")).unwrap();
+    for _ in 0..3 {
+        write_three(folder.path());
+    }
     let report = checked(folder.path());
-    assert_eq!((report.lines, report.breaks.len()), (8, 0));
+    assert_eq!((report.lines, report.breaks.len()), (16, 0));
 }
 
 #[test]
@@ -162,7 +218,7 @@ fn the_loss_of_a_synced_line_shows_also_after_a_start() {
         ["one", "two"].iter().for_each(|event| log.write("c", event).unwrap());
         log.sync().unwrap();
         log.write("c", "unsynced").unwrap();
-        let path = log_files(&log.directory).unwrap().pop().unwrap();
+        let path = open_path(&log.directory);
         let text = fs::read_to_string(&path).unwrap();
         fs::write(path, String::from_iter(text.split_inclusive('\n').take(kept))).unwrap();
         assert_eq!(checked(folder.path()).breaks.len(), breaks);
@@ -172,14 +228,15 @@ fn the_loss_of_a_synced_line_shows_also_after_a_start() {
 }
 
 #[test]
-fn the_loss_of_a_synced_line_shows_after_an_opening_line_could_not_be_written() {
+fn the_loss_of_a_closed_files_end_shows_also_through_a_link_and_after_a_start() {
     let folder = tempfile::tempdir().unwrap();
-    let path = write_three(folder.path());
-    let (start, log) = (fs::read(&path).unwrap(), AuditLog::new(folder.path().join("audit")));
-    log.write("c", "last").and_then(|()| log.sync()).unwrap();
-    log.open("2000-01-01", &mut None).unwrap();
-    fs::write(path, start).unwrap();
+    write_three(folder.path());
+    let path = close(folder.path());
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(path, String::from_iter(text.split_inclusive('\n').take(3))).unwrap();
     std::os::unix::fs::symlink("audit", folder.path().join("link")).unwrap();
     assert_eq!(check(&folder.path().join("link")).unwrap().breaks.len(), 1);
+    assert_eq!(checked(folder.path()).breaks.len(), 1);
+    write_three(folder.path());
     assert_eq!(checked(folder.path()).breaks.len(), 1);
 }

@@ -8,9 +8,10 @@ use cofit_protocol::site::{AnyId, FromSite, Reply};
 use cofit_transport::{AbortOnDrop, Frame, Reservation, Sender, spawn};
 use metrics::counter;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::GatewayState;
+use crate::audit_log::CLOSING_INTERVAL;
 use crate::blocking::run_blocking;
 
 /// A disk that takes longer than this to sync counts as failing. The site could send nothing meanwhile,
@@ -104,6 +105,17 @@ impl AuditedSender {
         counter!("cofit_write_failures_total").increment(1);
         self.link.send(&FromSite::DiskError);
         self.link.close();
+    }
+}
+
+/// Closes the file that the last process left open, and then each hour's. It never returns.
+pub(super) async fn close_files_regularly(site: Arc<GatewayState>) {
+    let started = site.clone();
+    run_blocking(move || started.audit.close_earlier_file()).await;
+    loop {
+        sleep(CLOSING_INTERVAL).await;
+        let site = site.clone();
+        run_blocking(move || site.audit.close_file()).await;
     }
 }
 

@@ -246,6 +246,7 @@ impl Gateway {
         });
 
         let mut tasks = JoinSet::new();
+        tasks.spawn(audit::close_files_regularly(site.clone()));
         tasks.spawn(copy_check::run(site.clone()));
         tasks.spawn(store_upkeep::run(site.clone(), scheduler));
         tasks.spawn(site.saved_rounds.clone().keep_sweeping());

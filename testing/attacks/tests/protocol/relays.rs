@@ -80,8 +80,10 @@ impl SharedScan {
         let status = ended.expect("the scan waits for its relay").unwrap();
         assert_eq!(status.state, ScanState::Complete, "{:?}", status.reason);
         assert_eq!(status.published, u64::from(BATCHES * BATCH_VARIANTS));
-        let days = std::fs::read_dir(self.testbed.path("a", "state/audit")).unwrap();
-        let logs = days.filter_map(|day| std::fs::read_to_string(day.unwrap().path()).ok());
+        let closed = std::fs::read_dir(self.testbed.path("a", "state/audit")).unwrap();
+        let open = self.testbed.path("a", "state/audit.open");
+        let files = closed.map(|file| file.unwrap().path()).chain([open]);
+        let logs = files.filter_map(|file| std::fs::read_to_string(file).ok());
         logs.map(|log| log.matches("variants of scan").count()).sum()
     }
 }
