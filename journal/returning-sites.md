@@ -12,4 +12,4 @@ That assumption was wrong, and cofit is right. A site's data enter a scan in thr
 
 In the third case no earlier row has any of the site's data, and each row names its sites. So every row equals the pooled fit of its sites, and a scan never has two versions of one site. Holding the site to its files at the submission is impossible, since it was not running, and would ignore withdrawals that were made meanwhile.
 
-The manual's sentence on this could be read as a promise about the returning site, and now gives both cases. `tests/faults/test_returning_site.py` edits an absent site's file in the first and the third, and checks the number of people in every row.
+The manual's sentence on this could be read as a promise about the returning site, and now gives both cases. `tests/faults/test_edits_while_away.py` edits an absent site's file in the first and the third, and checks the number of people in every row.

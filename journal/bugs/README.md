@@ -11,7 +11,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Some allowances of the error bound are measured and not proved](allowances-are-measured.md)
 - [Calls that plink2 made from stale dosages are used](calls-from-stale-dosages.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
-- [Compressing today's audit file lost its last lines](compression-loses-audit-lines.md)
 - [The rules on conditioning ignore earlier lists](conditioning-rules-ignore-earlier-lists.md)
 - [A standby's damaged database is not refilled before it takes over](damaged-standby-waits.md)
 - [A miswritten dictionary is ignored without a word](dictionary-bounds-ignored.md)
@@ -25,7 +24,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Everyone less each privacy group can be one person](groups-leave-one-person.md)
 - [An import and an online verification need memory for every variant](import-and-verify-memory.md)
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
-- [A kill just after a damaged database is set aside forgets where it ended](kill-forgets-lost-end.md)
 - [Everyone less two strata left a difference that the last scan's sites could not see](last-stratum-lacks-the-site.md)
 - [LDSC finds no rows in a quantitative trait's TSV](ldsc-drops-quantitative-rows.md)
 - [A list of answers has a sound column with three decimals refused](list-of-answers-doubts-column.md)
@@ -103,6 +101,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [An approval lifted checks that its hold had not named](approval-lifts-unnamed-check.md)
 - [An approved scan was held again when its null fit left people out](approval-lost-by-separation.md)
 - [An approval can be missing from audit logs](approval-missing-from-audit.md)
+- [A confirmed approval was missing from its scan's status](approval-not-recorded.md)
 - [An approval outlived the data that it was given for](approval-outlives-data.md)
 - [An approver's reason could change what the approval lifted](approval-reason-changes-scope.md)
 - [An approval released scans of other people](approval-releases-other-people.md)
@@ -160,6 +159,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A command hung if its caller had locked the charter's folder](command-hangs-in-locked-folder.md)
 - [A common word for an unknown sex hid halved males](common-unknown-sex-hides-males.md)
 - [A completion that `scan wait` confirmed can be rolled back with no alarm](completion-not-remembered.md)
+- [Compressing today's audit file lost its last lines](compression-loses-audit-lines.md)
 - [An X that is joined to imputed autosomes has its men halved](concat-halves-men.md)
 - [A conditioned row can be nearly one site's own](conditioned-row-is-one-sites.md)
 - [Conditioning in a stratum and in everyone showed three carriers' genotypes](conditioning-in-two-strata.md)
@@ -409,11 +409,13 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A scan from before the upgrade cannot be reduced if it has the label `NONE`](kept-copy-lacks-declaration.md)
 - [A key in use was taken for an abandoned one](key-in-use-taken-for-abandoned.md)
 - [A key that was installed while its node was stopped was used at once](key-installed-while-stopped.md)
+- [A kill just after a damaged database is set aside forgets where it ended](kill-forgets-lost-end.md)
 - [A label that nobody has changed the model unnoticed](label-matches-nobody.md)
 - [`--males` with the females' label halves the women](label-of-males-names-females.md)
 - [The labels 2019.1 and 2019.10 become one level](labels-merged-as-numbers.md)
 - [A non-answer was taken for a sex, and -1 never was](labels-of-sex-misjudged.md)
 - [A large, sound ledger on a slow PostgreSQL server could fail to load](large-ledger-fails-to-load.md)
+- [A site could not read its own files of over 256 MB](large-own-files-read-as-damaged.md)
 - [Traits in large units lost estimates that float64 can give](large-units-lose-estimates.md)
 - [The largest site passes the rules on 90%](largest-site-passes-share-rules.md)
 - [The last digit of the fill for missing dosages moved huge estimates](last-digit-of-the-fill.md)
@@ -429,6 +431,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [The replicated ledger did not come back after a power cut](ledger-member-does-not-start.md)
 - [A member with the tag `nofailover` blocked every election](ledger-nofailover-blocks-election.md)
 - [Old disks outvoted the member that had every commit](ledger-old-disks-outvote.md)
+- [A ledger on a network file system was not refused, and a quota was no full disk](ledger-on-network-storage.md)
 - [No member takes over from a primary whose disk hangs](ledger-primary-disk-hangs.md)
 - [A replica stayed out of the quorum for good](ledger-probation-never-ends.md)
 - [`patronictl reinit` deleted a member's log before there was a copy](ledger-reinit-deletes-log.md)
@@ -509,6 +512,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [An offset that varies at one or two sites shows their own sums](offset-varies-at-one-site.md)
 - [`--offsets` leaves out people whose ids are spelled otherwise](offsets-drop-people.md)
 - [Offsets come from REGENIE's old folder](offsets-from-old-folder.md)
+- [An old database's cancel made a site delete a resumed scan's columns](old-cancel-deletes-columns.md)
 - [A conditional scan of an earlier list holds scans after every withdrawal](old-conditional-scan-holds.md)
 - [An old consent let a rebuild accept other data](old-consent-accepts-new-data.md)
 - [An edited copy of the charter undid a later revocation](old-copy-undoes-revocation.md)
@@ -585,6 +589,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [An `exclude` list from R excluded nothing](quoted-exclude-list.md)
 - [A `.sample` with a quoted header gave its FIDs as IIDs](quoted-sample-header.md)
 - [R's `<NA>` becomes a level](r-missing-level-is-a-level.md)
+- [A watermark that damage had raised published entries that no site had](raised-watermark-publishes.md)
 - [With `--rint-residuals`, a further covariate gave one site's scan](ranked-residuals-give-one-sites-scan.md)
 - [With `rint()`, three corrections needed no consent](ranks-hide-few-corrections.md)
 - [An error names the site at which one person has a rare label](rare-label-names-site.md)
