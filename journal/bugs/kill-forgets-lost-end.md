@@ -23,4 +23,4 @@ Reading the code showed four more ways to forget an end, which are mended too.
 
 **What remains.** Two histories that part within the entries that cannot be read cannot be told apart, since those hashes are gone.
 
-**Test.** `tests/faults/test_setting_aside.py` kills a coordinator at a pause point in both back ends, and after each of SQLite's five renames. The last two ways have no test of their own.
+**Test.** `tests/faults/test_setting_aside.py` kills a coordinator at a pause point in both back ends, and after each of SQLite's five renames. `tests/faults/test_lost_end.py` has the accepted loss. The last two ways have no test of their own.

@@ -297,7 +297,8 @@ def test_an_accepted_loss_does_not_come_back_with_the_damaged_database(tmp_path)
         cluster.run("scan", "list")
 
 
-def test_an_accepted_loss_does_not_cover_the_end_of_the_database_that_records_it(tmp_path):
+@pytest.mark.parametrize("has_led", [True, False])
+def test_an_accepted_loss_does_not_cover_the_end_of_the_database_that_records_it(tmp_path, has_led):
     """The approver's clock is ahead, so the acceptance seems newer than every later term."""
     (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
     ahead = {"LD_PRELOAD": str(library), "FAKETIME": "+1h", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
@@ -316,6 +317,9 @@ def test_an_accepted_loss_does_not_cover_the_end_of_the_database_that_records_it
         cluster.wait(cluster.submit("--pheno", "height", "--covar", "sex"))
         stop_coordinator(cluster)
         study.alter("UPDATE watermark SET witnessed = (SELECT max(sequence) FROM entries)")
+        if not has_led:
+            # A restored database has no term.
+            study.alter("UPDATE watermark SET term = 0")
         whole = length(study.url)
         lose_last_page(study.url, is_zeroed=True)
         put_back(study, tmp_path / "later")

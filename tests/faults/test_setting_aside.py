@@ -20,17 +20,13 @@ from .test_ledger_damage import (
 )
 from .test_lost_end import (
     KINDS,
-    await_refusal,
     keep_copies,
     length,
     lose_end,
-    lose_last_page,
     publish_all,
     put_back,
     scan_beyond_old_disks,
 )
-
-PUBLISH_ALL = "UPDATE watermark SET witnessed = (SELECT max(sequence) FROM entries)"
 
 
 @contextmanager
@@ -85,29 +81,6 @@ def test_nor_does_a_kill_between_the_renames_of_an_embedded_database(tmp_path, r
         cluster.start(COORDINATOR)
         require_refusal(cluster, f"remembers entry {published},")
         assert len(study.set_aside()) == 1
-
-
-def test_an_accepted_loss_does_not_cover_the_end_of_a_later_database_that_never_led(tmp_path):
-    with new_study(tmp_path, "embedded") as study:
-        cluster = study.cluster
-        scan_beyond_old_disks(study)
-        whole = lose_end(study)
-        put_back(study, tmp_path / "disks")
-        cluster.start(COORDINATOR)
-        await_refusal(cluster, f"remembers entry {whole},")
-        cluster.as_approver("ledger", "accept-loss", "--reason", "no copy has the end")
-        cluster.confirm_lists(cluster.submit("--pheno", "age"))
-        wait_until_uploaded(cluster)
-        keep_copies(cluster, tmp_path / "later")
-        cluster.wait(cluster.submit("--pheno", "height", "--covar", "sex"))
-        stop_coordinator(cluster)
-        study.alter(PUBLISH_ALL)
-        study.alter("UPDATE watermark SET term = 0")
-        whole = length(study.url)
-        lose_last_page(study.url, is_zeroed=True)
-        put_back(study, tmp_path / "later")
-        cluster.start(COORDINATOR)
-        require_refusal(cluster, f"remembers entry {whole},")
 
 
 def test_a_longer_history_does_not_pass_for_that_of_a_damaged_database(tmp_path):

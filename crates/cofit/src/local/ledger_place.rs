@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use cofit_core::{durable, own_folders};
-use cofit_ledger::network_file_system;
+use cofit_ledger::{is_directory, network_file_system};
 use toml::Table;
 
 use super::LocalCluster;
@@ -16,9 +16,9 @@ const ORIGIN_FILE: &str = "copied-from";
 
 /// Makes a ledger's directory absolute, since the nodes take a relative one to be beside their settings.
 pub(super) fn parse(ledger: &str) -> std::io::Result<String> {
-    match ledger.contains("://") {
-        true => Ok(ledger.into()),
-        false => Ok(std::path::absolute(ledger)?.display().to_string()),
+    match is_directory(ledger) {
+        true => Ok(std::path::absolute(ledger)?.display().to_string()),
+        false => Ok(ledger.into()),
     }
 }
 
@@ -32,8 +32,8 @@ pub(crate) fn local_scratch_directory() -> Option<tempfile::TempDir> {
 
 /// Fails with a `--ledger` that would work, if `ledger` is a directory on a network file system.
 pub(super) fn require_local(ledger: &Path) -> Result<()> {
-    let is_directory = !ledger.to_string_lossy().contains("://");
-    let Some(kind) = network_file_system(ledger).filter(|_| is_directory) else { return Ok(()) };
+    let is_embedded = is_directory(&ledger.to_string_lossy());
+    let Some(kind) = network_file_system(ledger).filter(|_| is_embedded) else { return Ok(()) };
     let place = local_scratch_directory().map_or("DIRECTORY".into(), |it| it.path().to_owned());
     bail!(
         "the ledger's directory, {}, is on a network file system ({kind}), where SQLite can lose \
@@ -49,13 +49,13 @@ impl LocalCluster {
     /// coordinators use the copies. The originals stay. It fails if any such ledger is left.
     pub(super) fn leave_network_storage(&self, wanted: Option<&str>) -> Result<()> {
         let mut ledgers = Vec::from_iter(self.coordinators().filter_map(|(node, config)| {
-            let url = Some(config.ledger_url()).filter(|url| !url.contains("://"))?;
+            let url = Some(config.ledger_url()).filter(|url| is_directory(url))?;
             network_file_system(url.as_ref()).map(|_| (PathBuf::from(url), node))
         }));
         // The standbys' directories are within the first, whose setting is therefore changed last.
         ledgers.sort_by(|(one, _), (other, _)| other.cmp(one));
         let Some((from, _)) = ledgers.last() else { return Ok(()) };
-        let Some(to) = wanted.filter(|url| !url.contains("://")) else {
+        let Some(to) = wanted.filter(|url| is_directory(url)) else {
             return require_local(from);
         };
         let to = Path::new(to);
