@@ -108,7 +108,11 @@ def test_a_formula_gets_round_no_check(consortium, words, cause):
 def test_a_derived_column_is_listed_where_its_inputs_are_allowed(consortium):
     traits = json.loads(consortium[1].run("traits", "--json").stdout)["traits"]
     sites = {one["name"]: "".join(one["sites"]) for one in traits}
-    assert [sites.get(name) for name in ("ldl_adj", "secret", "mistyped")] == ["abcd", "abd", None]
+    assert [sites.get(name) for name in ("ldl_adj", "secret", "mistyped")] == [
+        "abcdef",
+        "abdef",
+        None,
+    ]
 
 
 @pytest.mark.parametrize(
