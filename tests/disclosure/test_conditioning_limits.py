@@ -18,7 +18,7 @@ def cluster(tmp_path_factory):
     study = Study(folder, VARIANTS, sites=8)
     table, at, dosages = study.table, study.at, study.dosages
     row, first = table.groupby(study.home).cumcount(), dosages[FIRST]
-    table["sex"], table["kept"] = row % 2 + 1, 1 * ~at("abc")
+    table["sex"], table["kept"] = row % 2 + 1, 1 * ~(at("bc") | at("a") & (row < 8))
     table["edited"] = np.where(at("abc"), study.normal(), table.y)
     three_women = at("abc") & (row == 1)
     dosages[AT_TWO_SITES] = np.where(at("ab") | three_women, (first + 1) % 3, first)
@@ -78,10 +78,12 @@ def test_a_held_scan_does_not_let_two_variants_both_come_first(cluster, tmp_path
     assert outcome(cluster, [OTHER], *WOMEN)["state"] == "complete"
 
 
-@pytest.mark.parametrize(
-    "variant, trait, words",
-    [(NOT_IN_WOMEN, "edited", WOMEN), (NOT_AT_BC, "y", ["--keep-if", "kept=1"])],
-)
-def test_three_of_the_sites_that_set_a_scan_apart_must_carry(cluster, variant, trait, words):
-    assert_refused(outcome(cluster, [variant], *words, trait=trait), "too few sites")
-    assert outcome(cluster, [COMMON], *words, trait=trait)["state"] == "complete"
+def test_a_conditional_scan_is_held_if_one_site_dominates_its_difference(cluster):
+    status = outcome(cluster, [NOT_IN_WOMEN], *WOMEN, trait="edited")
+    assert status["state"] == "held" and "mostly at one site" in status["reason"]
+
+
+def test_three_of_the_sites_that_set_a_scan_apart_must_carry(cluster):
+    words = ("--keep-if", "kept=1")
+    assert_refused(outcome(cluster, [NOT_AT_BC], *words), "too few sites")
+    assert outcome(cluster, [COMMON], *words)["state"] == "complete"

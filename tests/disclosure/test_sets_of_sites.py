@@ -16,14 +16,23 @@ def withheld(cluster, *words):
     return list(rows.ID[rows.STATUS != "OK"])
 
 
+def assert_held_for_one_site(cluster, *words):
+    """One variant is over 1% of so short a list."""
+    status = cluster.outcome(cluster.submit(*MODEL, *words))
+    assert status["state"] == "held" and "mostly at one site" in status["reason"], status
+
+
 def test_a_row_that_a_large_site_lacks_is_not_everyone_less_one_stratum(tmp_path):
     study = Study(tmp_path, VARIANTS, people=1000)
     study.table["sex"] = 2 - (study.table.index % 1000 < np.where(study.at("ab"), 500, 10))
     study.dosages[ONE][study.at("b")] = study.dosages[OTHER][study.at("c")] = np.nan
     with Cluster(study.write(), tmp_path / "state", {}) as cluster:
-        assert withheld(cluster, "--stratum", "sex=2") == [variant_id(ONE)]
         assert withheld(cluster) == []
-        assert withheld(cluster, "--keep-if", "sex!=1") == [variant_id(ONE)]
+        assert_held_for_one_site(cluster, "--stratum", "sex=2")
+        assert_held_for_one_site(cluster, "--keep-if", "sex!=1")
+    with Cluster(study.data, tmp_path / "other order", {}) as cluster:
+        withheld(cluster, "--stratum", "sex=2")
+        assert_held_for_one_site(cluster)
 
 
 @pytest.mark.parametrize(("factors", "digits"), [((3, 2), 9), ((2.05, 2), 9), ((2.54, 0.4536), 1)])
@@ -100,4 +109,4 @@ def test_the_sites_at_which_a_trait_differs_must_carry_a_variant(tmp_path):
     study.dosages[ONE][study.at("bc")] = study.dosages[OTHER][study.at("abc")] = 0
     with Cluster(study.write(), tmp_path / "state", {}) as cluster:
         cluster.scan("--pheno", "earlier")
-        assert withheld(cluster) == [variant_id(ONE)]
+        assert_held_for_one_site(cluster)

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::io::Read;
+use std::ops::Range;
 use std::sync::Arc;
 
 use cofit_core::{SecureSum, SiteSet, VariantIndex};
@@ -75,6 +76,14 @@ impl VariantEligibility {
     /// Returns whether three sites carry the variant. Otherwise nothing more about it is opened.
     pub fn carried_widely(&self, variant: VariantIndex) -> bool {
         self.code(variant) & !REDUCIBLE != CLOSED
+    }
+
+    /// Returns up to `max_count` evenly spaced variants, of those in `range` that three sites carry.
+    pub fn evenly_spaced(&self, range: Range<VariantIndex>, max_count: usize) -> Vec<VariantIndex> {
+        let range = range.start..range.end.min(self.variants());
+        let all = Vec::from_iter(range.filter(|&it| self.carried_widely(it)));
+        let count = all.len().min(max_count);
+        (0..count).map(|index| all[index * all.len() / count]).collect()
     }
 
     /// Returns whether every privacy group carries the variant at no site or at three or more.

@@ -139,6 +139,7 @@ fn check_name(cause: &Cause) -> &'static str {
         Cause::Pair { .. }
         | Cause::SiteSets { .. }
         | Cause::Controls { .. }
+        | Cause::Dominated { .. }
         | Cause::Reranked { .. }
         | Cause::RepeatedOption { .. }
         | Cause::Consent { .. } => "pair",

@@ -12,6 +12,7 @@ use super::coverage::approved_distances;
 use super::decide::{CheckTotals, JobVerdicts, decide};
 use super::differences::add_voters;
 use super::distance::{Classes, Distances, combinations, polygenic, unlisted};
+use super::dominance::dominated_pairs;
 use super::dry_run::{decide_deferred, is_dry_run_of_study};
 use super::evaluate::Evaluator;
 use super::former_sites;
@@ -154,6 +155,11 @@ pub(super) async fn check_together(
         pairs.close_controls = unequal.of_controls;
         listed_pairs = list_pairs(&job, &pairs, &evaluator, sum).await;
     }
+    pairs.dominated = dominated_pairs(&job, &pairs, &weighed, &evaluator, source, sum).await;
+    if !pairs.dominated.is_empty() {
+        pairs.note_isolating(Vec::from_iter(pairs.dominated.keys().copied()));
+        listed_pairs = list_pairs(&job, &pairs, &evaluator, sum).await;
+    }
     let evidence = CheckTotals {
         pairs: &pairs,
         listed_pairs: &listed_pairs,
@@ -182,7 +188,7 @@ pub(super) async fn check_together(
     let scans = evaluated.iter().enumerate();
     let report = ClosingStatement {
         scans: scans
-            .map(|(i, scan)| (scan.fingerprint, is_named(&job, &shares, &outcome, i)))
+            .map(|(i, scan)| (scan.fingerprint, is_named(&job, &pairs, &shares, &outcome, i)))
             .collect(),
         part: if has_record { history.seal(&part, &body, max_consents) } else { ByteBuf::new() },
     };
@@ -292,10 +298,10 @@ fn enter_columns(
     }
     let mut consents = BTreeSet::new();
     let mut max_consents = 0;
-    for pairs in &outcome.consent_pairs {
-        if pairs.first().is_some_and(|(column, _)| references.contains_key(column)) {
-            max_consents += pairs.len();
-            consents.extend(objections(job, pairs).map(|(column, target)| {
+    for of_scan in &outcome.consent_pairs {
+        if of_scan.first().is_some_and(|(column, _)| references.contains_key(column)) {
+            max_consents += of_scan.len();
+            consents.extend(objections(job, pairs, of_scan).map(|(column, target)| {
                 let other = match target {
                     Target::Zero => EntryRef::Zero,
                     Target::Entry(index) => job.view.entries[index].reference(),
@@ -337,26 +343,32 @@ fn may_get_consent(job: &CheckJob, shares: &Shares, outcome: &JobVerdicts, colum
     })
 }
 
-/// Returns those of `pairs` to which this site objects, by the consents already in the history.
-fn objections(job: &CheckJob, pairs: &[(usize, Target)]) -> impl Iterator<Item = (usize, Target)> {
-    pairs.chunk_by(|a, b| a.0 == b.0).flat_map(|of_one_column| {
+/// Returns those of the `candidates` to which this site objects, by the consents already in the history.
+fn objections(
+    job: &CheckJob,
+    pairs: &Pairs,
+    candidates: &[(usize, Target)],
+) -> impl Iterator<Item = (usize, Target)> {
+    candidates.chunk_by(|a, b| a.0 == b.0).flat_map(move |of_one_column| {
         let comparer = Comparer::new(job, of_one_column[0].0);
-        of_one_column.iter().copied().filter(move |&(_, target)| comparer.compare(target)[2])
+        of_one_column.iter().copied().filter(move |it| pairs.is_objected_to_here(&comparer, it.1))
     })
 }
 
-/// Returns whether a scan is admitted although it is nearly this site's own, or waits for its consent.
-fn is_named(job: &CheckJob, shares: &Shares, outcome: &JobVerdicts, scan: usize) -> bool {
-    match outcome.verdicts[scan] {
-        CheckVerdict::Admitted(_) => shares.of(job, scan).any(|(_, it)| it.is_nearly_mine),
-        _ => withholds_consent(job, shares, outcome, scan),
+/// Returns whether a scan is admitted although it is nearly this site's own, or is approved and held for want of
+/// its consent.
+fn is_named(
+    job: &CheckJob,
+    pairs: &Pairs,
+    shares: &Shares,
+    outcome: &JobVerdicts,
+    scan: usize,
+) -> bool {
+    if let CheckVerdict::Admitted(_) = outcome.verdicts[scan] {
+        return shares.of(job, scan).any(|(_, it)| it.is_nearly_mine);
     }
-}
-
-/// Returns whether an approved scan is held for want of this site's consent.
-fn withholds_consent(job: &CheckJob, shares: &Shares, outcome: &JobVerdicts, scan: usize) -> bool {
-    !job.scans[scan].has_consent() && objections(job, &outcome.consent_pairs[scan]).next().is_some()
-        || shares.withholds_consent(job, scan)
+    let objects = objections(job, pairs, &outcome.consent_pairs[scan]).next().is_some();
+    objects && !job.scans[scan].has_consent() || shares.withholds_consent(job, scan)
 }
 
 /// Completes the verdicts with what the sites reported.

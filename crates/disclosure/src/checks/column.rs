@@ -178,6 +178,12 @@ pub trait ColumnSource: Sync {
         None
     }
 
+    /// Returns the genotypes on which scans are compared, if the policy does that. Either all sites return `None`,
+    /// or none does.
+    fn variant_sample(&self) -> Option<&super::VariantSample> {
+        None
+    }
+
     /// Returns the census's sets of holders that lack some of the job's sites.
     fn holder_sets(&self) -> &[crate::HolderSet] {
         &[]

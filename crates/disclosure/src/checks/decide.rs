@@ -191,6 +191,8 @@ impl Decider<'_> {
             && self.job.spec_of(target) == Some(&self.job.columns[column].spec)
         {
             return Err(Cause::Reranked { column: name, role, listed });
+        } else if pairs.dominated.contains_key(&(column, target)) {
+            return Err(Cause::Dominated { column: name, role, listed });
         } else if pairs.close_controls.contains(&(column, target)) {
             return Err(Cause::Controls { column: name, role, listed });
         }

@@ -46,7 +46,7 @@ pub(crate) async fn list_pairs(
                 }
                 let digests = digests_of(job, target);
                 let people = pair_of_people(job, pairs, column, target);
-                let is_new = comparer.compare(target)[2]
+                let is_new = pairs.is_objected_to_here(&comparer, target)
                     && !digests.iter().any(|digest| covered.contains(digest))
                     && !matches!(target, Target::Column(other) if approved[other].contains(&own))
                     && !people

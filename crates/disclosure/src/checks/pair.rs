@@ -12,8 +12,8 @@
 //! pair fail, and a lost consent never makes one pass.
 //!
 //! [`site_sets`] adds the rule for scans on different sites, [`empty_groups`] that for a group in which
-//! a scan analyses nobody, [`super::versions`] that for nearly equal values, and
-//! [`super::differences`] that for each variant.
+//! a scan analyses nobody, [`super::versions`] that for nearly equal values,
+//! [`super::dominance`] that for a difference that one site dominates, and [`super::differences`] that for each variant.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,6 +23,7 @@ use super::approval::Check;
 use super::changes::Changes;
 use super::coverage::{consented_against, exceeds_approval};
 use super::digest::{ColumnDigest, Digests};
+use super::dominance::Dominance;
 use super::empty_groups;
 use super::history::Known;
 use super::job::{CheckJob, NewColumn, Target};
@@ -63,6 +64,8 @@ pub(crate) struct Pairs {
     pub(crate) close_controls: BTreeSet<(usize, Target)>,
     /// The pairs of versions that [repeat an option](super::repeated_options), with its name.
     pub(crate) repeated_options: BTreeMap<(usize, Target), &'static str>,
+    /// The pairs that fail only because some sites [dominate](super::dominance) their difference. Only those object.
+    pub(crate) dominated: BTreeMap<(usize, Target), Dominance>,
     pub(crate) site_sets: SiteSets,
     pub(crate) changes: Changes,
 }
@@ -109,6 +112,7 @@ pub(crate) struct ColumnTotals {
 /// One new column at this site, ready to be compared.
 pub(crate) struct Comparer<'a> {
     job: &'a CheckJob<'a>,
+    column: usize,
     digests: Digests,
     consented: BTreeSet<ColumnDigest>,
     /// Whether this site agrees to all differences that the column's own scan makes.
@@ -119,7 +123,7 @@ impl<'a> Comparer<'a> {
     pub(crate) fn new(job: &'a CheckJob<'a>, column: usize) -> Self {
         let digests = job.columns[column].summary.digests;
         let has_consent = job.scan_of(column).is_some_and(|scan| scan.has_consent());
-        Self { job, digests, consented: consented_against(job, column), has_consent }
+        Self { job, column, digests, consented: consented_against(job, column), has_consent }
     }
 
     /// Returns every digest for which a version of an earlier column can clear one of a pair's bits.
@@ -143,9 +147,19 @@ impl<'a> Comparer<'a> {
             Target::Entry(index) => {
                 let known = &self.job.view.entries[index];
                 let [differs, counts, objects] = self.bits(|| known.versions(), known.original);
-                let is_consented = || known.consent_digests().any(|d| self.consented.contains(&d));
-                [differs, counts, objects && !is_consented()]
+                [differs, counts, objects && !self.has_consented_to(target)]
             }
+        }
+    }
+
+    /// Returns whether the history has this site's consent to the column's difference from `target`.
+    pub(crate) fn has_consented_to(&self, target: Target) -> bool {
+        let is_consented = |digest| self.consented.contains(&digest);
+        match target {
+            Target::Entry(index) => {
+                self.job.view.entries[index].consent_digests().any(is_consented)
+            }
+            _ => self.job.stored_digest(target).is_some_and(is_consented),
         }
     }
 
@@ -253,6 +267,7 @@ impl Pairs {
             close_controls: BTreeSet::new(),
             close_versions: BTreeSet::new(),
             repeated_options: BTreeMap::new(),
+            dominated: BTreeMap::new(),
             site_sets: SiteSets::default(),
         };
         pairs.notable = pairs.not_plainly_different(job);
@@ -336,9 +351,17 @@ impl Pairs {
         PairTotals {
             differs: total(0) + outside.differs,
             counts: total(1).saturating_sub(unsure) + outside.counts,
-            objects: total(2) + objectors,
+            objects: (self.dominated.get(&(column, target)))
+                .map_or(total(2) + objectors, |it| it.objectors),
             isolates: self.site_sets.isolating.contains(&(column, target)),
         }
+    }
+
+    /// Returns whether this site objects to the pair of the `comparer`'s column and `target`, by the consents that
+    /// are already in the history.
+    pub(crate) fn is_objected_to_here(&self, comparer: &Comparer, target: Target) -> bool {
+        let dominance = self.dominated.get(&(comparer.column, target));
+        dominance.map_or_else(|| comparer.compare(target)[2], |it| it.needs_my_consent)
     }
 
     /// Returns at how many of the job's own sites a pair differs.

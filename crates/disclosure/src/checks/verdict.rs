@@ -203,6 +203,15 @@ pub enum Cause {
     },
     /// The scan fails each of these checks.
     Several(Vec<Cause>),
+    /// At many variants, one site dominates the difference from scans of a correlated trait.
+    Dominated {
+        /// The column's name.
+        column: String,
+        /// The column's role.
+        role: Role,
+        /// The pairs that an approval would cover.
+        listed: Vec<Finding>,
+    },
 }
 
 /// How a column fails the distance check.
@@ -375,6 +384,15 @@ impl fmt::Display for Hold {
                 "{}{} has been scanned with {option} in partly the same people{}, so the results \
                  could expose a few carriers or one site. Leave out {option}, or {APPROVE}, and the \
                  sites that differ must then consent",
+                Check::Pair.heading(),
+                describe(column, *role),
+                describe_pairs(listed),
+            ),
+            Cause::Dominated { column, role, listed } => write!(
+                f,
+                "{}{} differs from scans of this or a correlated trait mostly at one site, at over 1% of \
+                 the variants{}, so subtracting the scans could give that site's own results there. Analyse \
+                 the same people as before, or {APPROVE}, and that site must then consent",
                 Check::Pair.heading(),
                 describe(column, *role),
                 describe_pairs(listed),

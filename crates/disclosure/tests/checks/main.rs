@@ -58,6 +58,7 @@ fn summary(verdict: &CheckVerdict) -> String {
         Cause::Pair { column, earlier, .. } => format!("pair {column}: {earlier:?}"),
         Cause::SiteSets { column, .. } => format!("site sets {column}"),
         Cause::Controls { column, .. } => format!("controls {column}"),
+        Cause::Dominated { column, .. } => format!("dominated {column}"),
         Cause::Reranked { column, .. } => format!("reranked {column}"),
         Cause::RepeatedOption { column, option, .. } => format!("{option} {column}"),
         Cause::Share { columns } => {

@@ -26,11 +26,7 @@ const MAX_BYTES_IN_FLIGHT: usize = 256 << 20;
 /// Returns up to `max_count` evenly spaced autosomal variants, of those that three sites carry. They
 /// depend only on the freeze, so every site has the same and nobody chooses them.
 pub fn thinned_variants(freeze: &Freeze, max_count: usize) -> Vec<VariantIndex> {
-    let (census, autosomes) = (&freeze.eligibility, &freeze.request.layout.autosomes);
-    let autosomes = autosomes.start..autosomes.end.min(census.variants());
-    let all = Vec::from_iter(autosomes.filter(|&it| census.carried_widely(it)));
-    let count = all.len().min(max_count);
-    (0..count).map(|index| all[index * all.len() / count]).collect()
+    freeze.eligibility.evenly_spaced(freeze.request.layout.autosomes.clone(), max_count)
 }
 
 /// One column of a [`DosageMatrix`].

@@ -66,6 +66,8 @@ pub(super) async fn decide(
     let layout = &freeze.record.request.layout;
     let after_x = layout.autosomes.end.max(layout.x.end);
     data.missing_calls = Some((missing_calls::find(site, &data.manifest, &tested).await?, after_x));
+    data.variant_sample =
+        super::variant_sample::find(site, &data.manifest, &freeze.record.eligibility).await;
     data.holder_sets =
         freeze.record.eligibility.partial_holder_sets(&freeze.record.sites, run.sites);
 

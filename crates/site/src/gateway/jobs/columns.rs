@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cofit_core::format::Stored;
 use cofit_core::{Analysis, Columns, Covariate, Digest, Expression, NamedVariant, VariantIndex};
-use cofit_disclosure::checks::{Column, ColumnSource, Role, checked_columns};
+use cofit_disclosure::checks::{Column, ColumnSource, Role, VariantSample, checked_columns};
 use cofit_disclosure::{HolderSet, MissingCalls};
 use cofit_phenotypes::columns_with_site_pcs;
 use cofit_protocol::history::Recipe;
@@ -37,6 +37,8 @@ pub(super) struct SiteData {
     pub unlisted_neighbours: Vec<[String; 2]>,
     /// The same for [`ColumnSource::holder_sets`].
     pub holder_sets: Vec<HolderSet>,
+    /// The same for [`ColumnSource::variant_sample`].
+    pub variant_sample: Option<Arc<VariantSample>>,
 }
 
 impl SiteData {
@@ -82,6 +84,7 @@ impl SiteData {
             site_pcs: None,
             missing_calls: None,
             holder_sets: Vec::new(),
+            variant_sample: None,
             unlisted_neighbours: Vec::new(),
         }
     }
@@ -306,6 +309,10 @@ impl ColumnSource for SiteData {
 
     fn missing_calls(&self) -> Option<(&MissingCalls, VariantIndex)> {
         self.missing_calls.as_ref().map(|(missing, after_x)| (&**missing, *after_x))
+    }
+
+    fn variant_sample(&self) -> Option<&VariantSample> {
+        self.variant_sample.as_deref()
     }
 
     fn holder_sets(&self) -> &[HolderSet] {

@@ -178,6 +178,7 @@ async fn take(
     drop(counts);
     let autosomes = request.body.layout.autosomes.clone();
     super::strand::check(site, &manifest, &sites, &eligibility, autosomes, sum).await?;
+    super::variant_sample::find(site, &manifest, &eligibility).await;
     let (terms, model) = (site.charter().terms(), site.charter().model().map(String::from));
     let models_in_use = models_in_use(site, &manifest, sum).await;
     Ok(Freeze {

@@ -36,6 +36,7 @@ mod site_pcs;
 mod strand;
 mod traits;
 mod variant_list;
+pub(super) mod variant_sample;
 
 use std::sync::Arc;
 

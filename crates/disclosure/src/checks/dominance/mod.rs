@@ -1,0 +1,316 @@
+//! The part of the pair check that asks whether one site dominates the difference of two scans.
+//!
+//! If two scans have correlated [`traits`], the people whom both analyse cancel when their rows are
+//! subtracted. Those who are left may be at many sites, and yet at some variants only one site's matter, as when
+//! the others are of another ancestry. The difference is then that site's own association. The same holds
+//! for a scan less the sum of several of its [`strata`].
+//!
+//! The sites test a fixed [`sample`] of variants. A site is *exposed* at a variant if it has enough carriers and
+//! over 90% of the variance among the people who differ, and if the scans would publish the variant's rows. A site
+//! that is exposed at over 1% of the sample must consent. The rows themselves therefore need no such rule, and do
+//! not depend on what was scanned before.
+//!
+//! These rounds also run for scans that never enter the history, so every site adds noise to each total.
+
+mod comparisons;
+mod sample;
+mod strata;
+mod traits;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cofit_core::defence::Defence;
+use cofit_core::shares::{MAX_ODDS, rounded};
+use cofit_core::{Digest, SecureSum};
+use rayon::prelude::*;
+
+use self::comparisons::{Comparison, Scans};
+use self::sample::GenotypeSpread;
+pub use self::sample::VariantSample;
+use super::column::ColumnSource;
+use super::evaluate::Evaluator;
+use super::job::{CheckJob, Target};
+use super::pair::{Comparer, Pairs};
+use crate::MIN_SITES;
+use crate::counts::{Counts, count_sites};
+
+/// The largest share of the sample at which a site may be exposed without its consent. It is a policy choice.
+const MAX_EXPOSED_SHARE: f64 = 0.01;
+/// The standard deviation of the noise in the other sites' total, in carriers. It hides any one person's
+/// genotype in one job, and is about the total that 20 carriers dominate.
+const NOISE_CARRIERS: f64 = 2.0;
+/// The least sum of squares with which each of an exposed site's `min_carriers` must come. A rare allele gives one.
+const MIN_SQUARES_PER_CARRIER: f64 = 0.75;
+/// The largest part of its variance that a site takes off before it is added. It is a policy choice.
+const MAX_BLUR: f64 = 0.25;
+/// The number of units into which one carrier is divided in a sum.
+const UNITS_PER_CARRIER: f64 = 8.0;
+/// A bound on the totals, which leaves room for 100 million people.
+const MAX_TOTAL: usize = (1 << 31) - 1;
+/// The most comparisons or scans of one round, which bounds its memory.
+const MAX_AT_ONCE: usize = 256;
+
+/// The verdict on a pair of columns whose scans differ by nearly one site's own sums.
+#[derive(Clone, Copy)]
+pub(crate) struct Dominance {
+    /// The number of exposed sites that have not consented.
+    pub objectors: usize,
+    /// Whether this site is exposed, and the history has no consent of it to that.
+    pub needs_my_consent: bool,
+}
+
+/// Compares the scans of the job's sorted `columns` with those before them, and returns the pairs that expose
+/// a site. It takes one round if no traits correlate, and usually six if some do.
+pub(crate) async fn dominated_pairs(
+    job: &CheckJob<'_>,
+    pairs: &Pairs,
+    columns: &[usize],
+    evaluator: &Evaluator<'_>,
+    source: &impl ColumnSource,
+    sum: &mut impl SecureSum,
+) -> BTreeMap<(usize, Target), Dominance> {
+    let Some(sample) = source.variant_sample().filter(|_| Defence::VariantEligibility.is_enabled())
+    else {
+        return BTreeMap::new();
+    };
+    let scans = Scans::new(job, columns, evaluator, source, sample, sum).await;
+    let test = Test { job, sample, scans: &scans };
+    let comparisons = Vec::from_iter(scans.comparisons(sum).await);
+    let mut suspects = Vec::new();
+    for some in test.worth_testing(&comparisons, sum).await.chunks(MAX_AT_ONCE) {
+        suspects.extend(test.dominated(some, sum).await);
+    }
+    let members = BTreeSet::from_iter(suspects.iter().flat_map(|it| it.0.members()));
+    let mut published = BTreeMap::new();
+    for some in Vec::from_iter(members).chunks(MAX_AT_ONCE) {
+        published.extend(some.iter().copied().zip(test.published(some, sum).await));
+    }
+
+    let mut exposed = BTreeMap::<_, bool>::new();
+    for (comparison, dominated) in suspects {
+        let is_shown = |&variant: &usize| comparison.members().all(|it| published[&it][variant]);
+        let is_exposed = test.are_many(dominated.into_iter().filter(is_shown).count());
+        *exposed.entry(test.pair_of(comparison)).or_default() |= is_exposed;
+    }
+    // Every site at which such a pair differs must consent anyway.
+    exposed.retain(|&(column, target), _| !pairs.pair(column, target).needs_consent());
+    let answer = |(&(column, target), &is_exposed): (&(usize, Target), &bool)| {
+        let comparer = Comparer::new(job, column);
+        let needs_consent = is_exposed && !comparer.has_consented_to(target);
+        [needs_consent, needs_consent && !comparer.has_consent]
+    };
+    let mine = Vec::from_iter(exposed.iter().map(answer));
+    let totals = count_sites(mine.concat(), sum).await;
+    let all = exposed.into_keys().zip(mine).zip(totals.chunks(2)).filter(|it| it.1[0] > 0);
+    all.map(|((pair, mine), sites)| {
+        (pair, Dominance { objectors: sites[1], needs_my_consent: mine[0] })
+    })
+    .collect()
+}
+
+/// One site's side of the test.
+struct Test<'a> {
+    job: &'a CheckJob<'a>,
+    sample: &'a VariantSample,
+    scans: &'a Scans<'a>,
+}
+
+impl Test<'_> {
+    /// Returns the `comparisons` that no other rule covers, and in which some site has enough people. It takes one
+    /// round.
+    async fn worth_testing<'c>(
+        &self,
+        comparisons: &'c [Comparison],
+        sum: &mut impl SecureSum,
+    ) -> Vec<&'c Comparison> {
+        let (consortium, all) = (self.job.consortium, &self.scans.all);
+        let has_people = |scan: usize| all[scan].analysed.as_ref().is_some_and(|it| it.count() > 0);
+        let flags = |comparison: &Comparison| {
+            let differing = self.scans.differing(comparison);
+            let count = differing.as_ref().map_or(0, |it| it.count());
+            let has_news = !comparison.compares_values || {
+                let Comparison { whole, subtracted, .. } = comparison;
+                let subtracted = subtracted.clone();
+                let of_people = Comparison { whole: *whole, subtracted, compares_values: false };
+                self.scans.differing(&of_people) != differing
+            };
+            let whole = all[comparison.whole].analysed.as_ref().zip(differing.as_ref());
+            let cancels =
+                whole.is_some_and(|(all, differing)| all.count_shared(differing) < all.count());
+            let is_subtracted = comparison.subtracted.iter().copied().any(has_people);
+            let in_group = [count > 0, has_people(comparison.whole), is_subtracted];
+            let groups = consortium.groups.iter().map(|group| group.contains(consortium.me));
+            let in_groups = groups.flat_map(move |is_member| in_group.map(|it| it && is_member));
+            let has_enough = count >= consortium.rules.min_carriers;
+            [count > 0, has_enough, has_news, cancels].into_iter().chain(in_groups)
+        };
+        let totals = count_sites(comparisons.par_iter().flat_map_iter(flags).collect(), sum).await;
+        let is_worth_testing = |(comparison, totals): &(&Comparison, &[usize])| {
+            let (&[differing, with_enough, with_news, cancelling], groups) =
+                totals.split_first_chunk().expect("there are four such flags");
+            // The rest of the pair check has asked for consent to a column that differs at one or two sites.
+            let is_near =
+                differing < MIN_SITES && comparison.compares_values && !consortium.is_reduced();
+            // The groups' rules for rows cover a difference of whole privacy groups.
+            let splits_a_group = groups.chunks(3).any(|counts| !counts.contains(&0));
+            [with_enough, with_news, cancelling].iter().all(|&sites| sites > 0)
+                && !is_near
+                && splits_a_group
+        };
+        let all = comparisons.iter().zip(totals.chunks(4 + 3 * consortium.groups.len()));
+        all.filter(is_worth_testing).map(|it| it.0).collect()
+    }
+
+    /// Returns those `comparisons` in which some site dominates the people who differ at many variants. Each comes
+    /// with the variants at which this site does. It takes two rounds.
+    async fn dominated<'c>(
+        &self,
+        comparisons: &[&'c Comparison],
+        sum: &mut impl SecureSum,
+    ) -> Vec<(&'c Comparison, Vec<usize>)> {
+        let sites = sum.site_count();
+        let measure = |comparison: &&Comparison| {
+            let spreads = self.scans.differing(comparison).map(|it| self.sample.spreads(&it));
+            let own = (0..self.sample.len()).map(|at| spreads.as_ref().map(|all| all[at]));
+            let noises = self.noises(
+                comparison.members(),
+                ("difference", comparison.compares_values),
+                sites,
+            );
+            Vec::from_iter(own.zip(noises).map(|(own, noise)| {
+                let sent = noise.disguise(own.map_or(0.0, |it| it.squares)) + Noise::bound(sites);
+                (own, (sent * UNITS_PER_CARRIER).round() as usize)
+            }))
+        };
+        let measured: Vec<_> = comparisons.par_iter().map(measure).collect();
+        let mut mine = Counts::new(MAX_TOTAL);
+        measured.iter().flatten().for_each(|&(_, sent)| mine.push(sent));
+        let totals = mine.sum(sum).await;
+
+        let offsets = (sites - 1) as f64 * Noise::bound(sites);
+        let dominated = Vec::from_iter(measured.iter().enumerate().map(|(row, variants)| {
+            Vec::from_iter((0..variants.len()).filter(|&at| {
+                let (own, sent) = variants[at];
+                let others = totals.get(row * variants.len() + at).saturating_sub(sent);
+                let others = others as f64 / UNITS_PER_CARRIER - offsets;
+                own.is_some_and(|own| self.has_enough(own) && own.squares > MAX_ODDS * others)
+            }))
+        }));
+        let sites =
+            count_sites(dominated.iter().map(|it| self.are_many(it.len())).collect(), sum).await;
+        comparisons
+            .iter()
+            .copied()
+            .zip(dominated)
+            .zip(sites)
+            .filter(|it| it.1 > 0)
+            .map(|it| it.0)
+            .collect()
+    }
+
+    /// Says for each of the `scans` and each variant whether the row would be published, as far as this site can
+    /// tell: it has about enough carriers, and is not nearly this site's own already. It takes one round.
+    async fn published(&self, scans: &[usize], sum: &mut impl SecureSum) -> Vec<Vec<bool>> {
+        let (sites, rules) = (sum.site_count(), self.job.consortium.rules);
+        let measure = |&scan: &usize| {
+            let comparisons::Scanned { analysed, sketch, .. } = &self.scans.all[scan];
+            let (spreads, weight) =
+                (analysed.as_ref().map(|it| self.sample.spreads(it)), rounded(sketch.variance));
+            let [for_carriers, for_squares] =
+                [false, true].map(|it| self.noises([scan].into_iter(), ("scan", it), sites));
+            Vec::from_iter(for_carriers.zip(for_squares).enumerate().map(
+                |(at, (first, second))| {
+                    let (carriers, squares) = spreads
+                        .as_ref()
+                        .map_or((0, 0.0), |all| (all[at].carriers, all[at].squares));
+                    let counted = f64::from(carriers.min(rules.carriers_counted_per_site()));
+                    (weight * squares, [counted + first.added, weight * second.disguise(squares)])
+                },
+            ))
+        };
+        let measured: Vec<_> = scans.par_iter().map(measure).collect();
+        let totals = sum.sum_f64(measured.iter().flatten().flat_map(|it| it.1).collect()).await;
+        let mut totals = totals.as_chunks().0.iter();
+        let mut is_published = |&(own, [_, sent]): &(f64, [f64; 2])| {
+            totals.next().is_none_or(|&[carriers, information]| {
+                carriers > f64::from(rules.min_carriers) - 1.5 * NOISE_CARRIERS
+                    && own <= MAX_ODDS * (information - sent) / (1.0 - MAX_BLUR / 2.0)
+            })
+        };
+        measured.iter().map(|variants| variants.iter().map(&mut is_published).collect()).collect()
+    }
+
+    /// Returns whether some people have enough carriers of a variant, and vary accordingly. A site that has imputed
+    /// one dosage for everybody has many carriers, and would dominate wherever the noise is negative.
+    fn has_enough(&self, spread: GenotypeSpread) -> bool {
+        let min_carriers = self.job.consortium.rules.min_carriers;
+        spread.carriers >= min_carriers
+            && spread.squares >= MIN_SQUARES_PER_CARRIER * f64::from(min_carriers)
+    }
+
+    /// Returns whether this many variants are more than a site may be exposed at.
+    fn are_many(&self, variants: usize) -> bool {
+        variants as f64 > MAX_EXPOSED_SHARE * self.sample.len() as f64
+    }
+
+    /// Returns the pair of columns by which a hold and a consent name a comparison. It has the newest scan, and
+    /// the whole or else the newest stratum.
+    fn pair_of(&self, comparison: &Comparison) -> (usize, Target) {
+        let stratum = *comparison.subtracted.last().expect("a comparison subtracts a scan");
+        let column = |scan: usize| match comparison.compares_values {
+            true => self.scans.all[scan].outcome,
+            false => self.scans.all[scan].people,
+        };
+        let Target::Column(newest) = column(stratum.max(comparison.whole)) else {
+            unreachable!("the newest scan of a comparison is one of the job's")
+        };
+        (newest, column(stratum.min(comparison.whole)))
+    }
+
+    /// Returns this site's noise for each variant. It follows from the recipes of the `scans`, so a repeat of a
+    /// request gets the same verdict, and nothing to average.
+    fn noises(
+        &self,
+        scans: impl Iterator<Item = usize>,
+        purpose: (&str, bool),
+        sites: usize,
+    ) -> impl Iterator<Item = Noise> {
+        let identify = |scan: usize| {
+            let outcome = self.scans.all[scan].outcome;
+            (self.job.definition_in(outcome).map(|it| &it.recipe), self.job.spec_of(outcome))
+        };
+        let subject =
+            (self.job.view.blur_secret, purpose, BTreeSet::from_iter(scans.map(identify)));
+        let draws = secret_draws(&subject, 2 * self.sample.len());
+        (0..self.sample.len()).map(move |at| Noise {
+            blur: MAX_BLUR * draws[2 * at],
+            added: Noise::bound(sites) * (2.0 * draws[2 * at + 1] - 1.0),
+        })
+    }
+}
+
+/// What a site does to one of its numbers before it is added.
+struct Noise {
+    /// The part that is taken off, which hides the site's own variance where that is most of the total.
+    blur: f64,
+    added: f64,
+}
+
+impl Noise {
+    /// Returns the most that each of this many `sites` adds or subtracts. Its noise is uniform.
+    fn bound(sites: usize) -> f64 {
+        NOISE_CARRIERS * (3.0 / (sites.max(2) - 1) as f64).sqrt()
+    }
+
+    fn disguise(&self, value: f64) -> f64 {
+        value * (1.0 - self.blur) + self.added
+    }
+}
+
+/// Returns this many numbers that are uniform in [0, 1), and follow from a `subject` that includes a secret.
+fn secret_draws(subject: &impl serde::Serialize, count: usize) -> Vec<f64> {
+    let (key, mut bytes) = (Digest::of("cofit draws for differences", subject), vec![0; 4 * count]);
+    blake3::Hasher::new_keyed(&key.0).finalize_xof().fill(&mut bytes);
+    let draw = |&bytes: &[u8; 4]| f64::from(u32::from_le_bytes(bytes)) / (1u64 << 32) as f64;
+    bytes.as_chunks().0.iter().map(draw).collect()
+}
