@@ -48,8 +48,8 @@ def test_a_founder_variant_is_withheld_until_its_own_site_consents(tmp_path):
             return cluster.outcome(scan)
 
         scan = cluster.submit(*SCAN.arguments())
-        by_rule = {"few_sites": 1, "few_carriers": 1, "one_sites_calls": 0, "founder_variant": 3}
-        assert cluster.outcome(scan)["withheld_by_rule"] == by_rule
+        by_rule = {rule: n for rule, n in cluster.outcome(scan)["withheld_by_rule"].items() if n}
+        assert by_rule == {"few_sites": 1, "few_carriers": 1, "founder_variant": 3}
         assert "3 for nearly all information" in cluster.run("scan", "status", scan).stdout
         results = cluster.results(scan)
         compare(Data(cluster.data), SCAN, results, jobs=1).require()

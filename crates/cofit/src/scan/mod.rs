@@ -11,6 +11,7 @@ mod status;
 mod stepwise;
 mod submit;
 mod unconfirmed;
+mod withheld;
 
 use anyhow::{Result, bail};
 use clap::Subcommand;
@@ -55,6 +56,8 @@ pub(crate) enum ScanCommand {
     Report(export::ReportArgs),
     /// Write the lead variant and the nearest gene of each significant locus
     Loci(loci::LociArgs),
+    /// Write each withheld row with the disclosure rule that withheld it
+    Withheld(withheld::WithheldArgs),
     /// Run the refused batches again, continue a cancelled scan, or check a held one again
     Resume(ScanIdArg),
     /// As an approver, run a held scan exactly as it was asked for
@@ -104,6 +107,7 @@ pub(crate) async fn run(
         ScanCommand::Results(args) => return export::results(analyst, args, output).await,
         ScanCommand::Report(args) => return export::report(analyst, args, output).await,
         ScanCommand::Loci(args) => return loci::run(analyst, args, output).await,
+        ScanCommand::Withheld(args) => return withheld::run(analyst, args, output).await,
         ScanCommand::Approve { scan, reason } => {
             approve(analyst, &scan.id, &reason).await?;
             (scan, None)

@@ -128,9 +128,7 @@ async fn fit_at(
     let mut sum = RecordedSum(sum, Vec::new());
     let rows = fit_in_two_passes(&models, variants, &mut sum, &mut worker).await;
     for (member, rows) in rows.iter().flatten().enumerate() {
-        for row in rows.iter().filter(|row| {
-            row.outcome == Outcome::Withheld(cofit_core::WithholdingRule::FewCarriers)
-        }) {
+        for row in rows.iter().filter(|row| matches!(row.outcome, Outcome::Withheld(_))) {
             assert!(
                 !worker.revisited.contains(&(member, row.variant)),
                 "a withheld row was summed"
@@ -296,8 +294,9 @@ fn a_member_withholds_a_variant_that_too_few_voters_for_its_covariate_carry() {
     members[3].covariates.push(varies_at_three.collect());
     let result = fit(&members, 0, |_| ());
     let withheld = |rows: &Vec<Row>| {
-        rows.iter()
-            .any(|row| row.outcome == Outcome::Withheld(cofit_core::WithholdingRule::FewCarriers))
+        rows.iter().any(|row| {
+            row.outcome == Outcome::Withheld(cofit_core::WithholdingRule::SharedCovariate)
+        })
     };
     assert!(result.rows.unwrap().iter().map(withheld).eq([false, false, false, true, false]));
     // A score must reach an upload only if it is published.

@@ -58,7 +58,7 @@ fn a_variant_is_withheld_that_only_one_of_an_offsets_three_suppliers_carries() {
     for elsewhere in [0.0, 1e-3] {
         assert_eq!(
             outcome(true, elsewhere),
-            Outcome::Withheld(cofit_core::WithholdingRule::FewCarriers)
+            Outcome::Withheld(cofit_core::WithholdingRule::SharedCovariate)
         );
         assert!(
             !matches!(outcome(false, elsewhere), Outcome::Withheld(_)),

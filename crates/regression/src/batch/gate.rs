@@ -3,7 +3,9 @@
 //! Every scan takes each of these steps, even with nothing to send. So the scans of a group stay in
 //! step, and reach their first read of the genotypes together.
 
-use cofit_core::WithholdingRule::{FewCarriers, FounderVariant};
+use cofit_core::WithholdingRule::{
+    FewCarriers, FounderVariant, RareSexOrGenotype, SharedCovariate,
+};
 use cofit_core::{
     Coding, DisclosureThresholds, Outcome, Row, SecureSum, VariantIndex, WithholdingRule,
 };
@@ -23,13 +25,23 @@ pub(super) async fn pass(
     mut counted: Vec<(VariantIndex, DosageCounts)>,
     rows: &mut Vec<Row>,
 ) -> Result<Vec<GenotypeColumn>, BatchError> {
-    let passes = voters::have_enough_sites(context, &counted).await?;
-    withhold(&mut counted, passes, FewCarriers, rows);
+    let mut failed = voters::failed_rules(context, thresholds, &counted).await?.into_iter();
+    let mut unshared = Vec::new();
+    counted.retain(|&(variant, _)| {
+        let rule = failed.next().flatten();
+        unshared.extend((rule == Some(SharedCovariate)).then_some(variant));
+        let rule = rule.filter(|&rule| rule != SharedCovariate);
+        rows.extend(rule.map(|rule| Row::withheld(variant, rule)));
+        rule.is_none()
+    });
     let counts = Vec::from_iter(counted.iter().map(|one| one.1));
     let passes = calls::have_enough_carriers(context, thresholds, &counts).await?;
     withhold(&mut counted, passes, FewCarriers, rows);
+    // A row names this rule only if it has enough carriers, as a scan without the covariate would show.
+    let passes = counted.iter().map(|one| unshared.binary_search(&one.0).is_err()).collect();
+    withhold(&mut counted, passes, SharedCovariate, rows);
     let passes = has_each_sex_enough(context, thresholds, &mut counted).await?;
-    withhold(&mut counted, passes, FewCarriers, rows);
+    withhold(&mut counted, passes, RareSexOrGenotype, rows);
 
     let proxies = match shares {
         Some(shares) => keep_shared(context, shares, &mut counted, rows).await?,

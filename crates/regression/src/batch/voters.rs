@@ -5,11 +5,14 @@
 //! a privacy group shows that group's sum by subtraction, so it must be a sum of no site or of enough.
 //! So must that of the sites at which alone a column differs from an earlier one.
 //!
-//! These counts come before the minimum-carrier filter, whose totals could be subtracted too.
+//! These counts come before the minimum-carrier filter, whose totals could be subtracted too. So a variant that
+//! fails in a group or a difference never reaches that filter, and its row names the rule only if it plainly
+//! would have passed. Otherwise the name would show that some of a handful of carriers are at certain sites.
 
 use std::sync::Arc;
 
-use cofit_core::{SecureSum, VariantIndex};
+use cofit_core::WithholdingRule::{self, EarlierScan, FewCarriers, PrivacyGroup, SharedCovariate};
+use cofit_core::{DisclosureThresholds, SecureSum, VariantIndex};
 
 use super::context::{BatchContext, BatchError};
 use crate::null::MIN_VOTERS;
@@ -25,42 +28,50 @@ pub struct PrivacyGroups {
 }
 
 impl SiteModel {
-    /// Returns whether this site is in each of the sets whose carrying sites are counted for `variant`.
-    pub(crate) fn counted_sets(&self, variant: VariantIndex) -> impl Iterator<Item = bool> {
-        let groups = self.groups.iter().filter(move |groups| (groups.is_reducible)(variant));
-        let groups = groups.flat_map(|groups| &groups.is_member);
-        self.votes.iter().chain(groups).chain(&self.part_rules.differing_sets).copied()
-    }
-
-    /// Returns whether `variant` may be revealed, given each of those sets' counts in turn.
-    pub(crate) fn has_enough_sites(
+    /// Lists the sets whose carrying sites are counted for `variant`. Each comes with its rule, and with whether
+    /// this site is in it.
+    pub(crate) fn counted_sets(
         &self,
         variant: VariantIndex,
-        mut next_count: impl FnMut() -> f64,
-    ) -> bool {
-        let too_few = self.counted_sets(variant).enumerate().filter(|&(set, _)| {
-            let count = next_count();
-            count < MIN_VOTERS.into() && (count != 0.0 || set < self.votes.len())
-        });
-        too_few.count() == 0
+    ) -> impl Iterator<Item = (WithholdingRule, bool)> {
+        let groups = self.groups.iter().filter(move |groups| (groups.is_reducible)(variant));
+        let groups = groups.flat_map(|groups| &groups.is_member).map(|&is| (PrivacyGroup, is));
+        let differences = self.part_rules.differing_sets.iter().map(|&is| (EarlierScan, is));
+        groups.chain(differences).chain(self.votes.iter().map(|&is| (SharedCovariate, is)))
+    }
+
+    /// Returns the rule of the first of those sets that withholds `variant`, given each set's count in turn.
+    pub(crate) fn first_failed_set(
+        &self,
+        variant: VariantIndex,
+        counts: &mut impl Iterator<Item = i64>,
+    ) -> Option<WithholdingRule> {
+        self.counted_sets(variant).zip(counts).fold(None, |failed, ((rule, _), count)| {
+            let is_too_few = count < MIN_VOTERS.into() && (count != 0 || rule == SharedCovariate);
+            failed.or(is_too_few.then_some(rule))
+        })
     }
 }
 
-/// Returns whether enough sites carry each variant.
+/// Returns the rule by which too few sites carry each variant, if any.
 ///
-/// It takes no round if the minimum-carrier filter alone ensures that.
-pub(super) async fn have_enough_sites(
+/// It takes no round if the minimum-carrier filter alone ensures that they are enough.
+pub(super) async fn failed_rules(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    thresholds: &DisclosureThresholds,
     counted: &[(VariantIndex, DosageCounts)],
-) -> Result<Vec<bool>, BatchError> {
-    let model = context.model;
-    let mine = counted.iter().flat_map(|(variant, counts)| {
-        model.counted_sets(*variant).map(|is_member| is_member && counts.counted_carriers > 0)
+) -> Result<Vec<Option<WithholdingRule>>, BatchError> {
+    let (model, cap) = (context.model, thresholds.carriers_counted_per_site());
+    let counts_at_cap = |variant| model.counted_sets(variant).any(|it| it.0 != SharedCovariate);
+    let mine = counted.iter().flat_map(|&(variant, DosageCounts { counted_carriers, .. })| {
+        let in_sets = model.counted_sets(variant).map(move |it| it.1 && counted_carriers > 0);
+        in_sets.chain(counts_at_cap(variant).then_some(counted_carriers >= cap))
     });
-    let mut counts = context.count_sites(mine.collect()).await?.into_iter();
-    let mut next_count = || counts.next().unwrap_or(0) as f64;
-    Ok(counted
-        .iter()
-        .map(|(variant, _)| model.has_enough_sites(*variant, &mut next_count))
-        .collect())
+    let counts = &mut context.count_sites(mine.collect()).await?.into_iter();
+    let failed = |&(variant, _): &(VariantIndex, _)| {
+        let rule = model.first_failed_set(variant, counts);
+        let is_rare = counts_at_cap(variant) && counts.next() < Some(MIN_VOTERS.into());
+        rule.map(|rule| if is_rare && rule != SharedCovariate { FewCarriers } else { rule })
+    };
+    Ok(counted.iter().map(failed).collect())
 }

@@ -2,7 +2,7 @@
 //!
 //! Either coding, together with the additive one, gives the sums over each genotype by subtraction.
 
-use cofit_core::WithholdingRule::{FewCarriers, FounderVariant};
+use cofit_core::WithholdingRule::{FounderVariant, RareSexOrGenotype};
 use cofit_core::{Coding, DisclosureThresholds, Genotype, Row, SecureSum};
 
 use super::{PartCounts, keep_widely_carried};
@@ -41,7 +41,7 @@ pub(in crate::batch) async fn recode(
     }));
     keep_widely_carried(context, thresholds, &mut kept).await?;
     let rare = asked.iter().filter(|v| kept.binary_search_by_key(*v, |it| it.0.variant).is_err());
-    rows.extend(rare.map(|&variant| Row::withheld(variant, FewCarriers)));
+    rows.extend(rare.map(|&variant| Row::withheld(variant, RareSexOrGenotype)));
 
     if let Some(shares) = shares {
         let parts = kept.iter().flat_map(|(it, own)| own.map(|own| (it.variant, own)));

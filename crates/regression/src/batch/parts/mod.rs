@@ -74,15 +74,14 @@ async fn keep_widely_carried<const N: usize>(
     for (column, parts) in variants.iter() {
         for part in parts {
             let sets = model.counted_sets(column.variant);
-            mine.extend(sets.map(|is_member| is_member && part.counted_carriers > 0));
+            mine.extend(sets.map(|(_, is_member)| is_member && part.counted_carriers > 0));
         }
     }
     let mut totals = context.count_sites(mine).await?.into_iter();
-    let mut next_count = || totals.next().unwrap_or(0) as f64;
     variants.retain(|(column, _)| {
         let mut passes = true;
         for _ in 0..N {
-            passes &= model.has_enough_sites(column.variant, &mut next_count);
+            passes &= model.first_failed_set(column.variant, &mut totals).is_none();
         }
         passes
     });

@@ -3,9 +3,10 @@
 //! A site that analyses nobody is as absent from a sum as one that is not connected, so subtracting
 //! the scan from one of everyone gives the absent sites' sum.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use cofit_core::WithholdingRule::{self, EarlierScan, FewCarriers};
 use cofit_core::defence::Defence;
 use cofit_core::sum::Forecast;
 use cofit_core::{CHUNK_VARIANTS, Coding, Columns, Genotype, SecureSum, SiteSet, VariantIndex};
@@ -56,7 +57,9 @@ pub(super) fn lacks_a_group(site: &GatewayState, plan: &VerifiedPlan) -> bool {
 }
 
 /// Returns those of `variants` that just one or two sites carry, among sites that analyse nobody and
-/// alone set the scan apart from an earlier one. It takes a round only if there are such sites.
+/// alone set the scan apart from an earlier one. It takes rounds only if there are such sites.
+///
+/// Each comes with the rule that its row names. For a rare variant the true one would show where its carriers are.
 ///
 /// A dominant or recessive scan asks the same of each genotype.
 pub(super) async fn rarely_carried(
@@ -64,14 +67,41 @@ pub(super) async fn rarely_carried(
     plan: &VerifiedPlan,
     variants: &[VariantIndex],
     sum: &mut impl SecureSum,
-) -> Result<BTreeSet<VariantIndex>, DeclineReason> {
+) -> Result<BTreeMap<VariantIndex, WithholdingRule>, DeclineReason> {
     let mut rare = rare_at_absent_sites(site, plan, variants, None, sum).await?;
     if plan.scan.request.analysis.options.coding != Coding::Additive {
         for genotype in Genotype::ALL {
             rare.extend(rare_at_absent_sites(site, plan, variants, Some(genotype), sum).await?);
         }
     }
-    Ok(rare)
+    if rare.is_empty() {
+        return Ok(BTreeMap::new());
+    }
+    let (rare, cap) = (Vec::from_iter(rare), site.charter().rules.carriers_counted_per_site());
+    let common = carried_here(site, plan, &rare, cap, None).await?;
+    let sites = sum.sum_i64(rare.iter().map(|it| common.contains(it).into()).collect()).await;
+    let rule = |sites: i64| if sites < MIN_SITES as i64 { FewCarriers } else { EarlierScan };
+    Ok(rare.into_iter().zip(sites.into_iter().map(rule)).collect())
+}
+
+/// Returns at least those of `variants` that this site has `enough` carriers of, or people with one `genotype`,
+/// whether or not the scan analyses them.
+async fn carried_here(
+    site: &GatewayState,
+    plan: &VerifiedPlan,
+    variants: &[VariantIndex],
+    enough: u32,
+    genotype: Option<Genotype>,
+) -> Result<BTreeSet<VariantIndex>, DeclineReason> {
+    let manifest = frozen_genotypes(site, &plan.scan.freeze).await?;
+    let numbers = BTreeSet::from_iter(variants.iter().map(|variant| variant / CHUNK_VARIANTS));
+    let chunks = numbers.iter().filter_map(|&number| manifest.chunks().get(number as usize));
+    let summaries =
+        site.pool.summaries_of(&Vec::from_iter(chunks.copied()), enough, genotype).await;
+    let all = numbers.iter().flat_map(|n| n * CHUNK_VARIANTS..(n + 1) * CHUNK_VARIANTS);
+    let all =
+        all.zip(summaries).filter(|(_, summary)| summary.present && summary.carriers >= enough);
+    Ok(all.map(|(variant, _)| variant).collect())
 }
 
 /// Applies the rule of [`rarely_carried`] to the carriers, or to the people with one `genotype`.
@@ -88,16 +118,10 @@ async fn rare_at_absent_sites(
     if sets.is_empty() || variants.is_empty() || !applies(site) {
         return Ok(BTreeSet::new());
     }
-    let mut carried = BTreeSet::new();
-    if sets.iter().any(|set| set.contains(&site.name)) {
-        let manifest = frozen_genotypes(site, &plan.scan.freeze).await?;
-        let numbers = BTreeSet::from_iter(variants.iter().map(|variant| variant / CHUNK_VARIANTS));
-        let chunks = numbers.iter().filter_map(|&number| manifest.chunks().get(number as usize));
-        let summaries = site.pool.summaries_of(&Vec::from_iter(chunks.copied()), 1, genotype).await;
-        let all = numbers.iter().flat_map(|n| n * CHUNK_VARIANTS..(n + 1) * CHUNK_VARIANTS);
-        let all = all.zip(summaries).filter(|(_, summary)| summary.present && summary.carriers > 0);
-        carried.extend(all.map(|(variant, _)| variant));
-    }
+    let carried = match sets.iter().any(|set| set.contains(&site.name)) {
+        true => carried_here(site, plan, variants, 1, genotype).await?,
+        false => BTreeSet::new(),
+    };
     let mine = variants.iter().flat_map(|variant| {
         sets.iter().map(|set| i64::from(set.contains(&site.name) && carried.contains(variant)))
     });

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
-use cofit_core::WithholdingRule::{FewCarriers, FewSites};
 use cofit_core::defence::Defence;
 use cofit_core::{
     CHUNK_VARIANTS, Digest, ExtraColumn, Outcome, Row, SecureSum, SiteSet, VariantIndex,
@@ -18,11 +17,10 @@ use cofit_protocol::site::{BatchPart, MAX_GROUP_MEMBERS, Reply};
 use cofit_protocol::{BATCH_VARIANTS, Batch, BatchHeader, Selection};
 use cofit_regression::{BatchError, CaseFrequencies, GroupError, IterationBudget};
 
-use super::absent_sites::{lacks_a_group, rarely_carried};
 use super::earlier_plans::PLANNED_BY_EARLIER_RELEASE;
-use super::recipe::{disallowed_column, is_eligible};
+use super::recipe::disallowed_column;
 use super::site_job::SiteJob;
-use super::{DeclineReason, GatewayState, VerifiedPlan, model};
+use super::{DeclineReason, GatewayState, VerifiedPlan, model, row_rules};
 use crate::blocking::block_in_place_future;
 use crate::gateway::context_cache::{ContextCache, VerifiedFreeze};
 use crate::gateway::models::ModelChoice;
@@ -201,14 +199,13 @@ impl BatchJob {
         sum: &mut impl SecureSum,
     ) -> Result<Vec<(Vec<Row>, CaseFrequencies)>, Declines> {
         let _rows = self.members[0].plan.scan.link.reserve(ROW_STATE_BYTES * self.row_count());
-        let checked = self.members.iter().map(|member| member.check(site, sites));
-        let (mut allowed, mut rows): (Vec<_>, Vec<_>) =
-            all_or_declines((0..).zip(checked))?.into_iter().unzip();
-        for (index, Member { plan, .. }) in self.members.iter().enumerate() {
-            let rare = rarely_carried(site, plan, &allowed[index], sum).await;
-            let rare = rare.map_err(|reason| vec![(index, reason)])?;
-            allowed[index].retain(|variant| !rare.contains(variant));
-            rows[index].extend(rare.into_iter().map(|variant| Row::withheld(variant, FewCarriers)));
+        all_or_declines((0..).zip(self.members.iter().map(|member| member.check(site, sites))))?;
+        let (mut allowed, mut rows) = (Vec::new(), Vec::new());
+        for (index, Member { plan, variants, .. }) in self.members.iter().enumerate() {
+            let screened = row_rules::screen(site, plan, variants.iter(), sum).await;
+            let (passing, withheld) = screened.map_err(|reason| vec![(index, reason)])?;
+            allowed.push(passing);
+            rows.push(withheld);
         }
 
         // Each segment of the genome has its own model, so a member's variants may take several steps.
@@ -273,13 +270,8 @@ impl fmt::Display for BatchJob {
 }
 
 impl Member {
-    /// Checks the variants against the plan. Returns those that may be fitted, and withheld rows for
-    /// the others.
-    fn check(
-        &self,
-        site: &GatewayState,
-        sites: &SiteSet,
-    ) -> Result<(Vec<VariantIndex>, Vec<Row>), DeclineReason> {
+    /// Checks that the variants belong to the plan, and that the plan may still be used.
+    fn check(&self, site: &GatewayState, sites: &SiteSet) -> Result<(), DeclineReason> {
         let Self { plan, variants, .. } = self;
         site.check_not_cancelled(plan.scan.digest)?;
         let (request, freeze) = (&plan.scan.request, &plan.scan.freeze.record);
@@ -302,22 +294,7 @@ impl Member {
         if must_wait && Defence::VariantEligibility.is_enabled() {
             return Err("a batch holds variants that must wait for the full site set".into());
         }
-        let lacks_a_group = lacks_a_group(site, plan);
-        let withheld_holders = &plan.admitted.details.0.withheld_holders;
-        let may_reveal = |&variant: &VariantIndex| {
-            (is_eligible(site, &plan.scan, sites, variant)
-                && (!lacks_a_group || census.reducible(variant))
-                && withheld_holders.binary_search(&census.holder_set(variant)).is_err()
-                && plan.admitted.voters.allow(
-                    site.charter().rules.policy,
-                    census,
-                    &freeze.sites,
-                    variant,
-                ))
-                || !Defence::VariantEligibility.is_enabled()
-        };
-        let (allowed, disallowed): (Vec<_>, Vec<_>) = variants.iter().partition(may_reveal);
-        Ok((allowed, disallowed.into_iter().map(|v| Row::withheld(v, FewSites)).collect()))
+        Ok(())
     }
 
     fn record(

@@ -31,6 +31,7 @@ mod quality;
 mod rebuild;
 mod recipe;
 mod registered;
+mod row_rules;
 mod site_job;
 mod site_pcs;
 mod strand;

@@ -13,7 +13,7 @@ use super::{Planning, Stop};
 use crate::blocking::poll_with_permit;
 use crate::gateway::jobs::absent_sites::{self, first_withheld_conditioning};
 use crate::gateway::jobs::earlier_variants::{note_refusal, note_use};
-use crate::gateway::jobs::{DeclineReason, recipe};
+use crate::gateway::jobs::{DeclineReason, recipe, row_rules};
 
 impl Planning<'_> {
     /// Appends the conditioning variants to `columns`, and returns their pooled means. A fit that `is_reused`
@@ -72,8 +72,7 @@ impl Planning<'_> {
         sum: &mut impl SecureSum,
     ) -> Result<Result<Vec<f64>, String>, DeclineReason> {
         let Self { site, scan, data, ref checked, .. } = *self;
-        let (analysis, freeze) = (&scan.request.analysis, &scan.freeze.record);
-        let consents = self.consents();
+        let (analysis, consents) = (&scan.request.analysis, self.consents());
         let has_any = !analysis.conditioning.is_empty();
         let share_rule =
             has_any.then(|| absent_sites::share_rule(site, scan, columns, consents)).flatten();
@@ -82,15 +81,8 @@ impl Planning<'_> {
             let sum = &mut sum;
             let (halved, rules) = (analysis.is_hemizygous(named.variant), &site.charter().rules);
             let mut mean = None;
-            let holders = freeze.eligibility.holder_set(named.variant);
-            if !checked.findings.0.withheld_holders.contains(&holders)
-                && checked.voters.allow(
-                    rules.policy,
-                    &freeze.eligibility,
-                    &freeze.sites,
-                    named.variant,
-                )
-            {
+            let admission = (&checked.voters, &checked.findings.0.withheld_holders[..]);
+            if !row_rules::is_near_earlier_scan(site, scan, admission, named.variant) {
                 let dosages = (named.variant, data.dosages(named)?);
                 mean =
                     mean_if_enough_carriers(dosages, halved, share_rule, columns, rules, sum).await;
