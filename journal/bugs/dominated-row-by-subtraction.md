@@ -19,6 +19,8 @@ Strata are fixed where sites lack the variant. A scan with a stratum or a filter
 A founder variant among those people stays open, since no scan reads their dosages. The stratum's own variance cannot stand in for theirs if they are of another ancestry, and reading them would be worse than the bug:
 in `bench/difference_carriers.py`, one site dominated a fifth of other ancestries at 15% of the main ancestry's rows with 14 sites, and at 20% with six.
 
+Since 0.5.0 [a sample of variants is read](../rules-for-rows.md) among the people who differ, and a scan is held if one site dominates at over 1% of them. What is open is the rest.
+
 **Cost.** A variant that one site dominates within its group is withheld from the scan of all sites, even if nobody ever leaves that group out. Likewise a stratum loses a variant if one or two of its holders have nearly all
 their other people, even if everyone is never scanned. That is 1 of 30 rows in the test, and none where all sites hold a variant. The site can consent.
 
@@ -26,7 +28,7 @@ their other people, even if everyone is never scanned. That is 1 of 30 rows in t
 
 ## Known issue: One site's data, rank 10
 
-**A founder variant's row that is withheld in one stratum can be the difference of two published rows,** those of everyone and of the other stratum.
+**A founder variant's row that is withheld in one stratum can be the difference of two published rows,** those of everyone and of the other stratum. A scan is held if that is so at over 1% of the variants.
 
 **Meanwhile.** Before you share two such scans, drop the rows that the remaining stratum's scan withholds.
 

@@ -7,7 +7,7 @@ from contextlib import closing
 import numpy as np
 
 from .marker import known_issue, require
-from .study import FIELDS, Study, variant_id, write_records
+from .study import FIELDS, Study, snps, variant_id, write_records
 from .support import estimates
 
 MODEL = ("--pheno", "y", "--site-intercepts")
@@ -32,9 +32,9 @@ def test_a_row_does_not_show_the_fractional_part_of_one_sites_sum(start, tmp_pat
     require(shown < len(own) / 2, f"{shown} rows give the fractional part of site a's sum")
 
 
-@known_issue("no scan reads the dosages of the people by whom two scans differ")
+@known_issue("a site may dominate the difference of two scans at 1% of the variants")
 def test_a_dominated_row_is_not_everyone_less_one_stratum(start, tmp_path):
-    study = Study(tmp_path, people=1000)
+    study = Study(tmp_path, snps(200), people=1000)
     is_male = study.table.index % 1000 < np.where(study.at("ab"), 500, 10)
     study.table["sex"], variant = 2 - is_male, next(iter(study.dosages))
     study.dosages[variant][study.at("b") & is_male] = 0
@@ -45,9 +45,9 @@ def test_a_dominated_row_is_not_everyone_less_one_stratum(start, tmp_path):
     require(variant_id(variant) not in shown, "site a has 94% of the men's information")
 
 
-@known_issue("no scan counts the carriers among the people by whom two scans differ")
+@known_issue("only a sample of variants is counted among the people by whom two scans differ")
 def test_a_stratum_does_not_show_the_other_carriers_at_one_site(start, tmp_path):
-    study = Study(tmp_path)
+    study = Study(tmp_path, snps(200))
     study.table["sex"] = study.table.index % 2 + 1
     men = (study.table.sex == 1).to_numpy()
     variant = next(iter(study.dosages))
