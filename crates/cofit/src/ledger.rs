@@ -95,6 +95,7 @@ pub(crate) async fn run(
                 Some(url) => LedgerCopy::open(url).await?,
                 None => LedgerCopy::open_directory(&backup)?,
             };
+            cofit_ledger::require_local_disk(&ledger.url)?;
             PrivateFolders::new([("--ledger", ledger.url.clone().into())]).close_for_command()?;
             print_head("the ledger", maintenance::restore(&backup, &ledger.url).await?, output)
         }

@@ -89,7 +89,6 @@ pub async fn backup(source: &LedgerCopy, directory: &Path) -> Result<LedgerPosit
 /// if an entry could not be copied, after it has copied all that it can verify.
 pub async fn restore(backup: &LedgerCopy, url: &str) -> Result<LedgerPosition> {
     let destination = Location::parse(url)?;
-    crate::require_local_disk(url)?;
     require_another_place(backup, destination)?;
     let target = destination.open().await?;
     if backup.contains(target.head().await?).await? {
