@@ -1,6 +1,6 @@
 # Calls that plink2 made from stale dosages are used
 
-**Status.** Open where no missing call shows it, as with `--hard-call-threshold 0.499`, or after a merge. It is fixed for plink2's default threshold.
+**Status.** Fixed. The import sees the files that keep a trace, and [the sites' vote](../reversed-alleles.md) nearly all variants of the others. The rest of this page is about the import.
 
 **Found by.** An outside test of [the fix for stale dosages](recorded-step-leaves-stale-dosages.md).
 
@@ -15,12 +15,4 @@ Stopping at every imputed file of calls with such a header was built twice, and 
 
 **Cost.** A sound conversion of `GT` after such a step stops if a tool that the header does not record made calls missing. It needs `accept = ["calls"]`.
 
-**Test.** `a_missing_call_shows_that_plink_made_an_imputed_files_calls_from_stale_dosages` in `crates/genotypes`. `best_guesses_that_plink_made_from_stale_dosages_are_not_used` is expected to fail.
-
-## Known issue: Wrong answers, rank 20
-
-**Calls that plink2 made from dosages which bcftools had left stale are used, if the dosages were erased and no missing call shows it,** as with best guesses or merged batches.
-
-**Meanwhile.** Import imputed files as they were written, or keep the dosages.
-
-**Shown by.** `best_guesses_that_plink_made_from_stale_dosages_are_not_used` in `crates/genotypes`
+**Test.** `a_missing_call_shows_that_plink_made_an_imputed_files_calls_from_stale_dosages` in `crates/genotypes`. `test_files_that_plink_left_without_a_trace_give_no_wrong_row` tests the vote.

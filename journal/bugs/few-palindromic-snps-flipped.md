@@ -1,6 +1,6 @@
 # A few A/T and C/G SNPs on the other strand are used
 
-**Status.** Closed by [the input contract](../input-contract.md). Such SNPs are set aside unless the strand is stated or declared, and by the test `frequency` if the list has `AF`. A false strand that passes is a stated limit.
+**Status.** Closed by [the input contract](../input-contract.md). Such SNPs are set aside unless the strand is stated or declared, and by the test `frequency` if the list has `AF`. [The sites' vote](../reversed-alleles.md) finds nearly all of the rest.
 The rest of this page is about the earlier importer.
 
 **Found by.** The work on [the check of the strand](palindromic-snps-flipped.md).

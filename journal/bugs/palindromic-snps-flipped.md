@@ -20,9 +20,9 @@ would choose the variants of a verdict, and a large flipped site would make the 
 | `--preset diverse`: 3 sites and 600 variants, 6 sites and 2,000, and 4 sites with 300 people in all | 0 of 36 | 36 of 36 |
 | runs of 300 or 5,000 neighbouring variants of the two real cohorts, in sites of 25, 50, 75 and over 200 people, the largest flipped | 0 of 20 | 20 of 20 |
 
-**Cost.** A freeze reads each chunk's table once more, and opens [two counts of sites for each variant](../../docs/threat-model.md#the-votes-on-the-strand).
+**Cost.** A freeze reads each chunk's table once more, and opens [two counts of sites for each variant](../../docs/threat-model.md#the-votes-on-alleles).
 One flipped site holds up a new freeze until it corrects or excludes those SNPs. The protocol's version is 6.
 
-**Test.** `tests/e2e/test_strands.py` has the refusals and both remedies. The tests in `crates/qc/src/strand.rs` have 400 sound
+**Test.** `tests/e2e/test_strands.py` has the refusals and both remedies. The tests in `crates/qc/src/alleles` have 400 sound
 consortia, with drift, linkage and small sites, and 200 with flips. `palindromic_snps_are_left_out_where_others_are_on_both_strands` in
 `crates/genotypes/tests/genotypes/alleles.rs` shows the import's part.

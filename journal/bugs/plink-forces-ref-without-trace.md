@@ -1,6 +1,6 @@
 # PLINK forces REF without a trace, and flipped A/T and C/G SNPs are used
 
-**Status.** Open for an imputed or sequenced file whose PGEN has lost the trace, and for its VCF. It is fixed for other PGENs, and for arrays that went through a BED.
+**Status.** Fixed. The import sees the files that keep a trace, and [the sites' vote](../reversed-alleles.md) nearly all variants of the others. The rest of this page is about the import.
 
 **Found by.** A review of the stated limits.
 
@@ -28,12 +28,4 @@ Every site with an ordinary imputed PGEN would have its earlier store declined, 
 
 **Cost.** A sound PGEN needs `strand = "forward"` if it has those flags, or has calls without INFO fields. Until it has that and is imported again, its store of 0.3.0 is declined.
 
-**Test.** `a_ref_that_plink_may_have_forced_shows_no_strand` and `a_ref_that_plink_forced_beside_other_info_shows_no_strand` in `crates/genotypes`. `a_ref_that_plink_forced_before_dropping_variants_shows_no_strand` is expected to fail.
-
-## Known issue: Wrong answers, rank 10
-
-**A few flipped A/T and C/G SNPs are used if plink2 forced the REF of an imputed or sequenced file, and the PGEN's trace of that is gone,** as after dropping variants or in a VCF. Only a list's frequencies can show them.
-
-**Meanwhile.** Declare `strand = "unknown"` after `--ref-from-fa` or `--ref-allele`.
-
-**Shown by.** `a_ref_that_plink_forced_before_dropping_variants_shows_no_strand` in `crates/genotypes`
+**Test.** `a_ref_that_plink_may_have_forced_shows_no_strand` and `a_ref_that_plink_forced_beside_other_info_shows_no_strand` in `crates/genotypes`. `test_files_that_plink_left_without_a_trace_give_no_wrong_row` tests the vote.

@@ -1,7 +1,9 @@
 """No freeze is taken while a site's A/T and C/G SNPs are on another strand than the others'."""
 
 import re
+import shutil
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 from known_issues.study import MODEL, Study, call, snps, write_records
@@ -205,3 +207,39 @@ def test_one_mans_genotypes_on_x_do_not_decide_a_freeze(cluster, tmp_path, dosag
     for site in study.sites:
         declare(study.file("", site), sex="ploidy")
     cluster.up()
+
+
+def test_no_scan_runs_on_an_earlier_freeze_of_outvoted_genotypes(cluster, tmp_path):
+    """Sites b and c first lack their A/T and C/G SNPs, so nobody can outvote site a."""
+    study = Study(tmp_path, snps(200) + PALINDROMIC, sites=3)
+    write_flipped(study, "a")
+    for site in "bc":
+        records = {v: cells for v, cells in study.calls(site).items() if v not in PALINDROMIC}
+        write_records(study.file("genotypes.vcf.gz", site), study.ids(site), records)
+    cluster.up()
+    assert estimates(cluster, *MODEL.arguments())
+
+    def give_files(name_of):
+        for site in "bc":
+            nodes = [node["name"] for node in cluster.nodes(site=site)]
+            list(map(cluster.kill, nodes))
+            shutil.copy(tmp_path / name_of(site), study.file("genotypes.vcf.gz", site))
+            list(map(cluster.start, nodes))
+        wait_until_ready(cluster)
+
+    for site in "bc":
+        shutil.copy(study.file("genotypes.vcf.gz", site), tmp_path / f"{site}-old")
+        write_records(tmp_path / f"{site}-new", study.ids(site), study.calls(site))
+    give_files("{}-new".format)
+    assert "SNPs of site a are" in freeze(cluster).stderr
+    # The earlier freeze could now run again, and site a loses its own note.
+    give_files("{}-old".format)
+    cluster.kill("a-gateway")
+    for folder in ["state_dir", "history_dir"]:
+        shutil.rmtree(Path(cluster.node(name="a-gateway")[folder]) / "outvoted")
+    cluster.start("a-gateway")
+    outcome = cluster.outcome(cluster.submit(*MODEL.arguments()))
+    assert (outcome["state"], outcome["published"]) == ("failed", 0)
+    assert "genotypes of site a are on another strand" in outcome["reason"]
+    assert freeze_once_ready(cluster).returncode == 0
+    assert estimates(cluster, *MODEL.arguments())

@@ -38,6 +38,7 @@ mod presence;
 mod private_folders;
 mod qc;
 mod reload;
+mod reversed_variants;
 pub mod scan;
 mod shown;
 mod site;

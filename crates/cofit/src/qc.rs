@@ -30,6 +30,9 @@ pub(crate) struct QcArgs {
     /// Where to write the report
     #[arg(long, value_name = "FILE", default_value = "qc.html")]
     out: PathBuf,
+    /// Instead of the report, list the variants that the last freeze found to be reversed at this site, in the form of an `exclude` file
+    #[arg(long, value_name = "FILE", conflicts_with = "out")]
+    reversed: Option<PathBuf>,
 }
 
 /// All that the report shows.
@@ -46,7 +49,11 @@ struct ReportContents {
 
 /// Writes the report, and prints its warnings.
 pub(crate) fn run(args: QcArgs, output: &Printer) -> Result<()> {
-    let data = ReportContents::read(&Loaded::read(&args.gateway)?)?;
+    let config = Loaded::read(&args.gateway)?;
+    if let Some(out) = &args.reversed {
+        return crate::reversed_variants::write(&config, out, output);
+    }
+    let data = ReportContents::read(&config)?;
     let warnings = data.warnings();
     let mut page = Page::new("Quality control of this site's data");
     page.note("This page describes your participants. Keep it within your site.");
@@ -71,14 +78,19 @@ pub(crate) fn run(args: QcArgs, output: &Printer) -> Result<()> {
     )
 }
 
+/// Reads the variant list that a gateway's settings name, if they name one.
+pub(crate) fn variant_list(config: &Loaded<GatewayConfig>) -> Result<Option<VariantList>> {
+    let imported = config.settings.genotypes.as_ref().map(|genotypes| &genotypes.variants);
+    let list = imported.or(config.settings.imputation.as_ref().map(|table| &table.variants));
+    Ok(list.map(|path| VariantList::read_tsv(&config.path(path))).transpose()?)
+}
+
 impl ReportContents {
     fn read(config: &Loaded<GatewayConfig>) -> Result<Self> {
         let settings = &config.settings;
         let kept = QualityFindings::load(&config.path(&settings.state_dir))
             .context("cannot read what earlier scans found; the next scan replaces it")?;
-        let imported = settings.genotypes.as_ref().map(|genotypes| &genotypes.variants);
-        let list = imported.or(settings.imputation.as_ref().map(|table| &table.variants));
-        let list = list.map(|path| VariantList::read_tsv(&config.path(path))).transpose()?;
+        let list = variant_list(config)?;
         let store = list.as_ref().map(|_| Store::open(&config.store())).transpose();
         let store = store.context("the site has no store yet; run `cofit import` first")?;
         let findings = kept.or_else(|| store.as_ref().map(|_| QualityFindings::default()));

@@ -341,8 +341,15 @@ impl RequestHandler<'_> {
         let (event_key, uploaded) =
             (format!("frozen/{}", request.body.digest()), UploadedBytes::default());
         let purpose = (SiteRequest::Freeze, request.digest());
-        let mut attempts =
-            JobAttempts::new(&sites, Job::Freeze(Box::new(request), list), None, &uploaded);
+        let latest = self.coordinator.view.registry.borrow().freezes.last().copied();
+        let mut earlier = None;
+        if let Some(digest) = latest {
+            let bytes =
+                self.coordinator.document(&keys::freeze(&digest)).await.map_err(request_error)?;
+            earlier = cofit_protocol::Certified::from_bytes(&bytes).ok().map(Box::new);
+        }
+        let job = Job::Freeze(Box::new(request), list, earlier);
+        let mut attempts = JobAttempts::new(&sites, job, None, &uploaded);
         let attempt = self.coordinator.epochs.attempt(&mut attempts);
         let finished =
             self.coordinator.while_answering(purpose, &sites, attempt).await?.map_err(rejected)?;

@@ -33,6 +33,56 @@ pub struct VariantEligibility {
     packed: Arc<[u8]>,
 }
 
+/// A census that has just been taken, and from which variants can still be set aside without another total.
+pub struct Census {
+    /// The verdicts, if nothing is set aside.
+    pub eligibility: VariantEligibility,
+    /// For each variant, how many of the sites that carry it could go before it is closed, and before it
+    /// is no longer reducible.
+    spare_sites: Vec<[u8; 2]>,
+}
+
+impl Census {
+    /// Returns the verdicts if each site lacks its list in `missing`, and the `closed` variants are closed.
+    ///
+    /// Each such site is taken to have been a carrier. Counting again would show whether it was.
+    pub fn without<'a>(
+        &self,
+        missing: impl Iterator<Item = &'a [VariantIndex]>,
+        closed: impl Iterator<Item = VariantIndex>,
+    ) -> VariantEligibility {
+        let mut leaving = BTreeMap::<_, Vec<usize>>::new();
+        for (site, variants) in missing.enumerate() {
+            variants.iter().for_each(|&variant| leaving.entry(variant).or_default().push(site));
+        }
+        let (census, mut tables) = (&self.eligibility, Tables::clone(&self.eligibility.tables));
+        let sets = tables.holder_sets.chunks(tables.sites.div_ceil(8).max(1) as usize);
+        let mut numbers: BTreeMap<_, _> = sets.map(Vec::from).zip(1..).collect();
+        let mut changes = Vec::new();
+        for (variant, sites) in leaving.into_iter().filter(|it| census.carried_widely(it.0)) {
+            let [is_open, is_reducible] =
+                self.spare_sites[variant as usize].map(|spare| usize::from(spare) >= sites.len());
+            let code = match census.holders(variant) {
+                _ if !is_open => CLOSED,
+                None => (census.holder_set(variant) + sites.len() as u16).min(REDUCIBLE - 1),
+                Some(holders) => {
+                    let mut holders = holders.to_vec();
+                    sites.iter().for_each(|site| holders[site / 8] &= !(1 << (site % 8)));
+                    tables.code_of(&holders, &mut numbers)
+                }
+            };
+            let is_reducible = is_open && is_reducible && census.reducible(variant);
+            changes.push((variant, if is_reducible { code | REDUCIBLE } else { code }));
+        }
+        for (variant, code) in changes.into_iter().chain(closed.map(|it| (it, CLOSED))) {
+            if let Some(bytes) = tables.codes.as_chunks_mut().0.get_mut(variant as usize) {
+                *bytes = code.to_le_bytes();
+            }
+        }
+        VariantEligibility::pack(tables)
+    }
+}
+
 /// What one site has of one variant, over all of its people.
 #[derive(Clone, Copy)]
 pub struct VariantCounts {
@@ -50,7 +100,7 @@ pub struct HolderSet {
     pub(crate) holds: Vec<bool>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Tables {
     sites: u32,
     /// Each numbered set of holders, with one bit for each site of the freeze. There are enough
@@ -60,6 +110,19 @@ struct Tables {
     /// Each variant's code, in two bytes.
     #[serde(with = "serde_bytes")]
     codes: Vec<u8>,
+}
+
+impl Tables {
+    /// Returns the code of a set of `holders`, and numbers the set if it is new and a number is left.
+    fn code_of(&mut self, holders: &[u8], numbers: &mut BTreeMap<Vec<u8>, u16>) -> u16 {
+        if !numbers.contains_key(holders) && numbers.len() + 1 < usize::from(UNLISTED) {
+            numbers.insert(holders.to_vec(), numbers.len() as u16 + 1);
+            self.holder_sets.extend(holders);
+        }
+        let held_at: u32 = holders.iter().map(|byte| byte.count_ones()).sum();
+        let unlisted = UNLISTED + self.sites.saturating_sub(held_at).min(1023) as u16;
+        numbers.get(holders).copied().unwrap_or(unlisted)
+    }
 }
 
 impl VariantEligibility {
@@ -147,6 +210,35 @@ impl VariantEligibility {
             && self.holders_among(variant, freeze_sites, sites) == 0
     }
 
+    /// Returns at least how many sites hold both of two widely carried variants, which may be the same.
+    pub fn joint_holders(&self, pair: [VariantIndex; 2]) -> usize {
+        let count = |byte: u8| byte.count_ones() as usize;
+        if let [Some(one), Some(other)] = pair.map(|variant| self.holders(variant)) {
+            return one.iter().zip(other).map(|(one, other)| count(one & other)).sum();
+        }
+        let sites = self.tables.sites as usize;
+        let lacking = pair.map(|variant| match self.holder_set(variant) {
+            code @ UNLISTED.. => usize::from(code - UNLISTED),
+            _ => {
+                sites
+                    - self
+                        .holders(variant)
+                        .unwrap_or(&[])
+                        .iter()
+                        .map(|&it| count(it))
+                        .sum::<usize>()
+            }
+        });
+        sites.saturating_sub(lacking[0] + if pair[0] == pair[1] { 0 } else { lacking[1] })
+    }
+
+    /// Returns a bit for each site that holds the variant, if its set of holders has a number.
+    fn holders(&self, variant: VariantIndex) -> Option<&[u8]> {
+        let number = Some(self.holder_set(variant)).filter(|it| (1..UNLISTED).contains(it))?;
+        let width = self.tables.sites.div_ceil(8) as usize;
+        self.tables.holder_sets.get(usize::from(number - 1) * width..)?.get(..width)
+    }
+
     fn code(&self, variant: VariantIndex) -> u16 {
         let code = self.tables.codes.as_chunks().0.get(variant as usize);
         code.map_or(CLOSED, |&bytes| u16::from_le_bytes(bytes))
@@ -199,12 +291,12 @@ pub async fn take_census(
     consortium: &Consortium<'_>,
     variants: &[VariantCounts],
     sum: &mut impl SecureSum,
-) -> VariantEligibility {
+) -> Census {
     let is_gated = consortium.rules.min_carriers > 0;
     let min_sites = if is_gated { MIN_SITES } else { 1 };
     let carries = |counts: &VariantCounts| counts.present && (counts.carriers > 0 || !is_gated);
     let mut tables = Tables { sites: sum.site_count() as u32, ..Tables::default() };
-    let mut numbers = BTreeMap::new();
+    let (mut numbers, mut spare_sites) = (BTreeMap::new(), Vec::new());
     for block in variants.chunks(BLOCK_VARIANTS) {
         let mut codes = vec![CLOSED; block.len()];
         let carried_at = count_sites(block.iter().map(carries).collect(), sum).await;
@@ -212,27 +304,28 @@ pub async fn take_census(
             (0..block.len()).filter(|&v| carried_at[v] >= min_sites).collect();
         let holders = find_holders(&open, block, sum).await;
         for (&variant, holders) in open.iter().zip(holders.chunks(sum.site_count().div_ceil(8))) {
-            let held_at: usize = holders.iter().map(|byte| byte.count_ones() as usize).sum();
-            let unlisted = UNLISTED + sum.site_count().saturating_sub(held_at).min(1023) as u16;
-            codes[variant] = numbers.get(holders).copied().unwrap_or(unlisted);
-            if codes[variant] >= UNLISTED && numbers.len() + 1 < usize::from(UNLISTED) {
-                codes[variant] = numbers.len() as u16 + 1;
-                numbers.insert(holders.to_vec(), codes[variant]);
-                tables.holder_sets.extend(holders);
-            }
+            codes[variant] = tables.code_of(holders, &mut numbers);
         }
+        let above =
+            |count: usize, least: usize| count.saturating_sub(least).min(u8::MAX.into()) as u8;
+        let mut spare = Vec::from_iter(carried_at.iter().map(|&n| [above(n, min_sites), u8::MAX]));
         if consortium.groups.len() > 1 {
             for group in consortium.groups.iter().filter(|_| is_gated) {
                 let is_member = group.contains(consortium.me);
                 let mine = open.iter().map(|&variant| is_member && carries(&block[variant]));
-                let mut carried_at = count_sites(mine.collect(), sum).await.into_iter();
+                let carried_at = count_sites(mine.collect(), sum).await;
+                for (&variant, &n) in open.iter().zip(&carried_at).filter(|(_, n)| **n > 0) {
+                    spare[variant][1] = spare[variant][1].min(above(n, MIN_SITES));
+                }
+                let mut carried_at = carried_at.into_iter();
                 open.retain(|_| carried_at.next().is_some_and(|n| n == 0 || n >= MIN_SITES));
             }
             open.into_iter().for_each(|variant| codes[variant] |= REDUCIBLE);
         }
         tables.codes.extend(codes.iter().flat_map(|code| code.to_le_bytes()));
+        spare_sites.extend(spare);
     }
-    VariantEligibility::pack(tables)
+    Census { eligibility: VariantEligibility::pack(tables), spare_sites }
 }
 
 /// Returns one bit for each site and `open` variant, which is set if the site holds the variant.
@@ -266,7 +359,7 @@ mod tests {
     }
 
     /// Takes a census of nine sites in three groups, from their carriers or -1 for a missing variant.
-    fn census(min_carriers: u32, variants: &[[i32; 9]]) -> VariantEligibility {
+    fn taken(min_carriers: u32, variants: &[[i32; 9]]) -> Census {
         let sites = all_sites();
         let names: Vec<SiteName> = sites.iter().cloned().collect();
         let groups: Vec<SiteSet> = names.chunks(3).map(|g| g.iter().cloned().collect()).collect();
@@ -282,8 +375,25 @@ mod tests {
             take_census(&Consortium { rules, groups, sites, me }, &mine, &mut sum).await
         });
         let mut all = block_on(join_all(runs));
-        assert!(all.iter().all(|census| *census == all[0]));
-        postcard::from_bytes(&postcard::to_stdvec(&all.remove(0)).unwrap()).unwrap()
+        assert!(all.iter().all(|census| census.eligibility == all[0].eligibility));
+        all.remove(0)
+    }
+
+    fn census(min_carriers: u32, variants: &[[i32; 9]]) -> VariantEligibility {
+        let census = taken(min_carriers, variants).eligibility;
+        postcard::from_bytes(&postcard::to_stdvec(&census).unwrap()).unwrap()
+    }
+
+    #[test]
+    fn a_site_that_sets_a_variant_aside_counts_as_a_carrier_that_has_gone() {
+        let variants = [[1, 1, 1, 0, 0, 0, 0, 0, 0], [1, 1, 1, 1, 1, 1, 0, 0, 0], [1; 9], [1; 9]];
+        let missing: [&[VariantIndex]; 2] = [&[], &[0, 1]];
+        let census = taken(20, &variants).without(missing.into_iter(), [3].into_iter());
+        assert_eq!([0, 1, 2, 3].map(|v| census.carried_widely(v)), [false, true, true, false]);
+        assert_eq!([0, 1, 2, 3].map(|v| census.reducible(v)), [false, false, true, false]);
+        let second = [SiteName::from("b")].into_iter().collect();
+        assert_eq!([1, 2].map(|v| census.holders_among(v, &all_sites(), &second)), [0, 1]);
+        assert_eq!([[1, 1], [1, 2], [2, 2]].map(|pair| census.joint_holders(pair)), [8, 8, 9]);
     }
 
     const VARIANTS: [[i32; 9]; 5] = [

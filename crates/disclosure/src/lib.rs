@@ -29,7 +29,7 @@ mod counts;
 mod groups;
 mod missing_calls;
 
-pub use census::{HolderSet, VariantCounts, VariantEligibility, take_census};
+pub use census::{Census, HolderSet, VariantCounts, VariantEligibility, take_census};
 pub use groups::{
     PrivacyGroupError, check_groups, dominates, form_groups, is_union_of_groups, merge_smallest,
     most_groups,

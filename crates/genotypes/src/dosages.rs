@@ -56,6 +56,23 @@ impl Dosages {
         }
     }
 
+    /// Returns one sample's dosage, or NaN if it is missing.
+    ///
+    /// # Panics
+    ///
+    /// May panic if there is no such sample.
+    #[inline]
+    pub fn get(&self, sample: usize) -> f64 {
+        match self {
+            Self::Dense { codes, denominator } => value_of(codes[sample], *denominator),
+            Self::Sparse { base, indices, codes, denominator, .. } => {
+                let listed = indices.binary_search(&(sample as u32));
+                value_of(listed.map_or(*base, |at| codes[at]), *denominator)
+            }
+            Self::Float(values) => values[sample],
+        }
+    }
+
     /// Returns a bit mask of the samples whose dosage is missing.
     ///
     /// Sample `i` has bit `i % 64` of word `i / 64`.

@@ -78,8 +78,8 @@ pub use pins::{Disagreement, InputPin, PlanPins, PlanePins, ScanPins, SourceInpu
 pub use polygenic::{PooledScore, SourceScan};
 pub use quality::QualityVerdicts;
 pub use records::{
-    Admitted, Freeze, FreezeDetails, Plan, PlanDetails, SeparatedFit, StandingConsents, Verdict,
-    keys,
+    Admitted, Freeze, FreezeDetails, Plan, PlanDetails, ReversedVariants, SeparatedFit,
+    StandingConsents, Verdict, keys,
 };
 pub use request::{AnnotatedList, FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};
 pub use signed::{

@@ -4,7 +4,7 @@
 use std::fmt;
 
 use cofit_core::format::{FormatError, Stored, decode};
-use cofit_core::{Digest, SiteSet, Tagged};
+use cofit_core::{Digest, SiteName, SiteSet, Tagged, VariantIndex};
 use cofit_disclosure::VariantEligibility;
 use cofit_disclosure::checks::Voters;
 use cofit_regression::{NullModel, Separation};
@@ -41,6 +41,32 @@ pub struct FreezeDetails {
     /// The usual name of the genome build to which the list is anchored, if that is known.
     #[n(0)]
     pub build: Option<String>,
+    /// What each site has set aside, in site order, if any site has.
+    #[n(1)]
+    pub reversed: Option<Vec<ReversedVariants>>,
+}
+
+/// The variants at which the other sites have outvoted one, which so seems to count the other allele.
+/// Both lists ascend.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize, minicbor::Encode, minicbor::Decode)]
+pub struct ReversedVariants {
+    /// Those that are missing at that site.
+    #[n(0)]
+    pub missing: Vec<VariantIndex>,
+    /// Those that are withheld everywhere, since an earlier freeze has them with the same genotypes of that
+    /// site. Two rows would otherwise differ by its own sums.
+    #[n(1)]
+    pub withheld: Vec<VariantIndex>,
+}
+
+impl Freeze {
+    /// Returns what `site` has set aside.
+    pub fn reversed_at(&self, site: &SiteName) -> &ReversedVariants {
+        const NONE: &ReversedVariants =
+            &ReversedVariants { missing: Vec::new(), withheld: Vec::new() };
+        let of_sites = self.details.0.reversed.as_deref().unwrap_or_default();
+        self.sites.index_of(site).and_then(|index| of_sites.get(index)).unwrap_or(NONE)
+    }
 }
 
 /// The sites' decision on one scan request for one site set.

@@ -7,7 +7,7 @@
 //! ends in at most one [`SiteWarning`](cofit_core::SiteWarning), and all that it rests on stays in
 //! the site's [`QualityFindings`].
 //!
-//! One check, [`compare_strands`], is made earlier, and stops a freeze.
+//! One check, [`compare_alleles`], is made earlier. It stops a freeze, or sets single variants aside.
 //!
 //! The thresholds are judgements. `journal/site-errors.md` has their false alarms and their power.
 //!
@@ -23,21 +23,24 @@
 //! assert_eq!(survey.warnings()[0].check, "missing calls");
 //! ```
 
+mod alleles;
 mod effects;
 mod findings;
 mod frequencies;
 mod scan_digest;
 mod sex;
-mod strand;
 mod survey;
 mod trait_scale;
 mod votes;
 
+pub use alleles::{
+    Linkage, LinkageSource, MIN_VOTE_CALLS, StrandVerdict, VotedVariant, compare_alleles,
+    neighbour_pairs,
+};
 pub use effects::{HitScore, OwnEffect, compare_effects};
 pub use findings::{QualityFindings, TraitFindings};
 pub use frequencies::{FrequencyPair, compare_frequencies, frequencies_disagree, frequency_pairs};
 pub use scan_digest::{ScanDigest, ScanObserver};
 pub use sex::{SexColumn, compare_sex_codes, is_sex_column, mentions_sex};
-pub use strand::{MIN_STRAND_CALLS, StrandVariant, StrandVerdict, compare_strands};
 pub use survey::{GenotypeCounts, Survey, XCalls, surveyed_chunks};
 pub use trait_scale::compare_trait_scales;

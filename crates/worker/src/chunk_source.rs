@@ -50,18 +50,18 @@ impl ChunkSource {
         wanted: &[VariantIndex],
     ) -> Result<Chunk, BoxError> {
         if self.stores(chunk) {
-            return Ok(self.store.read(chunk.number, wanted)?);
+            return Ok(self.store.read(chunk.number, wanted)?.hiding(chunk.hidden));
         }
         let importer = self.importer.as_ref();
         let importer = importer.ok_or("this worker's store lacks that version of the chunk")?;
-        let PinnedChunk { number, digest } = chunk;
+        let PinnedChunk { number, digest, hidden } = chunk;
         loop {
             let (reply, answer) = mpsc::channel();
             self.send(importer, (ChunkRequest { number, digest, wanted: wanted.into() }, reply));
             // A thread that is just ending drops the request.
             if let Ok(answer) = answer.recv() {
                 metrics::counter!("cofit_worker_reads_from_files_total").increment(1);
-                return Ok(answer?);
+                return Ok(answer?.hiding(hidden));
             }
         }
     }

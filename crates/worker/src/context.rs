@@ -271,9 +271,11 @@ impl WorkerContext {
     ) -> Option<(Arc<Chunk>, QueuedFit)> {
         let read = match records {
             ChunkRecords::Read(chunk) => Ok(chunk),
-            ChunkRecords::Unread(chunk, wanted) => {
-                self.source.store.read(chunk.number, &wanted).map(Arc::new)
-            }
+            ChunkRecords::Unread(chunk, wanted) => self
+                .source
+                .store
+                .read(chunk.number, &wanted)
+                .map(|it| it.hiding(chunk.hidden).into()),
         };
         match read {
             Ok(chunk) => return Some((chunk, request)),

@@ -214,9 +214,9 @@ impl Worker {
                     context.source.store.free_spare_memory();
                     continue;
                 }
-                ToWorker::Expect(id, variants) => {
+                ToWorker::Expect(id, variants, hidden) => {
                     let design = designs.lock().get(id).ok_or(UNKNOWN_DESIGN)?;
-                    read_ahead.follow(design, variants);
+                    read_ahead.follow(design, variants, hidden);
                     continue;
                 }
                 ToWorker::Share(share) => {
@@ -233,7 +233,9 @@ impl Worker {
                         move || context.source.store.adopt(chunk.number, chunk.digest, &copy);
                     // Without the chunk a request for it fails, and the gateway asks another worker.
                     match run_blocking(adopt).await {
-                        Ok(records) => drop(borrowed.insert(chunk, Arc::new(records))),
+                        Ok(records) => {
+                            drop(borrowed.insert(chunk, records.hiding(chunk.hidden).into()))
+                        }
                         Err(error) => tracing::warn!("{error}"),
                     }
                     continue;

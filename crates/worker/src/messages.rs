@@ -5,10 +5,11 @@
 //! messages, and the worker answers each request among them with a [`WorkerResponse`], in any
 //! order.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use cofit_core::{ChromosomeLayout, Digest, VariantIndex};
+use cofit_core::{CHUNK_VARIANTS, ChromosomeLayout, Digest, VariantIndex};
 use cofit_genotypes::{EncodedChunk, Inventory, VariantSummary};
 use cofit_protocol::Selection;
 use cofit_qc::Survey;
@@ -45,9 +46,37 @@ pub struct PinnedChunk {
     pub number: u32,
     /// The digest of the chunk's contents, as the store's inventory lists it.
     pub digest: Digest,
+    /// Has a bit for each variant that must read as missing: see [`HiddenVariants`].
+    pub hidden: u128,
+}
+
+/// The variants that a freeze has set aside at this site. They stay in the store, and read as missing.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct HiddenVariants(BTreeMap<u32, u128>);
+
+impl HiddenVariants {
+    /// Makes a set of these `variants`.
+    pub fn new(variants: &[VariantIndex]) -> Self {
+        let mut of_chunks = BTreeMap::new();
+        for variant in variants {
+            *of_chunks.entry(variant / CHUNK_VARIANTS).or_default() |=
+                1 << (variant % CHUNK_VARIANTS);
+        }
+        Self(of_chunks)
+    }
+
+    /// Returns `chunk` with these variants hidden.
+    pub fn apply(&self, chunk: PinnedChunk) -> PinnedChunk {
+        PinnedChunk { hidden: self.0.get(&chunk.number).copied().unwrap_or(0), ..chunk }
+    }
 }
 
 impl PinnedChunk {
+    /// Names a chunk as it is stored.
+    pub fn whole(number: u32, digest: Digest) -> Self {
+        Self { number, digest, hidden: 0 }
+    }
+
     /// Returns whether `inventory`, whose chunks must be sorted, has this chunk with this digest.
     pub fn is_in(self, inventory: &Inventory) -> bool {
         inventory.chunks.binary_search(&(self.number, self.digest)).is_ok()
@@ -71,7 +100,8 @@ impl StoreShare {
     pub fn chunks_from(self, store: &Inventory, number: u32) -> impl Iterator<Item = PinnedChunk> {
         let places = store.chunks.partition_point(|chunk| chunk.0 < number)..store.chunks.len();
         let own = places.filter(move |place| place.checked_rem(self.count) == Some(self.index));
-        own.map(|place| store.chunks[place]).map(|(number, digest)| PinnedChunk { number, digest })
+        own.map(|place| store.chunks[place])
+            .map(|(number, digest)| PinnedChunk::whole(number, digest))
     }
 }
 
@@ -110,7 +140,7 @@ pub enum ToWorker {
     /// Tells the worker to drop a chunk that it was lent.
     Release(PinnedChunk),
     /// Names the variants that a long scan fits with a design, so that the worker can read ahead.
-    Expect(PartId, Selection),
+    Expect(PartId, Selection, HiddenVariants),
     /// Tells the worker which of its chunks it may read ahead.
     Share(StoreShare),
     /// Gives a digest of the withdrawal list and of whether it is in doubt. When that changes, the worker drops
@@ -185,6 +215,8 @@ pub enum ChunkQuery {
     Matrix(MatrixQuery),
     /// Asks for the patterns of missing calls in the chunk.
     MissingCalls,
+    /// Asks for the linkage between neighbours among these variants of the chunk.
+    Linkage(Vec<VariantIndex>),
 }
 
 /// A worker's first message, which says what it can do.
@@ -238,6 +270,8 @@ pub enum TaskOutput {
     Matrix(MatrixAnswer),
     /// The answer to [`ChunkQuery::MissingCalls`].
     MissingCalls(cofit_disclosure::MissingCalls),
+    /// The answer to [`ChunkQuery::Linkage`], with one entry for each pair.
+    Linkage(Vec<cofit_qc::Linkage>),
 }
 
 /// Returns how many full-sized requests a worker may have in flight: for each thread one to compute

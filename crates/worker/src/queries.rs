@@ -4,7 +4,7 @@ use cofit_core::Genotype;
 use cofit_disclosure::{MIN_PATTERN_PEOPLE, MissingCalls};
 use cofit_genotypes::{Dosages, VariantSummary};
 use cofit_kernels::limit_carriers;
-use cofit_qc::{MIN_STRAND_CALLS, Survey};
+use cofit_qc::{Linkage, MIN_VOTE_CALLS, Survey};
 use cofit_regression::CarrierLimit;
 
 use super::chunk_source::ChunkSource;
@@ -16,7 +16,11 @@ impl ChunkQuery {
     pub(crate) fn computes(&self) -> bool {
         matches!(
             self,
-            Self::Summary { .. } | Self::Survey(..) | Self::Matrix(_) | Self::MissingCalls
+            Self::Summary { .. }
+                | Self::Survey(..)
+                | Self::Matrix(_)
+                | Self::MissingCalls
+                | Self::Linkage(_)
         )
     }
 
@@ -31,9 +35,9 @@ impl ChunkQuery {
             Self::Summary { enough, genotype } => {
                 TaskOutput::Summary(summarise(source, chunk, enough, genotype)?)
             }
-            Self::Frequencies => TaskOutput::Frequencies(
-                source.read(chunk, &[])?.rough_frequencies(MIN_STRAND_CALLS),
-            ),
+            Self::Frequencies => {
+                TaskOutput::Frequencies(source.read(chunk, &[])?.rough_frequencies(MIN_VOTE_CALLS))
+            }
             Self::List(digest, query) => TaskOutput::List(
                 source.importer.as_ref().and_then(|it| query.answer(&it.list().ok()?, digest)),
             ),
@@ -43,6 +47,9 @@ impl ChunkQuery {
             }
             Self::Matrix(query) => TaskOutput::Matrix(query.answer(source)?),
             Self::MissingCalls => TaskOutput::MissingCalls(missing_calls(source, chunk)?),
+            Self::Linkage(variants) => {
+                TaskOutput::Linkage(Linkage::of_chunk(&source.read(chunk, &variants)?, &variants)?)
+            }
             Self::Dosages(variant) => {
                 let (mut decoded, mut dosages) = (Dosages::default(), Vec::new());
                 source.read(chunk, &[variant])?.decode(variant, &mut decoded)?;

@@ -139,7 +139,7 @@ async fn at_site(site: &Site, choices: u8, mut sum: TamperedSum<'_>) -> Option<S
         present: variant != 5 || site.name.as_str() != "c",
         carriers: 9,
     });
-    let eligibility = take_census(consortium, &counts, sum).await;
+    let eligibility = take_census(consortium, &counts, sum).await.eligibility;
 
     let analysis = Analysis {
         phenotype: if chosen(0) { "height" } else { "disease" }.into(),

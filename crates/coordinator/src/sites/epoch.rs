@@ -176,7 +176,7 @@ impl<'a> JobAttempts<'a> {
                 }
                 Some(Queue::History)
             }
-            Job::Freeze(request, _) => {
+            Job::Freeze(request, ..) => {
                 scans.push(request.digest());
                 None
             }

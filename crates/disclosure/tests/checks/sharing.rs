@@ -313,7 +313,7 @@ fn a_variant_needs_three_holders_or_none_among_the_sites_at_which_two_scans_diff
     (5..8).for_each(|site| network.column(site, "corrected")[..4].rotate_left(1));
     let census = network.run(async |consortium: &Consortium, site, sum| {
         let counts = |holders| VariantCounts { present: site.files.index < holders, carriers: 9 };
-        Ok(take_census(consortium, &[5, 6, 7, 8].map(counts), sum).await)
+        Ok(take_census(consortium, &[5, 6, 7, 8].map(counts), sum).await.eligibility)
     });
     let (census, all) = (census.unwrap(), network.present.clone());
     let mut allowed = |policy: Policy, name| {

@@ -114,7 +114,7 @@ fn a_variant_is_allowed_only_if_three_voters_hold_it() {
     network.add("rare", |r, site, _| r.chance(if site < 3 { 0.1 } else { 0.01 }).into());
     let census = network.run(async |consortium: &Consortium, site, sum| {
         let counts = |lacking| VariantCounts { present: site.files.index != lacking, carriers: 9 };
-        Ok(take_census(consortium, &[counts(9), counts(4), counts(1)], sum).await)
+        Ok(take_census(consortium, &[counts(9), counts(4), counts(1)], sum).await.eligibility)
     });
     let census = census.unwrap();
     // The second scan is a repeat, and takes the votes of the first.

@@ -1,19 +1,20 @@
 //! Works out which genotypes a site has, from the inventories of its workers' stores.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use cofit_core::format::{FormatError, Stored, decode};
-use cofit_core::{CHUNK_VARIANTS, Digest, SiteWarning};
+use cofit_core::{CHUNK_VARIANTS, Digest, SiteWarning, VariantIndex};
 use cofit_disclosure::checks::GenotypeDigests;
 use cofit_genotypes::{IMPORTER_VERSION, Inventory, TRUSTED_IMPORT, UNCONFIRMED_IMPORT};
 use cofit_masking::Identity;
 use serde::{Deserialize, Serialize};
 
 use cofit_importer::{StoreIdentity, StoreOrigin};
-use cofit_worker::messages::PinnedChunk;
+use cofit_worker::messages::{HiddenVariants, PinnedChunk};
 
 /// Describes a site's complete set of genotypes, which may be spread over several workers' shards.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct SiteManifest {
     /// The digest of the variant list against which the genotypes were imported.
     pub list: Digest,
@@ -29,11 +30,45 @@ pub struct SiteManifest {
     pub panel_models: Vec<String>,
     /// A digest of the variant list, the sample ids and every chunk's contents.
     pub digest: Digest,
+    #[serde(with = "as_stored")]
     chunks: Vec<PinnedChunk>,
     /// What the stores were imported from.
     pub origin: StoreOrigin,
     /// A digest of `digest` and the FIDs, which also decide whose phenotypes a sample gets.
     pub digest_with_fids: Digest,
+    /// Only the result of [`Self::hiding`] has this.
+    #[serde(skip)]
+    hiding: Option<Hiding>,
+}
+
+/// The variants that a manifest's chunks hide, and the manifest without that.
+#[derive(Clone, PartialEq)]
+struct Hiding {
+    variants: HiddenVariants,
+    whole: Arc<SiteManifest>,
+    /// The result of [`SiteManifest::dosage_digest`].
+    digest: Digest,
+}
+
+/// Encodes chunks by their numbers and digests alone.
+mod as_stored {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::{Digest, PinnedChunk};
+
+    pub(super) fn serialize<S: Serializer>(
+        chunks: &[PinnedChunk],
+        to: S,
+    ) -> Result<S::Ok, S::Error> {
+        to.collect_seq(chunks.iter().map(|chunk| (chunk.number, chunk.digest)))
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(
+        from: D,
+    ) -> Result<Vec<PinnedChunk>, D::Error> {
+        let chunks = Vec::<(u32, Digest)>::deserialize(from)?;
+        Ok(chunks.into_iter().map(|(number, digest)| PinnedChunk::whole(number, digest)).collect())
+    }
 }
 
 impl Stored for SiteManifest {
@@ -93,7 +128,7 @@ impl SiteManifest {
             let mut chunks = vec![None; wanted];
             for &(number, digest) in compatible.clone().flat_map(|worker| &worker.inventory.chunks)
             {
-                *chunks.get_mut(number as usize)? = Some(PinnedChunk { number, digest });
+                *chunks.get_mut(number as usize)? = Some((number, digest));
             }
             let chunks: Vec<_> = chunks.into_iter().collect::<Option<_>>()?;
             let cohort = Digest::of("cofit cohort", &(list, variants, samples));
@@ -116,11 +151,38 @@ impl SiteManifest {
                 warnings,
                 panel_models,
                 digest,
-                chunks,
+                chunks: chunks.into_iter().map(|it| PinnedChunk::whole(it.0, it.1)).collect(),
                 origin,
+                hiding: None,
                 digest_with_fids: with_fids(digest, &reference.inventory.family_ids),
             })
         })
+    }
+
+    /// Returns these genotypes with some `variants` missing in every answer of the workers.
+    pub fn hiding(self: &Arc<Self>, variants: &[VariantIndex]) -> Arc<Self> {
+        if variants.is_empty() {
+            return self.clone();
+        }
+        let variants = HiddenVariants::new(variants);
+        let chunks = self.chunks.iter().map(|&chunk| variants.apply(chunk)).collect();
+        let digest = Digest::of("cofit genotypes without some variants", &(self.digest, &variants));
+        let hiding = Some(Hiding { variants, whole: self.clone(), digest });
+        Arc::new(Self { chunks, hiding, ..Self::clone(self) })
+    }
+
+    /// Undoes [`Self::hiding`].
+    pub fn whole(self: &Arc<Self>) -> &Arc<Self> {
+        self.hiding.as_ref().map_or(self, |hiding| &hiding.whole)
+    }
+
+    pub(super) fn hidden_variants(&self) -> HiddenVariants {
+        self.hiding.as_ref().map(|hiding| hiding.variants.clone()).unwrap_or_default()
+    }
+
+    /// Returns a digest of the dosages that the workers read. Unlike `digest`, it covers what is hidden.
+    pub fn dosage_digest(&self) -> Digest {
+        self.hiding.as_ref().map_or(self.digest, |hiding| hiding.digest)
     }
 
     /// Returns the digests by which the history knows these genotypes.
@@ -213,6 +275,7 @@ mod tests {
             chunks,
             ..
         } = SiteManifest::assemble(&shards).unwrap();
+        let chunks = Vec::from_iter(chunks.iter().map(|chunk| (chunk.number, chunk.digest)));
         let earlier = (list, variants, samples, family_ids, warnings, panel_models, digest, chunks);
         let body = postcard::to_io(&earlier, Vec::new()).unwrap();
         let manifest = SiteManifest::from_earlier(1, &body).unwrap();

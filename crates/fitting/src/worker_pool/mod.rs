@@ -260,7 +260,7 @@ impl WorkerPool {
         parts.push(last.into());
         model.drop_design_values();
         metrics::counter!("cofit_models_built_total").increment(1);
-        let expected = Frame::of(&ToWorker::Expect(id, variants));
+        let expected = Frame::of(&ToWorker::Expect(id, variants, manifest.hidden_variants()));
         let charge = Default::default();
         let model = Arc::new(SharedModel { model, manifest, key, id, parts, expected, charge });
         self.models().insert(&model);
@@ -335,6 +335,24 @@ impl WorkerPool {
             }
         }
         frequencies
+    }
+
+    /// Returns the linkage of each of the [pairs](cofit_qc::neighbour_pairs) of these ascending `variants`.
+    pub async fn linkage(
+        &self,
+        manifest: &SiteManifest,
+        variants: &[VariantIndex],
+    ) -> Vec<cofit_qc::Linkage> {
+        let of_chunks = variants.chunk_by(|a, b| a / CHUNK_VARIANTS == b / CHUNK_VARIANTS);
+        let tasks = of_chunks.filter(|part| part.len() > 1).map(|part| {
+            let query = ChunkQuery::Linkage(part.to_vec());
+            (manifest.chunk(part[0] / CHUNK_VARIANTS), TaskKind::Describe(query))
+        });
+        let outputs = self.submit(self.next_serial(), tasks.collect()).await;
+        Vec::from_iter(outputs.into_iter().flat_map(|output| match output {
+            TaskOutput::Linkage(pairs) => pairs,
+            _ => unreachable!("the scheduler checks every output against its task"),
+        }))
     }
 
     /// Returns the patterns of missing calls in each of these `chunks`.

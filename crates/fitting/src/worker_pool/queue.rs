@@ -146,7 +146,7 @@ mod tests {
     #[test]
     fn each_query_about_one_chunk_is_queued_once() {
         let (mut queue, now) = (TaskQueue::default(), Instant::now());
-        let chunk = PinnedChunk { number: 0, digest: Default::default() };
+        let chunk = PinnedChunk::whole(0, Default::default());
         for task in [1, 2, 1] {
             queue.push(TaskGroup::new(0, chunk, Lane::Queries, TaskId(task)), now);
         }

@@ -96,6 +96,9 @@ impl TaskKind {
             | (Self::Describe(ChunkQuery::MissingCalls), TaskOutput::MissingCalls(_))
             | (Self::Describe(ChunkQuery::Copy), TaskOutput::Copy(_))
             | (Self::Describe(ChunkQuery::Summary { .. }), TaskOutput::Summary(_)) => true,
+            (Self::Describe(ChunkQuery::Linkage(variants)), TaskOutput::Linkage(pairs)) => {
+                pairs.len() == cofit_qc::neighbour_pairs(variants).count()
+            }
             (Self::Describe(ChunkQuery::Matrix(query)), TaskOutput::Matrix(answer)) => {
                 query.accepts(answer)
             }

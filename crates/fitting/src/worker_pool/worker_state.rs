@@ -191,7 +191,8 @@ impl WorkerState {
 
     /// Returns whether the worker stores `chunk`, or stands in for it.
     pub(super) fn can_read(&self, chunk: PinnedChunk) -> bool {
-        chunk.is_in(&self.store.inventory) || self.stands_in_for.contains(&chunk)
+        chunk.is_in(&self.store.inventory)
+            || self.stands_in_for.contains(&PinnedChunk { hidden: 0, ..chunk })
     }
 
     /// Returns whether the worker has the genotype files, and has not lately failed to read them.

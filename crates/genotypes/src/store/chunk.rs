@@ -242,6 +242,20 @@ impl Chunk {
         first..first + self.entries.len() as u32
     }
 
+    /// Makes some variants read as if the site's files lacked them. `hidden` has a bit for each.
+    #[must_use]
+    pub fn hiding(mut self, hidden: u128) -> Self {
+        const { assert!(CHUNK_VARIANTS <= u128::BITS) };
+        let slots = self.entries.iter_mut().zip(&mut self.spans).enumerate();
+        for (_, (entry, span)) in slots.filter(|(slot, _)| hidden >> slot & 1 == 1) {
+            let checksum = XxHash3_128::oneshot(&[]);
+            *entry =
+                TableEntry { length: 0, carriers: 0, missing: 0, major_homozygote: 0, checksum };
+            *span = span.as_ref().map(|_| 0..0);
+        }
+        self
+    }
+
     /// Returns the summary of each variant, which needs none of the records.
     pub fn summary(&self) -> Vec<VariantSummary> {
         let summary = |entry: &TableEntry| VariantSummary {

@@ -303,18 +303,6 @@ fn a_ref_that_plink_forced_beside_other_info_shows_no_strand() {
     }
 }
 
-/// A known issue.
-#[test]
-#[should_panic(expected = "1:2:A:T: Some(1.9375), not Some(0.0625)")]
-fn a_ref_that_plink_forced_before_dropping_variants_shows_no_strand() {
-    let folder = Folder::new();
-    let (list, truth) = write_imputed(&folder, "T A");
-    folder
-        .plink2("--vcf in.vcf dosage=DS --fa genome.fa --ref-from-fa force --make-pgen --out all");
-    folder.plink2("--pfile all --chr 1 --to-bp 2 --make-pgen --out some");
-    folder.verdict(&["some.pgen"], "", &list, &truth);
-}
-
 #[test]
 fn one_of_two_mirrored_indels_needs_a_declaration_or_a_telling_frequency() {
     let folder = Folder::new();

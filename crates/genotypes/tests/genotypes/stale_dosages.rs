@@ -285,17 +285,6 @@ fn a_missing_call_shows_that_plink_made_an_imputed_files_calls_from_stale_dosage
     }
 }
 
-/// A known issue.
-#[test]
-#[should_panic(expected = "1:1:A:C: Some(0.0), not Some(2.0)")]
-fn best_guesses_that_plink_made_from_stale_dosages_are_not_used() {
-    let folder = Folder::new();
-    let list = write_exchanged(&folder);
-    let options = "--hard-call-threshold 0.499 --make-pgen erase-dosage";
-    folder.plink2(&format!("--vcf stale.vcf dosage=DS {options} --out out"));
-    folder.verdict(&["out.pgen"], "", &list, &rows(&["2 0 1"]));
-}
-
 #[test]
 fn a_dosage_for_each_allele_outlasts_a_join_and_a_split_beside_an_unused_field() {
     let (folder, list) = (Folder::new(), list_of(&["1 1 v A C"]));

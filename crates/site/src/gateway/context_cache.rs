@@ -18,6 +18,7 @@ use super::GatewayState;
 use super::audit::AuditedSender;
 use super::decline::Rejection;
 use super::models::ModelCache;
+use super::worker_pool::SiteManifest;
 
 /// The most contexts that one coordinator can make the gateway keep. A scan has a request and a plan, and
 /// may have a freeze of its own. A job that names a further context fails.
@@ -68,6 +69,8 @@ enum VerifiedContext {
 pub(super) struct VerifiedFreeze {
     digest: Digest,
     pub record: Freeze,
+    /// The genotypes that its scans last read, without the variants that it sets aside here.
+    pub genotypes: parking_lot::Mutex<Option<Arc<SiteManifest>>>,
     /// Counts the message and its unpacked form against the coordinator's memory budget.
     _reservation: [Reservation; 2],
 }
@@ -276,7 +279,15 @@ impl ContextCache {
         let digest = certified.digest();
         let census = sender.link.reserve(record.eligibility.unpacked_bytes());
         self.freezes
-            .intern(digest, VerifiedFreeze { digest, record, _reservation: [reservation, census] })
+            .intern(
+                digest,
+                VerifiedFreeze {
+                    digest,
+                    record,
+                    genotypes: Default::default(),
+                    _reservation: [reservation, census],
+                },
+            )
             .map(VerifiedContext::Freeze)
     }
 }

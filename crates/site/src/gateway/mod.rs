@@ -40,8 +40,10 @@ mod ledger_withdrawals;
 mod membership;
 mod models;
 mod null_fits;
+mod outvoted_stores;
 mod polygenic;
 mod quality;
+mod reversed_variants;
 mod rounds;
 mod session;
 mod site_pcs;
@@ -71,6 +73,7 @@ use self::ledger_log::LedgerLog;
 use self::membership::Credentials;
 pub use self::membership::Membership;
 use self::quality::QualityState;
+pub use self::reversed_variants::ReversalNote;
 use self::saved_rounds::RoundStore;
 pub use self::store_upkeep::ImportFailure;
 use self::worker_pool::{SiteManifest, WorkerPool};
@@ -154,6 +157,7 @@ struct GatewayState {
     computing: computing::LongComputations,
     missing_calls: jobs::missing_calls::PatternCache,
     variant_sample: jobs::variant_sample::SampleCache,
+    outvoted: outvoted_stores::OutvotedStores,
     first_carriers: jobs::distant_copies::CarrierCache,
     reads: hung_reads::RunningReads,
     recent_records: keeper::RecentRecords,
@@ -223,6 +227,7 @@ impl Gateway {
             ledger_log: LedgerLog::default(),
             missing_calls: Default::default(),
             variant_sample: Default::default(),
+            outvoted: Default::default(),
             first_carriers: Default::default(),
             audit: AuditLog::new(self.state_dir.join("audit")),
             unwritten_controls: Default::default(),

@@ -95,7 +95,7 @@ impl GatewayState {
     ) -> QualityFindings {
         let _one_at_a_time = self.quality.findings_lock.lock().await;
         let state_dir = &self.settings.state_dir;
-        let genotypes = Digest::of("cofit surveyed genotypes", &(manifest.digest, layout));
+        let genotypes = Digest::of("cofit surveyed genotypes", &(manifest.dosage_digest(), layout));
         let kept = QualityFindings::load(state_dir).unwrap_or_else(|error| {
             tracing::warn!("will survey the genotypes again: {error}");
             None

@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use self::position::Position;
 use self::spill::{SpillFile, Spilled};
 use super::designs::{HeldDesign, ResolvedTask};
-use super::messages::{PartId, PinnedChunk, StoreShare};
+use super::messages::{HiddenVariants, PartId, PinnedChunk, StoreShare};
 use crate::BoxError;
 
 /// The disk space for each thread. Derived: a slow core fills it in a quarter of an hour at 200,000 samples.
@@ -46,6 +46,7 @@ pub(super) struct ReadAhead {
 struct FollowedScan {
     design: Arc<HeldDesign>,
     variants: Selection,
+    hidden: HiddenVariants,
     /// How it counts, and how far it has come. Nothing is read ahead while this is unknown.
     progress: Option<(Work, Position)>,
     /// The results by chunk. A chunk that has only been claimed has none yet.
@@ -72,11 +73,19 @@ impl ReadAhead {
     }
 
     /// Notes which variants a design's scan will ask for.
-    pub(super) fn follow(&self, design: Arc<HeldDesign>, variants: Selection) {
+    pub(super) fn follow(
+        &self,
+        design: Arc<HeldDesign>,
+        variants: Selection,
+        hidden: HiddenVariants,
+    ) {
         let mut scans = self.scans.lock();
-        if scans.get(&design.id).is_none_or(|scan| scan.variants != variants) {
+        if scans
+            .get(&design.id)
+            .is_none_or(|scan| scan.variants != variants || scan.hidden != hidden)
+        {
             let (id, reads) = (design.id, BTreeMap::new());
-            scans.insert(id, FollowedScan { design, variants, progress: None, reads });
+            scans.insert(id, FollowedScan { design, variants, hidden, progress: None, reads });
         }
     }
 
@@ -262,7 +271,7 @@ impl FollowedScan {
     /// Returns how far ahead of the scan its next chunk in `share` of the store is, and that chunk.
     fn next(&mut self, store: &Inventory, share: StoreShare) -> Option<(u32, PinnedChunk)> {
         let first_from = |number| {
-            share.chunks_from(store, number).find(|chunk| {
+            share.chunks_from(store, number).map(|it| self.hidden.apply(it)).find(|chunk| {
                 self.variants.overlaps(&store.variants_of(chunk.number))
                     && !self.reads.contains_key(chunk)
             })

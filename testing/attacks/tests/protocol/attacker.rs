@@ -299,7 +299,7 @@ impl MaliciousCoordinator {
     }
 
     pub(crate) fn freeze_job(&self, request: Signed<FreezeRequest>) -> Job {
-        Job::Freeze(Box::new(request), (&self.testbed.list).into())
+        Job::Freeze(Box::new(request), (&self.testbed.list).into(), None)
     }
 
     pub(crate) async fn take_freeze(&mut self, epoch: Epoch) -> Finished {

@@ -90,7 +90,7 @@ fn a_freeze_that_makes_every_variant_eligible() {
             local_sums(sites.len()).into_iter().zip(sites.iter()).map(async |(mut sum, me)| {
                 let consortium =
                     Consortium { rules: &charter.rules, groups: &charter.groups, sites, me };
-                take_census(&consortium, &counts, &mut sum).await
+                take_census(&consortium, &counts, &mut sum).await.eligibility
             });
         forged.eligibility = join_all(eligibilities).await.remove(0);
 

@@ -68,7 +68,7 @@ async fn first_carriers(
     variants: &BTreeSet<VariantIndex>,
 ) -> Result<BTreeMap<VariantIndex, FirstCarriers>, DeclineReason> {
     let (cache, withdrawn) = (&site.first_carriers.0, data.withdrawn());
-    let source = Digest::of("cofit first carriers", &(data.manifest.digest, withdrawn));
+    let source = Digest::of("cofit first carriers", &(data.manifest.dosage_digest(), withdrawn));
     let get = |variant: VariantIndex| async move {
         if let Some((_, known)) = cache.lock().get(&variant).filter(|it| it.0 == source) {
             return Ok((variant, known.clone()));

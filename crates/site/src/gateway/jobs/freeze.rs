@@ -6,13 +6,17 @@ use cofit_disclosure::checks::{FreezeVerdict, accept_freeze};
 use cofit_disclosure::{VariantCounts, dominates, take_census};
 use cofit_genotypes::{VariantSummary, usual_build_name};
 use cofit_protocol::history::HistoryOutcome;
-use cofit_protocol::{AnnotatedList, Freeze, FreezeDetails, FreezeRequest, Signed};
+use cofit_protocol::{
+    AnnotatedList, Certified, Freeze, FreezeDetails, FreezeRequest, ReversedVariants, Signed,
+};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use super::alleles::AlleleVote;
 use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
 use super::{DeclineReason, GatewayState, gather};
 use crate::ConsentRequest;
+use crate::gateway::reversed_variants;
 use crate::gateway::rounds::JobHandle;
 use crate::gateway::worker_pool::SiteManifest;
 
@@ -84,6 +88,8 @@ pub(super) struct FreezeJob {
     /// The analyst's list with its anchor and frequencies. It is not signed, so a dishonest
     /// coordinator could name an earlier version, but only one that all sites have.
     pub annotated_list: AnnotatedList,
+    /// The ledger's latest freeze.
+    pub earlier: Option<Box<Certified<Freeze>>>,
 }
 
 impl SiteJob for FreezeJob {
@@ -120,10 +126,10 @@ impl std::fmt::Display for FreezeJob {
 ///
 /// Declines if no analyst signed the request, if `sites` is not the whole consortium, if the store
 /// was imported against another variant list, if the genotypes have changed since
-/// [`accept`], or if the sites' A/T and C/G SNPs are on different strands.
+/// [`accept`], or if the other sites outvote this one on the alleles of a whole stretch.
 async fn take(
     site: &GatewayState,
-    FreezeJob { request, annotated_list }: &FreezeJob,
+    FreezeJob { request, annotated_list, earlier }: &FreezeJob,
     sites: SiteSet,
     job: &JobHandle,
     sum: &mut impl SecureSum,
@@ -133,7 +139,7 @@ async fn take(
     check_description(site, &request.body, annotated_list.digest, build).await?;
     let own =
         (manifest.fingerprints(site.identity()).current, manifest.origin.list.unwrap_or_default());
-    let (genotypes, lists): (_, Vec<_>) = gather(own, sum).await.into_iter().unzip();
+    let (genotypes, lists): (Vec<_>, Vec<_>) = gather(own, sum).await.into_iter().unzip();
     check_annotations(&sites, &lists, annotated_list.digest)?;
     if site.charter().rules.policy.has_checks() && Defence::ChangedStores.is_enabled() {
         let consortium = site.consortium(&sites);
@@ -157,14 +163,6 @@ async fn take(
     if request.body.layout.autosomes.end > manifest.variants {
         return Err("the request misstates where the autosomes are in its list".into());
     }
-    if site.charter().rules.policy.has_checks() {
-        super::missing_calls::find(
-            site,
-            &manifest,
-            &[&cofit_protocol::Selection::all(manifest.variants)],
-        )
-        .await?;
-    }
     let sample_count = manifest.samples.len() as u32;
     let counts = |VariantSummary { present, carriers, missing }| VariantCounts {
         // A site with no calls at a variant adds nothing to its sums, so it cannot hide another
@@ -174,10 +172,34 @@ async fn take(
     };
     let counts: Vec<_> = summaries.into_iter().map(counts).collect();
 
-    let eligibility = take_census(&site.consortium(&sites), &counts, sum).await;
+    let census = take_census(&site.consortium(&sites), &counts, sum).await;
     drop(counts);
-    let autosomes = request.body.layout.autosomes.clone();
-    super::strand::check(site, &manifest, &sites, &eligibility, autosomes, sum).await?;
+    let vote = AlleleVote {
+        site,
+        manifest: &manifest,
+        request: &request.body,
+        sites: &sites,
+        genotypes: &genotypes,
+        census: &census.eligibility,
+        earlier: earlier.as_deref(),
+    };
+    let reversed = vote.take(sum).await?;
+    let eligibility = census.without(
+        reversed.iter().map(|it| &it.missing[..]),
+        reversed.iter().flat_map(|it| it.withheld.iter().copied()),
+    );
+    let own = reversed.get(sum.site_index()).cloned().unwrap_or_default();
+    let manifest = reversed_variants::apply(site, &manifest, &own);
+    if site.charter().rules.policy.has_checks() {
+        super::missing_calls::find(
+            site,
+            &manifest,
+            &[&cofit_protocol::Selection::all(manifest.variants)],
+        )
+        .await?;
+    }
+    let reversed =
+        Some(reversed).filter(|all| all.iter().any(|it| *it != ReversedVariants::default()));
     super::variant_sample::find(site, &manifest, &eligibility).await;
     let (terms, model) = (site.charter().terms(), site.charter().model().map(String::from));
     let models_in_use = models_in_use(site, &manifest, sum).await;
@@ -189,7 +211,7 @@ async fn take(
         model,
         models_in_use,
         eligibility,
-        details: Tagged(FreezeDetails { build: build.map(String::from) }),
+        details: Tagged(FreezeDetails { build: build.map(String::from), reversed }),
     })
 }
 

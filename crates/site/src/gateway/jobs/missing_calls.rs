@@ -32,9 +32,9 @@ pub(super) async fn find(
 ) -> Result<Arc<MissingCalls>, DeclineReason> {
     let (path, cache) = (site.settings.state_dir.join("missing-calls"), &site.missing_calls.0);
     let mut known = cache.lock().clone();
-    if known.0 != manifest.digest {
+    if known.0 != manifest.dosage_digest() {
         known = cache_file::read::<Saved>(&path)
-            .filter(|it| it.0 == manifest.digest)
+            .filter(|it| it.0 == manifest.dosage_digest())
             .unwrap_or_default()
             .into();
         *cache.lock() = known.clone();
@@ -59,7 +59,7 @@ pub(super) async fn find(
     }
     found.sort();
     let read = known.1.iter().copied().chain(unread.iter().map(|it| it.number)).collect();
-    let saved: Arc<Saved> = Arc::new((manifest.digest, read, found.into()));
+    let saved: Arc<Saved> = Arc::new((manifest.dosage_digest(), read, found.into()));
     *cache.lock() = saved.clone();
     if let Err(error) = cache_file::write(&path, &saved) {
         tracing::warn!("cannot save {}: {error}", path.display());

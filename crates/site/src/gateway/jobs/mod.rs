@@ -7,6 +7,7 @@
 mod absent_sites;
 mod admit;
 mod admitted_columns;
+mod alleles;
 mod batch;
 mod carry_over;
 mod columns;
@@ -34,7 +35,6 @@ mod registered;
 mod row_rules;
 mod site_job;
 mod site_pcs;
-mod strand;
 mod traits;
 mod variant_list;
 pub(super) mod variant_sample;
@@ -50,11 +50,11 @@ use serde::de::DeserializeOwned;
 
 use self::batch::{BatchJob, Declines};
 use self::site_job::ResolvedJob;
-use super::GatewayState;
 use super::audit::AuditedSender;
 use super::context_cache::{ContextCache, VerifiedFreeze, VerifiedPlan, VerifiedScan, take_up};
 use super::decline::{DeclineReason, Rejection};
 use super::rounds::RemoteSum;
+use super::{GatewayState, reversed_variants};
 use crate::gateway::worker_pool::SiteManifest;
 
 /// Looks up the contexts that `job` names. Fails if one is missing or was rejected.
@@ -69,8 +69,8 @@ pub(super) fn resolve(
             ResolvedJob::of(heterogeneity::HeterogeneityJob { plan: contexts.plan(plan)?, leads })
         }
         Job::Traits(request) => ResolvedJob::of(traits::TraitsJob(*request)),
-        Job::Freeze(request, annotated_list) => {
-            ResolvedJob::of(freeze::FreezeJob { request: *request, annotated_list })
+        Job::Freeze(request, annotated_list, earlier) => {
+            ResolvedJob::of(freeze::FreezeJob { request: *request, annotated_list, earlier })
         }
         Job::History(job) => {
             let mut scans = Vec::new();
@@ -166,11 +166,13 @@ fn sign<R: JobRecord>(sum: &RemoteSum, records: &[R]) {
     sum.sender.reply(sum.id, Reply::Finished(SignedRecords { signature, records: sent }));
 }
 
-/// Returns the manifest of the genotypes that `freeze` pins, or declines if the workers lack them.
+/// Returns the manifest of the genotypes that `freeze` pins, without the variants that it sets aside. It
+/// declines if the workers lack them, or if a later freeze has found fault with any site's.
 async fn frozen_genotypes(
     site: &GatewayState,
     freeze: &VerifiedFreeze,
 ) -> Result<Arc<SiteManifest>, DeclineReason> {
+    site.outvoted.check(site, &freeze.record)?;
     let pinned = freeze
         .record
         .sites
@@ -180,7 +182,11 @@ async fn frozen_genotypes(
     let is_frozen = move |manifest: &SiteManifest| {
         pinned.is_some_and(|pinned| manifest.fingerprints(&identity).matches(&pinned))
     };
-    site.pool.frozen_manifest(is_frozen).await.ok_or_else(|| NOT_AS_FROZEN.into())
+    let whole = site.pool.frozen_manifest(is_frozen).await.ok_or(NOT_AS_FROZEN)?;
+    let mut kept = freeze.genotypes.lock();
+    kept.take_if(|kept| !Arc::ptr_eq(kept.whole(), &whole));
+    let apply = || reversed_variants::apply(site, &whole, freeze.record.reversed_at(&site.name));
+    Ok(kept.get_or_insert_with(apply).clone())
 }
 
 /// Returns every site's value, in site order, in one round. `T` must always serialise to the same length. A value

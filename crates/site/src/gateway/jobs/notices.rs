@@ -8,6 +8,7 @@ use cofit_protocol::Freeze;
 
 use super::columns::SiteData;
 use super::{DeclineReason, GatewayState, VerifiedScan};
+use crate::gateway::reversed_variants;
 use crate::gateway::worker_pool::SiteManifest;
 
 fn uses(scan: &VerifiedScan, range: &Range<VariantIndex>) -> bool {
@@ -43,8 +44,11 @@ pub(super) async fn gather(
 ) -> Vec<String> {
     let Freeze { model, models_in_use, .. } = &scan.freeze.record;
     let other_model = other_model_warning(&manifest.panel_models, model.as_deref(), models_in_use);
-    let mut warnings = Vec::new();
-    for warning in manifest.warnings.iter().cloned().chain(other_model).chain(others) {
+    let (mut warnings, reversed) =
+        (Vec::new(), reversed_variants::warnings(site, &scan.freeze.record));
+    for warning in
+        manifest.warnings.iter().cloned().chain(other_model).chain(reversed).chain(others)
+    {
         if concerns(&warning, scan) {
             warning.add_to(&mut warnings);
         }

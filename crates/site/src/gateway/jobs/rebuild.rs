@@ -12,6 +12,7 @@ use super::carry_over;
 use super::columns::SiteData;
 use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
 use crate::gateway::failed_read::FailedRead;
+use crate::gateway::reversed_variants;
 
 /// Recomputes the history from this site's present files, and enters the `earlier` scans that
 /// release 0.1.0 admitted.
@@ -42,7 +43,9 @@ pub(super) async fn run(
         site.settings.data_digest().inspect_err(|error| failed_read.note(error)).ok()
     });
     let consented = (!delegates).then(present).flatten().filter(|&data| site.consents_to(data));
-    let mut data = SiteData::read(site, site.pool.manifest().await)?;
+    let manifest = site.pool.manifest().await;
+    let missing = reversed_variants::noted_missing(site, &manifest).unwrap_or_default();
+    let mut data = SiteData::read(site, manifest.hiding(&missing))?;
     // Only the scans that are carried over get new entries. The lock is taken after this round, once
     // every site has read its files.
     super::registered::check_agreement(site, |_| !earlier.is_empty(), sum).await?;

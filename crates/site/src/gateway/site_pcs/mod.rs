@@ -110,7 +110,8 @@ impl SitePcSource<'_> {
             let people = (0..manifest.samples.len()).map(is_among).collect();
             let (pool, computing) = (site.pool.clone(), site.computing.clone());
             let path = site.site_pcs.folder.join(name);
-            let (manifest, (start, end)) = (manifest.clone(), analysis.options.autosomes);
+            // Reversing a variant changes no component, so they need not depend on what a freeze sets aside.
+            let (manifest, (start, end)) = (manifest.whole().clone(), analysis.options.autosomes);
             let (sender, result) = watch::channel(kept);
             let compute = async move {
                 if sender.borrow().is_none() {

@@ -1,0 +1,79 @@
+//! The votes on which allele is clearly the commoner one, and on whether the other is rare.
+
+use cofit_core::SecureSum;
+
+use super::ballot::{SecretLimits, count, others_margins};
+use super::{MIN_MARGIN, VotedVariant};
+
+/// A site votes for its commoner allele if the other's frequency is below a secret limit in this range.
+const CLEAR_LIMITS: [f64; 2] = [0.35, 0.45];
+/// It also calls the other allele rare below a limit in this range.
+const RARE_LIMITS: [f64; 2] = [0.05, 0.2];
+
+/// What one site knows of the votes on a variant.
+pub(super) struct FrequencyVotes<'a> {
+    pub variant: &'a VotedVariant,
+    /// Whether it has voted for ALT, unless it abstained.
+    pub own: Option<bool>,
+    /// How many sites voted for REF, and how many for ALT.
+    pub totals: [i32; 2],
+    /// By how many the sites that call REF rare exceed those that call ALT rare.
+    rare_margin: i32,
+    /// The same for the other sites.
+    others_rare_margin: i32,
+}
+
+/// What a majority of the other sites says of a variant's frequency.
+#[derive(Clone, Copy)]
+pub(super) struct OthersFrequency {
+    /// Whether they have the same commoner allele as this site.
+    pub agree: bool,
+    /// Whether they call their other allele rare.
+    pub is_rare: bool,
+}
+
+impl FrequencyVotes<'_> {
+    /// Returns what the other sites say, if they have a clear majority and this site has a frequency.
+    pub(super) fn others(&self) -> Option<OthersFrequency> {
+        let own = self.own.map_or(0, |vote| if vote { 1 } else { -1 });
+        let margin = self.totals[1] - self.totals[0] - own;
+        let agree = self.variant.frequency?.is_alt_major == (margin > 0);
+        let is_rare = self.others_rare_margin * margin.signum() >= MIN_MARGIN;
+        (margin.abs() >= MIN_MARGIN).then_some(OthersFrequency { agree, is_rare })
+    }
+
+    /// Returns whether all the sites that hold the variant call the same allele rare. It is then not
+    /// reversed at any, and nothing is asked about its linkage. All sites give the same answer.
+    pub(super) fn is_settled(&self) -> bool {
+        self.rare_margin.unsigned_abs() as usize >= self.variant.holders
+    }
+}
+
+/// Takes the votes on these `variants`, in two rounds.
+pub(super) async fn vote<'a>(
+    variants: &'a [VotedVariant],
+    limits: SecretLimits,
+    sum: &mut impl SecureSum,
+) -> Vec<FrequencyVotes<'a>> {
+    let cast = |question: &str, range| {
+        Vec::from_iter(variants.iter().map(|one| {
+            let frequency = one.frequency?;
+            // Outside the autosomes the limit applies to the share of carriers, which is at least the
+            // frequency whatever the share of males.
+            let minor = if one.is_autosomal { frequency } else { frequency.if_haploid() }.minor();
+            limits.is_below(minor, &(question, one.index), range).then_some(frequency.is_alt_major)
+        }))
+    };
+    let (clear, rare) = (cast("clear", CLEAR_LIMITS), cast("rare", RARE_LIMITS));
+    let sides = clear.iter().flat_map(|&it| [it == Some(false), it == Some(true)].map(u8::from));
+    let totals = count(&Vec::from_iter(sides), 1, sum).await;
+    let rare = Vec::from_iter(rare.iter().map(|it| it.map_or(0, |alt| 2 * i8::from(alt) - 1)));
+    let margins = others_margins(&rare, sum).await;
+    Vec::from_iter(variants.iter().enumerate().map(|(at, variant)| FrequencyVotes {
+        variant,
+        own: clear[at],
+        totals: [totals[2 * at], totals[2 * at + 1]],
+        rare_margin: margins[at] + i32::from(rare[at]),
+        others_rare_margin: margins[at],
+    }))
+}

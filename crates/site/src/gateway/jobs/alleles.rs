@@ -1,0 +1,160 @@
+//! The part of the freeze in which the sites vote on which allele each of them counts.
+
+use std::sync::Arc;
+
+use cofit_core::{Digest, SecureSum, SiteSet, VariantIndex};
+use cofit_disclosure::{MIN_SITES, VariantEligibility};
+use cofit_protocol::{Certified, Freeze, FreezeRequest, ReversedVariants};
+use cofit_qc::{Linkage, LinkageSource, StrandVerdict, VotedVariant, compare_alleles};
+use cofit_worker::list_query::ListQuery;
+
+use super::{DeclineReason, GatewayState, variant_list};
+use crate::gateway::reversed_variants;
+use crate::gateway::worker_pool::SiteManifest;
+
+const REMEDY: &str = "should put its genotype files on the forward strand, or set \
+    `exclude_palindromic = true` under `[genotypes]` (if it imputes, name those SNPs in its \
+    `exclude` file), and run `cofit import`; then run `cofit freeze` \
+    again";
+const NO_LIST: &str = "no site can read this freeze's variant list, so the strands of the sites' \
+    SNPs cannot be compared. At least one site should put that list back where `variants` in its \
+    settings names it, or add `[genotypes]` with that setting and restart; then run `cofit freeze` again";
+
+/// One site's part in the vote.
+pub(super) struct AlleleVote<'a> {
+    pub site: &'a GatewayState,
+    pub manifest: &'a Arc<SiteManifest>,
+    pub request: &'a FreezeRequest,
+    pub sites: &'a SiteSet,
+    /// The fingerprint of each site's genotypes.
+    pub genotypes: &'a [Digest],
+    /// The vote is only on the variants that this found at enough sites.
+    pub census: &'a VariantEligibility,
+    /// The freeze before this one, according to the coordinator.
+    pub earlier: Option<&'a Certified<Freeze>>,
+}
+
+impl AlleleVote<'_> {
+    /// Returns what each site sets aside. It declines if this site is outvoted over a whole stretch.
+    pub(super) async fn take(
+        &self,
+        sum: &mut impl SecureSum,
+    ) -> Result<Vec<ReversedVariants>, DeclineReason> {
+        let Self { site, manifest, census, genotypes, .. } = *self;
+        if manifest.variants == 0 {
+            return Ok(Vec::new());
+        }
+        let palindromes = variant_list::ask(site, manifest, ListQuery::Palindromes, sum).await?;
+        let palindromes: Vec<u8> = palindromes.ok_or(NO_LIST)?;
+        let frequencies = site.pool.rough_frequencies(manifest).await;
+        if frequencies.len() != manifest.variants as usize {
+            return Err("its workers described too few or too many variants".into());
+        }
+        let describe = |index| VotedVariant {
+            index,
+            is_palindromic: palindromes
+                .get(index as usize / 8)
+                .is_some_and(|byte| byte >> (index % 8) & 1 == 1),
+            is_autosomal: self.request.layout.autosomes.contains(&index),
+            holders: census.joint_holders([index; 2]),
+            frequency: frequencies[index as usize],
+        };
+        let variants = (0..manifest.variants).filter(|&variant| census.carried_widely(variant));
+        let all = Digest::of("cofit all sites' genotypes", genotypes);
+        let secret = site.identity().keyed_digest("cofit votes on alleles", &all.0);
+        let (verdict, reversed) = compare_alleles(variants.map(describe), self, secret, sum).await;
+        self.obey(verdict, sum).await?;
+        let mine = postcard::to_stdvec(&self.set_aside(reversed)).expect("our own types serialise");
+        let all = sum.all_gather(mine).await;
+        let all: Result<_, _> = all.iter().map(|bytes| postcard::from_bytes(bytes)).collect();
+        all.map_err(|_| {
+            "the sites have too many reversed variants to list; each should check which allele its \
+             files count, and import again"
+                .into()
+        })
+    }
+
+    /// Notes which genotypes are outvoted, and declines if they are this site's.
+    async fn obey(
+        &self,
+        verdict: StrandVerdict,
+        sum: &mut impl SecureSum,
+    ) -> Result<(), DeclineReason> {
+        let Self { site, manifest, genotypes, .. } = *self;
+        let (own, me) = (manifest.fingerprints(site.identity()), sum.site_index());
+        let named = |indices: &[usize]| {
+            let named = self.sites.iter().enumerate().filter(|(index, _)| indices.contains(index));
+            Vec::from_iter(named.map(|(_, name)| format!("site {name}"))).join(" and ")
+        };
+        let (indices, problem) = match &verdict {
+            StrandVerdict::Agreed => {
+                site.outvoted.clear(site, genotypes, own.without_fids);
+                return Ok(());
+            }
+            StrandVerdict::Outvoted(indices) => (
+                &indices[..],
+                format!(
+                    "the A/T and C/G SNPs of {} are on another strand than most sites', which would \
+                 reverse their effects: their frequencies mirror the others' far more often than \
+                 ancestry explains. Such a site {REMEDY}",
+                    named(indices)
+                ),
+            ),
+            StrandVerdict::Reversed(indices) => (
+                &indices[..],
+                format!(
+                    "the dosages of {} count the other allele than most sites', at nearly all variants of \
+                 some stretch, which would reverse their effects. Such a site should export its files \
+                 again with dosages of ALT, and run `cofit import`; then run `cofit freeze` again",
+                    named(indices)
+                ),
+            ),
+            StrandVerdict::Divided => (
+                &[][..],
+                format!(
+                    "the sites' A/T and C/G SNPs are on different strands, and neither strand has a \
+                 majority. Each site that cannot confirm its strand against a reference panel {REMEDY}"
+                ),
+            ),
+        };
+        let own_earlier = indices.contains(&me).then_some(own.without_fids);
+        site.outvoted.add(site, genotypes, indices, own_earlier);
+        // No site ends the job before all have made that note.
+        sum.sum_i64(vec![0]).await;
+        if !indices.is_empty() && !indices.contains(&me) {
+            // The analyst is told which site declined, so the others go on to a round that never ends.
+            sum.sum_i64(vec![0]).await;
+        }
+        Err(problem.into())
+    }
+
+    /// Decides what becomes of this site's `reversed` variants. Rows with and without its part must never
+    /// both be opened, so what is missing here stays as it was while the site's genotypes do.
+    fn set_aside(&self, mut reversed: Vec<VariantIndex>) -> ReversedVariants {
+        let Self { site, manifest, .. } = *self;
+        let of_earlier = || {
+            let earlier = self.earlier?.verify_published(site.charter()).ok()?;
+            let pinned = earlier.genotypes.get(earlier.sites.index_of(&site.name)?)?;
+            let is_same = manifest.fingerprints(site.identity()).matches(pinned);
+            is_same.then(|| earlier.reversed_at(&site.name).missing.clone())
+        };
+        let settled = reversed_variants::noted_missing(site, manifest).or_else(of_earlier);
+        match settled.filter(|_| site.charter().rules.policy.has_checks()) {
+            Some(missing) => {
+                reversed.retain(|variant| missing.binary_search(variant).is_err());
+                ReversedVariants { missing, withheld: reversed }
+            }
+            None => ReversedVariants { missing: reversed, withheld: Vec::new() },
+        }
+    }
+}
+
+impl LinkageSource for AlleleVote<'_> {
+    async fn measure(&self, variants: &[VariantIndex]) -> Vec<Linkage> {
+        self.site.pool.linkage(self.manifest, variants).await
+    }
+
+    fn is_held_widely(&self, pair: [VariantIndex; 2]) -> bool {
+        self.census.joint_holders(pair) >= MIN_SITES
+    }
+}

@@ -1,0 +1,225 @@
+"""A variant at which one site counts the other allele is missing at that site, in all that a scan reads."""
+
+import shutil
+import subprocess
+from contextlib import ExitStack
+
+import numpy as np
+import pytest
+from faults.shards import WatchedSite
+from known_issues.study import MODEL, Study, call, snps, variant_id, write_records
+from oracle import Variant, read_results
+from scipy.stats import norm
+
+from .cluster import NO_ADMISSION, Cluster, Failed, cofit, until
+from .cohorts import plink2
+from .same_fit import assert_same_fit
+
+# Every seventh is an A/T SNP, as the reversed ones are.
+VARIANTS = [Variant("1", 10 * k + 10, "A", "T" if k % 7 == 3 else "G") for k in range(400)]
+REVERSED = [VARIANTS[k] for k in (3, 129, 353)]
+NOTICE = "site a: some of its variants seem to count the other allele"
+
+
+@pytest.fixture
+def start(tmp_path):
+    def start(study, rules=NO_ADMISSION, state="state", **options):
+        return stack.enter_context(Cluster(study.data, tmp_path / state, rules, **options))
+
+    with ExitStack() as stack:
+        yield start
+
+
+def linked_study(folder, variants=VARIANTS, **options):
+    """The reversed variants are at a frequency of one half, so only their linkage can show them."""
+    study = Study(folder, variants, **options)
+    latent = study.random.normal(size=(2, len(study.home)))
+    for variant in variants:
+        latent = 0.97 * latent + np.sqrt(1 - 0.97**2) * study.random.normal(size=latent.shape)
+        frequency = 0.5 if variant in REVERSED else study.random.uniform(0.1, 0.5)
+        study.dosages[variant] = 1.0 * (latent < norm.ppf(frequency)).sum(axis=0)
+    study.table["y"] += 0.3 * study.dosages[REVERSED[0]]
+    return study
+
+
+def write_reversed(study, sites="a"):
+    study.write()
+    for site in sites:
+        wrong = {v: list(map(call, 2 - study.dosages[v][study.at(site)])) for v in REVERSED}
+        records = study.calls(site) | wrong
+        write_records(study.file("genotypes.vcf.gz", site), study.ids(site), records)
+    return study
+
+
+def drop_reversed(study):
+    for variant in REVERSED:
+        study.dosages[variant][study.at("a")] = np.nan
+    return study
+
+
+def scanned(cluster, *words):
+    """Returns a scan's rows, and its notices about reversed variants."""
+    cluster.wait(scan := cluster.submit(*MODEL.arguments(), *words))
+    notices = [it for it in cluster.scan_status(scan)["notices"] if "count the other" in it]
+    return read_results(cluster.results(scan)), notices
+
+
+def listed(cluster, site):
+    out = cluster.state.parent / f"{site}-reversed.txt"
+    cofit("qc", "--gateway", cluster.config(f"{site}-gateway"), "--reversed", out)
+    return [line for line in out.read_text().splitlines() if not line.startswith("#")]
+
+
+def freeze(cluster):
+    until(lambda: cluster.run("doctor", check=False).returncode == 0, "the sites are ready")
+    cluster.as_approver("freeze", "--variants", cluster.data / "variants.tsv")
+
+
+def assert_missing_at_a(study, cluster):
+    rows, notices = scanned(cluster)
+    assert [row["STATUS"] for row in rows] == ["OK"] * len(VARIANTS)
+    assert not study.first_wrong(rows)
+    assert len(notices) == 1 and notices[0].startswith(NOTICE) and "qc --reversed" in notices[0]
+    assert listed(cluster, "a") == list(map(variant_id, REVERSED))
+
+
+@pytest.mark.parametrize("cause", ["forced REF", "stale dosages"])
+def test_files_that_plink_left_without_a_trace_give_no_wrong_row(start, tmp_path, cause):
+    study = linked_study(tmp_path)
+    study.write(own_genotypes="a")
+    (tmp_path / "genome.fa").write_text(">1\n" + "A" * 10 * (len(VARIANTS) + 2) + "\n")
+    records, here = {}, study.at("a")
+    for variant, truth in study.dosages.items():
+        dosages = np.maximum(truth[here], 0.125)
+        if cause == "forced REF":
+            truth[here] = dosages
+        if variant in REVERSED:
+            # The other strand leaves the values as they are, and another order of alleles does not.
+            dosages = dosages if cause == "forced REF" else 2 - dosages
+            variant = variant._replace(ref=variant.alt, alt=variant.ref)
+        records[variant] = [f"{call(round(dosage))}:{dosage}" for dosage in dosages]
+    fields = {"GT": "Number=1,Type=String", "DS": "Number=1,Type=Float"}
+    records[Variant("1", 10 * len(VARIANTS) + 10, "A", "G")] = records[VARIANTS[0]]
+    source = write_records(tmp_path / "in.vcf.gz", study.ids(), records, fields)
+    out, genome = study.file("genotypes"), tmp_path / "genome.fa"
+    if cause == "forced REF":
+        forced = [
+            "--fa",
+            genome,
+            "--ref-from-fa",
+            "force",
+            "--make-pgen",
+            "--out",
+            tmp_path / "all",
+        ]
+        plink2("--vcf", source, "dosage=DS", *forced)
+        kept = ["--chr", 1, "--to-bp", VARIANTS[-1].position]
+        plink2("--pfile", tmp_path / "all", *kept, "--make-pgen", "--out", out)
+    else:
+        quality = tmp_path / "quality.txt"
+        quality.write_text('##INFO=<ID=R2,Number=1,Type=Float,Description="">\n')
+        script = f"bcftools annotate -h {quality} {source} | bcftools norm -c s -f {genome} >x.vcf"
+        subprocess.run(["bash", "-eo", "pipefail", "-c", script], cwd=tmp_path, check=True)
+        guesses = ["--hard-call-threshold", 0.499, "--make-pgen", "erase-dosage", "--out", out]
+        plink2("--vcf", tmp_path / "x.vcf", "dosage=DS", *guesses)
+    out.with_suffix(".log").unlink()
+    assert_missing_at_a(drop_reversed(study), start(study))
+
+
+def test_sound_sites_lose_no_variant(start, tmp_path):
+    study = linked_study(tmp_path)
+    study.write()
+    cluster = start(study)
+    rows, notices = scanned(cluster)
+    assert {row["N_CALLED"] for row in rows} == {"1500"} and not notices
+    assert [listed(cluster, site) for site in study.sites] == [[]] * 5
+
+
+def test_every_analysis_equals_that_of_a_site_which_lacks_those_variants(start, tmp_path):
+    variants = VARIANTS + snps(100, "2") + snps(100, "3")
+    reversing = write_reversed(linked_study(tmp_path / "reversing", variants))
+    lacking = drop_reversed(linked_study(tmp_path / "lacking", variants))
+    lacking.write()
+    clusters = [start(reversing, state="one"), start(lacking, state="other")]
+    for words in [
+        ("--site-intercepts", "--heterogeneity"),
+        ("--condition", variant_id(REVERSED[0])),
+        ("--polygenic", "--site-intercepts"),
+        ("--coding", "recessive"),
+    ]:
+        assert_same_fit(*(it.scan(*MODEL.arguments(), *words).read_text() for it in clusters))
+    assert not scanned(clusters[0], "--chr", "2")[1]
+
+
+def test_a_sites_components_are_those_of_its_sound_genotypes(start, tmp_path):
+    sound = linked_study(tmp_path / "sound")
+    sound.write()
+    reversing = write_reversed(linked_study(tmp_path / "reversing"))
+    words = ("--site-intercepts", "--site-pcs", 2)
+    one, other = (
+        scanned(start(it, state=it.folder.name + "-state"), *words)[0] for it in [sound, reversing]
+    )
+    kept = [pair for pair, variant in zip(zip(one, other), VARIANTS) if variant not in REVERSED]
+    assert max(abs(float(a["BETA"]) - float(b["BETA"])) for a, b in kept) < 1e-5
+
+
+def test_the_variants_stay_missing_on_shards_and_after_a_lost_disk(start, tmp_path):
+    study = drop_reversed(write_reversed(linked_study(tmp_path)))
+    cluster = start(study, rules={}, workers=2)
+    assert_missing_at_a(study, cluster)
+    for is_frozen_again in [False, True]:
+        nodes = cluster.nodes(site="a")
+        for node in nodes:
+            cluster.kill(node["name"])
+        for node in nodes:
+            for folder in filter(None, [node["state_dir"], node.get("history_dir")]):
+                shutil.rmtree(folder, ignore_errors=True)
+        for node in nodes:
+            cluster.start(node["name"])
+        if is_frozen_again:
+            freeze(cluster)
+        assert_missing_at_a(study, cluster)
+    WatchedSite(cluster, "a", [[0, 2], [1, 2]])
+    assert_missing_at_a(study, cluster)
+    # The other worker then reads that shard from the files.
+    cluster.kill("a-worker-2")
+    assert_missing_at_a(study, cluster)
+
+
+def test_a_rebuild_keeps_a_scan_that_is_conditioned_on_such_a_variant(start, tmp_path):
+    cluster = start(write_reversed(linked_study(tmp_path, sites=6)), rules={})
+    words = (*MODEL.arguments(), "--condition", variant_id(REVERSED[0]))
+    first = cluster.scan(*words).read_text()
+    cluster.rebuild()
+    assert_same_fit(cluster.scan(*words).read_text(), first)
+
+
+def test_no_two_freezes_differ_by_an_unchanged_sites_part(start, tmp_path):
+    """Three sites are reversed alike and tie with the others, until two correct their files."""
+    study = write_reversed(linked_study(tmp_path, sites=6), "abc")
+    cluster = start(study, rules={})
+    assert {row["N_CALLED"] for row in scanned(cluster)[0]} == {"1800"}
+    cluster.down()
+    write_reversed(study)
+    cluster.up()
+    rows, notices = scanned(cluster)
+    withheld = [row["ID"] for row in rows if row["STATUS"] != "OK"]
+    assert withheld == listed(cluster, "a") == list(map(variant_id, REVERSED))
+    assert len(notices) == 1 and "they are withheld" in notices[0]
+
+    cluster.down()
+    study.file("exclude.txt").write_text((tmp_path / "a-reversed.txt").read_text())
+    cluster.up()
+    rows, notices = scanned(cluster)
+    assert {row["STATUS"] for row in rows} == {"OK"} and not notices
+    assert not drop_reversed(study).first_wrong(rows)
+
+
+def test_a_site_whose_dosages_are_all_reversed_stops_the_freeze(start, tmp_path):
+    study = Study(tmp_path, snps(400))
+    for variant in study.dosages:
+        dosages = 1.0 * study.random.binomial(2, 0.05, len(study.home))
+        study.dosages[variant] = np.where(study.at("d"), 2 - dosages, dosages)
+    study.write()
+    with pytest.raises(Failed, match="dosages of site d count the other allele"):
+        start(study)
