@@ -20,9 +20,12 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
+from numpy.typing import NDArray
 from reversal_data import Cohort, Dosages, cohorts
 
 COFIT = Path(__file__).resolve().parents[1] / "target/release/cofit"
+MIN_REVERSALS = 400
+MAX_TRIALS = 10
 
 
 def run(*words: object) -> str:
@@ -59,11 +62,8 @@ def write_site(folder: Path, dosages: Dosages) -> None:
             out.write(f"1\t{position}\t.\tA\tG\t.\t.\t.\tDS\t" + "\t".join(cells[steps]) + "\n")
 
 
-def accuracy(program: Path, name: str, cohort: Cohort, share: float, seed: int) -> None:
-    is_reversed = np.random.default_rng(seed).random(len(cohort[0])) < share
-    majors = [2 * (np.nanmean(site, axis=1, keepdims=True) > 1) for site in cohort]
-    carried = [(np.abs(site - major) >= 0.5).any(axis=1) for site, major in zip(cohort, majors)]
-    has_row = np.sum(carried, axis=0) >= 3
+def set_aside(program: Path, cohort: Cohort, is_reversed: NDArray[np.bool]) -> NDArray[np.bool]:
+    """Reverses some variants of the first site, and returns whether each site sets each one aside."""
     cohort = [np.where(is_reversed[:, None], 2 - cohort[0], cohort[0]), *cohort[1:]]
     lost = np.zeros((len(cohort), len(is_reversed)), bool)
     with tempfile.TemporaryDirectory() as scratch:
@@ -76,11 +76,25 @@ def accuracy(program: Path, name: str, cohort: Cohort, share: float, seed: int) 
                 run(program, "qc", "--gateway", config, "--reversed", folder / "list")
                 names = (folder / "list").read_text().splitlines()[1:]
                 lost[site, [int(name.split(":")[1]) - 1 for name in names]] = True
+    return lost
+
+
+def accuracy(program: Path, name: str, cohort: Cohort, share: float, seed: int) -> None:
+    """Prints a row of the table. A small cohort is tried several times, with other variants reversed."""
+    majors = [2 * (np.nanmean(site, axis=1, keepdims=True) > 1) for site in cohort]
+    carried = [(np.abs(site - major) >= 0.5).any(axis=1) for site, major in zip(cohort, majors)]
+    has_row = np.sum(carried, axis=0) >= 3
+    trials = min(
+        MAX_TRIALS, -(-MIN_REVERSALS // max(1, int(share * has_row.sum()))) if share else 1
+    )
+    is_reversed = np.random.default_rng(seed).random((trials, len(has_row))) < share
+    lost = np.array([set_aside(program, cohort, it) for it in is_reversed])
+    reversals = (has_row & is_reversed).sum()
     print(
-        f"| {name} | {has_row.sum():,} | {cohort[0].shape[1]}",
-        f"{lost[0, has_row & is_reversed].mean():.1%} of {(has_row & is_reversed).sum()}",
-        f"{lost[0, has_row & ~is_reversed].mean():.3%}",
-        f"{lost[1:, has_row].mean():.3%} |",
+        f"| {name} | {has_row.sum():,} | {cohort[0].shape[1]} | {share:.1%}",
+        f"{lost[:, 0][has_row & is_reversed].sum() / max(1, reversals):.1%} of {reversals}",
+        f"{lost[:, 0][has_row & ~is_reversed].mean():.3%}",
+        f"{lost[:, 1:, has_row].mean():.3%} |",
         sep=" | ",
         flush=True,
     )
@@ -130,7 +144,9 @@ def main() -> None:
     parser.add_argument("cohorts", nargs="*", help=f"default: all of {', '.join(cohorts(0))}")
     parser.add_argument("--cofit", type=Path, default=COFIT)
     parser.add_argument("--old", type=Path, nargs="*", default=[], help="programs to compare with")
-    parser.add_argument("--share", type=float, default=0.02, help="of variants that are reversed")
+    parser.add_argument(
+        "--shares", type=float, nargs="+", default=[0.02, 0.003, 0], help="reversed"
+    )
     parser.add_argument("--seed", type=int, default=1, help="the weights were tuned on 0")
     parser.add_argument("--sites", type=int, default=14)
     parser.add_argument("--people", type=int, default=620_000)
@@ -138,10 +154,14 @@ def main() -> None:
     options = parser.parse_args()
     if options.measure == "cost":
         return cost([options.cofit, *options.old], options.sites, options.people, options.variants)
-    print("| cohort | variants | people | caught | sound ones lost | lost at other sites |")
+    print(
+        "| cohort | variants | people | reversed | caught | sound ones lost | lost at other sites |"
+    )
     makers = cohorts(options.seed)
     for name in options.cohorts or makers:
-        accuracy(options.cofit, name, makers[name](), options.share, options.seed)
+        cohort = makers[name]()
+        for share in options.shares:
+            accuracy(options.cofit, name, cohort, share, options.seed)
 
 
 if __name__ == "__main__":

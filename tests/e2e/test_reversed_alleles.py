@@ -12,7 +12,7 @@ from oracle import Variant, read_results
 from scipy.stats import norm
 
 from .cluster import NO_ADMISSION, Cluster, Failed, cofit, until
-from .cohorts import plink2
+from .cohorts import declare, plink2
 from .same_fit import assert_same_fit
 
 # Every seventh is an A/T SNP, as the reversed ones are.
@@ -122,6 +122,7 @@ def test_files_that_plink_left_without_a_trace_give_no_wrong_row(start, tmp_path
         subprocess.run(["bash", "-eo", "pipefail", "-c", script], cwd=tmp_path, check=True)
         guesses = ["--hard-call-threshold", 0.499, "--make-pgen", "erase-dosage", "--out", out]
         plink2("--vcf", tmp_path / "x.vcf", "dosage=DS", *guesses)
+        declare(out.parent, strand="forward")
     out.with_suffix(".log").unlink()
     assert_missing_at_a(drop_reversed(study), start(study))
 
@@ -137,8 +138,8 @@ def test_sound_sites_lose_no_variant(start, tmp_path):
 
 def test_every_analysis_equals_that_of_a_site_which_lacks_those_variants(start, tmp_path):
     variants = VARIANTS + snps(100, "2") + snps(100, "3")
-    reversing = write_reversed(linked_study(tmp_path / "reversing", variants))
-    lacking = drop_reversed(linked_study(tmp_path / "lacking", variants))
+    reversing = write_reversed(linked_study(tmp_path / "reversing", variants, sites=8, people=400))
+    lacking = drop_reversed(linked_study(tmp_path / "lacking", variants, sites=8, people=400))
     lacking.write()
     clusters = [start(reversing, state="one"), start(lacking, state="other")]
     for words in [

@@ -12,7 +12,7 @@ from oracle import Variant
 
 from .cluster import NO_ADMISSION, Cluster, Failed, cofit, synth, until
 from .cohorts import declare
-from .test_site_errors import assert_only, own_report, verdicts
+from .test_site_errors import assert_only, verdicts
 
 PALINDROMIC = [Variant("1", 2_000_000 + 1000 * k, *("AT", "CG")[k % 2]) for k in range(40)]
 GENOTYPES_TABLE = r"(?s)\[genotypes\]\n.*?(?=\n\[\w|\Z)"
@@ -170,7 +170,7 @@ def freeze(cluster):
     return cluster.run("freeze", "--variants", cluster.data / "variants.tsv", check=False)
 
 
-def test_flips_too_few_to_stop_a_freeze_are_named_after_a_scan(cluster, tmp_path):
+def test_flips_too_few_to_stop_a_freeze_are_missing_at_their_site(cluster, tmp_path):
     palindromic = [Variant("1", 2_000_000 + 1000 * k, "A", "T") for k in range(400)]
     study, flipped = Study(tmp_path, snps(600) + palindromic), palindromic[::16]
     for variant in flipped:
@@ -178,10 +178,11 @@ def test_flips_too_few_to_stop_a_freeze_are_named_after_a_scan(cluster, tmp_path
         study.dosages[variant][study.at("c")] = 2 - study.dosages[variant][study.at("c")]
     study.write()
     cluster.up()
-    assert_only(verdicts(cluster, *MODEL.arguments()), {"c": "one minus the other sites'"})
-    checks, page = own_report(cluster, "c")
-    assert checks == ["allele frequencies"] and page.count("<svg") > len(study.table.columns)
-    assert "<td>A/T</td>" in page and "<td>A/G</td>" not in page
+    assert_only(verdicts(cluster, *MODEL.arguments()), {"c": "seem to count the other allele"})
+    for variant in flipped:
+        study.dosages[variant][study.at("c")] = float("nan")
+    rows = estimates(cluster, *MODEL.arguments())
+    assert len(rows) == 1000 and not study.first_wrong(rows)
 
 
 def test_a_local_cluster_freezes_again_if_an_earlier_release_made_its_freeze(cluster, tmp_path):

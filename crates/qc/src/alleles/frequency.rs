@@ -38,8 +38,10 @@ impl FrequencyVotes<'_> {
         let own = self.own.map_or(0, |vote| if vote { 1 } else { -1 });
         let margin = self.totals[1] - self.totals[0] - own;
         let agree = self.variant.frequency?.is_alt_major == (margin > 0);
-        let is_rare = self.others_rare_margin * margin.signum() >= MIN_MARGIN;
-        (margin.abs() >= MIN_MARGIN).then_some(OthersFrequency { agree, is_rare })
+        // Among many sites, a few vote either way by chance.
+        let least = MIN_MARGIN.max(self.variant.holders.saturating_sub(1) as i32 / 2);
+        let is_rare = self.others_rare_margin * margin.signum() >= least;
+        (margin.abs() >= least).then_some(OthersFrequency { agree, is_rare })
     }
 
     /// Returns whether all the sites that hold the variant call the same allele rare. It is then not

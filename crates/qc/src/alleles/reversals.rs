@@ -17,12 +17,19 @@ const CONTRADICTION_WEIGHT: f64 = 8.0;
 const AGREEMENT_FACTOR: f64 = 3.0;
 /// A weaker correlation at this site is no evidence.
 const MIN_LINKAGE: f64 = 0.1;
-/// A variant is reversed above secret log odds in this range.
-const THRESHOLDS: [f64; 2] = [2.3, 2.7];
+/// A variant is plainly reversed above secret log odds in this range.
+const HIGH_THRESHOLDS: [f64; 2] = [4.8, 5.2];
+/// A step that reverses one variant reverses others. So this range applies instead, once more than
+/// [`MIN_PLAIN_SHARE`] of a block is plainly reversed. A sound site then loses next to nothing.
+const LOW_THRESHOLDS: [f64; 2] = [2.2, 2.6];
+const MIN_PLAIN_SHARE: f64 = 2e-4;
 /// Linkage shows a variant to be sound from these log odds.
 const MIN_SUPPORT: f64 = 1.0;
 /// The least log odds of an allele that is below 0.1 here, if the others call the opposite one rare.
 const OPPOSITE_RARE_LOG_ODDS: f64 = 3.0;
+/// Those are plain instead, unless the site is this many times more often opposed at all variants than at
+/// such ones. Ancestry mostly opposes it at commoner variants, and a reversal takes no notice of frequency.
+const MAX_EXCESS_OF_OPPOSITION: f64 = 4.0;
 /// Minor allele frequencies fall into this many bands of 0.1.
 const BANDS: usize = 5;
 /// A frequency moves by a secret amount in this range before it is given a band, so that no outcome turns
@@ -51,26 +58,45 @@ pub(super) fn find(
     }
     let is_sound = |at: usize| neighbours[at].iter().map(|it| it.1).sum::<f64>() > MIN_SUPPORT;
     let of_frequency = frequency_log_odds(block, is_sound, limits);
-    let mut is_reversed = vec![false; block.len()];
+    let above = |thresholds| {
+        let is_above = |at: usize, log_odds| {
+            !limits.is_below(log_odds, &("reversed", block[at].variant.index), thresholds)
+        };
+        worst_variants(&of_frequency, &neighbours, is_above)
+    };
+    let plain = above(HIGH_THRESHOLDS);
+    if plain.len() as f64 > MIN_PLAIN_SHARE * block.len() as f64 {
+        above(LOW_THRESHOLDS)
+    } else {
+        plain
+    }
+}
+
+/// Returns the places of the variants whose log odds pass `is_above`. `neighbours` has each one's pairs, with
+/// the log odds that the two have the same sign as at the other sites.
+fn worst_variants(
+    of_frequency: &[f64],
+    neighbours: &[Vec<(usize, f64)>],
+    is_above: impl Fn(usize, f64) -> bool,
+) -> Vec<usize> {
+    let mut is_reversed = vec![false; neighbours.len()];
     // A reversed variant also contradicts its sound neighbours. So only the worst of any neighbours is
     // taken, and the rest are judged again with that one turned round.
     loop {
-        let excess = Vec::from_iter((0..block.len()).map(|at| {
+        let excess = Vec::from_iter((0..neighbours.len()).map(|at| {
             let support = neighbours[at].iter().map(|&(other, weight)| {
                 let weight = if is_reversed[other] { -weight } else { weight };
                 weight.min(0.0) + AGREEMENT_FACTOR * weight.max(0.0)
             });
             let log_odds = of_frequency[at] - support.sum::<f64>();
-            let question = ("reversed", block[at].variant.index);
-            let is_new = !is_reversed[at] && !limits.is_below(log_odds, &question, THRESHOLDS);
-            if is_new { log_odds } else { 0.0 }
+            if !is_reversed[at] && is_above(at, log_odds) { log_odds } else { 0.0 }
         }));
         let is_worst = |&at: &usize| {
             excess[at] > 0.0 && neighbours[at].iter().all(|&(other, _)| excess[other] <= excess[at])
         };
-        let worst = Vec::from_iter((0..block.len()).filter(is_worst));
+        let worst = Vec::from_iter((0..neighbours.len()).filter(is_worst));
         if worst.is_empty() {
-            return (0..block.len()).filter(|&at| is_reversed[at]).collect();
+            return (0..neighbours.len()).filter(|&at| is_reversed[at]).collect();
         }
         worst.into_iter().for_each(|at| is_reversed[at] = true);
     }
@@ -100,7 +126,14 @@ fn frequency_log_odds(
             of_bands[band..].iter().copied().fold(0.0, f64::max)
         })
     });
-    log_odds[1][0] = log_odds[1][0].max(OPPOSITE_RARE_LOG_ODDS);
+    let opposed_share = |is_counted: fn(usize, usize) -> bool| {
+        let counted = classes.iter().flatten().filter(|it| is_counted(it.0, it.1));
+        counted.clone().filter(|it| !it.2).count() as f64 / counted.count().max(1) as f64
+    };
+    let is_plain = opposed_share(|_, band| band < BANDS - 1)
+        <= MAX_EXCESS_OF_OPPOSITION * opposed_share(|is_rare, band| (is_rare, band) == (1, 0));
+    let least = if is_plain { HIGH_THRESHOLDS[1] } else { OPPOSITE_RARE_LOG_ODDS };
+    log_odds[1][0] = log_odds[1][0].max(least);
     let signed = |(is_rare, band, agree): (usize, usize, bool)| match agree {
         true => -log_odds[is_rare][band],
         false => log_odds[is_rare][band],

@@ -39,7 +39,7 @@ pub(super) async fn find(
     }
     let (path, cache) = (site.settings.state_dir.join("variant-sample"), &site.variant_sample.0);
     let variants = VariantSample::variants(census);
-    let subject = Digest::of("cofit variant sample", &(manifest.digest, &variants));
+    let subject = Digest::of("cofit variant sample", &(manifest.dosage_digest(), &variants));
     let is_current = |saved: &Saved| saved.0 == subject;
     let known = cache.lock().clone().filter(is_current);
     if let Some(saved) = known.or_else(|| cache_file::read(&path).filter(is_current)) {
