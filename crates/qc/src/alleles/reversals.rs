@@ -1,34 +1,40 @@
 //! Decides which single variants count the other allele at this site. Nothing here leaves the site but
 //! the outcome.
 //!
-//! A reversed variant has the opposite correlation with each neighbour, and the mirrored frequency. Both
-//! are weighed as log odds. The weight of a frequency depends on how far the site's ancestry is from the
-//! others', which the site learns from the variants that their linkage shows to be sound.
+//! A reversed variant has the opposite correlation with each neighbour, and the mirrored frequency. The site
+//! first looks for variants at which that is plain. A step that reverses one variant reverses others, so
+//! if there are enough of those, it also takes the ones that are only likely. A sound site so loses next
+//! to nothing.
 //!
-//! The weights were tuned on real and simulated cohorts: see `journal/reversed-alleles.md`.
+//! Evidence is weighed as log odds. The weights were tuned on real and simulated cohorts: see
+//! `journal/reversed-alleles.md`.
 
 use super::ballot::SecretLimits;
 use super::frequency::FrequencyVotes;
 
-/// The log odds of a reversal for each squared correlation that has the opposite of the others' sign.
+/// The log odds for each squared correlation that has the opposite of the others' sign.
 const CONTRADICTION_WEIGHT: f64 = 8.0;
-/// One that has their sign counts this many times as much. Ancestry reverses a few weak correlations, but
-/// a reversal leaves none as it was.
+/// One that has their sign counts this many times as much the other way. Ancestry reverses a few weak
+/// correlations, but a reversal leaves none as it was.
 const AGREEMENT_FACTOR: f64 = 3.0;
 /// A weaker correlation at this site is no evidence.
 const MIN_LINKAGE: f64 = 0.1;
 /// A variant is plainly reversed above secret log odds in this range.
-const HIGH_THRESHOLDS: [f64; 2] = [4.8, 5.2];
-/// A step that reverses one variant reverses others. So this range applies instead, once more than
-/// [`MIN_PLAIN_SHARE`] of a block is plainly reversed. A sound site then loses next to nothing.
-const LOW_THRESHOLDS: [f64; 2] = [2.2, 2.6];
-const MIN_PLAIN_SHARE: f64 = 2e-4;
+const PLAIN_THRESHOLDS: [f64; 2] = [4.8, 5.2];
+/// It is likely reversed above this range.
+const LIKELY_THRESHOLDS: [f64; 2] = [2.2, 2.6];
+/// The likely ones are taken if there are at most this many for each plain one. More are put down to ancestry.
+const MAX_LIKELY_PER_PLAIN: usize = 12;
+/// Towards being plain, a contradiction counts in full at these log odds, and a weaker one in proportion.
+const STRONG_CONTRADICTION: f64 = 5.0;
+/// A frequency counts at most this much, since ancestry can now and then give any.
+const MAX_PLAIN_FREQUENCY_LOG_ODDS: f64 = 3.5;
 /// Linkage shows a variant to be sound from these log odds.
 const MIN_SUPPORT: f64 = 1.0;
 /// The least log odds of an allele that is below 0.1 here, if the others call the opposite one rare.
 const OPPOSITE_RARE_LOG_ODDS: f64 = 3.0;
-/// Those are plain instead, unless the site is this many times more often opposed at all variants than at
-/// such ones. Ancestry mostly opposes it at commoner variants, and a reversal takes no notice of frequency.
+/// That alone is plain, unless the site is this many times as often opposed at variants up to 0.3.
+/// Ancestry mostly opposes it at commoner variants, whereas a reversal takes no notice of frequency.
 const MAX_EXCESS_OF_OPPOSITION: f64 = 4.0;
 /// Minor allele frequencies fall into this many bands of 0.1.
 const BANDS: usize = 5;
@@ -41,6 +47,29 @@ pub(super) struct VotedPair {
     pub places: [usize; 2],
     /// This site's linkage, which is negative if its sign is not theirs.
     pub agreement: f64,
+}
+
+/// How a variant's frequency at this site compares with the others' votes.
+#[derive(Clone, Copy)]
+struct FrequencyClass {
+    /// The band of its minor allele here.
+    band: usize,
+    is_rare_elsewhere: bool,
+    /// Whether the others have the opposite commoner allele.
+    is_opposed: bool,
+}
+
+impl FrequencyClass {
+    fn of(votes: &FrequencyVotes, limits: SecretLimits) -> Option<Self> {
+        let (others, variant) = (votes.others()?, votes.variant);
+        let minor = variant.frequency?.minor() + limits.draw(&("band", variant.index), BAND_SHIFTS);
+        let band = ((10.0 * minor) as usize).min(BANDS - 1);
+        Some(Self { band, is_rare_elsewhere: others.is_rare, is_opposed: !others.agree })
+    }
+
+    fn is_rare_everywhere(&self) -> bool {
+        self.band == 0 && self.is_rare_elsewhere
+    }
 }
 
 /// Returns the places of the reversed variants in a block, in ascending order.
@@ -56,87 +85,94 @@ pub(super) fn find(
         neighbours[a].push((b, weight));
         neighbours[b].push((a, weight));
     }
+    let classes = Vec::from_iter(block.iter().map(|votes| FrequencyClass::of(votes, limits)));
     let is_sound = |at: usize| neighbours[at].iter().map(|it| it.1).sum::<f64>() > MIN_SUPPORT;
-    let of_frequency = frequency_log_odds(block, is_sound, limits);
-    let above = |thresholds| {
-        let is_above = |at: usize, log_odds| {
-            !limits.is_below(log_odds, &("reversed", block[at].variant.index), thresholds)
-        };
-        worst_variants(&of_frequency, &neighbours, is_above)
+    let of_frequency = frequency_log_odds(&classes, is_sound);
+    let is_above = |thresholds| {
+        move |at: usize, odds| {
+            !limits.is_below(odds, &("reversed", block[at].variant.index), thresholds)
+        }
     };
-    let plain = above(HIGH_THRESHOLDS);
-    if plain.len() as f64 > MIN_PLAIN_SHARE * block.len() as f64 {
-        above(LOW_THRESHOLDS)
-    } else {
-        plain
-    }
+    let plain = worst_variants(
+        &plain_log_odds(&classes, &of_frequency),
+        &neighbours,
+        |odds| odds * (odds / STRONG_CONTRADICTION).min(1.0),
+        is_above(PLAIN_THRESHOLDS),
+    );
+    let likely =
+        worst_variants(&of_frequency, &neighbours, |odds| odds, is_above(LIKELY_THRESHOLDS));
+    if likely.len() <= MAX_LIKELY_PER_PLAIN * plain.len() { likely } else { plain }
 }
 
-/// Returns the places of the variants whose log odds pass `is_above`. `neighbours` has each one's pairs, with
-/// the log odds that the two have the same sign as at the other sites.
+/// Returns the places of the variants whose log odds pass `is_above`. `neighbours` has each one's pairs,
+/// with the log odds that their sign is that of the other sites. `discount` applies to each contradiction.
 fn worst_variants(
     of_frequency: &[f64],
     neighbours: &[Vec<(usize, f64)>],
+    discount: impl Fn(f64) -> f64,
     is_above: impl Fn(usize, f64) -> bool,
 ) -> Vec<usize> {
-    let mut is_reversed = vec![false; neighbours.len()];
+    let (places, mut is_reversed) = (0..neighbours.len(), vec![false; neighbours.len()]);
     // A reversed variant also contradicts its sound neighbours. So only the worst of any neighbours is
     // taken, and the rest are judged again with that one turned round.
     loop {
-        let excess = Vec::from_iter((0..neighbours.len()).map(|at| {
-            let support = neighbours[at].iter().map(|&(other, weight)| {
+        let passing = Vec::from_iter(places.clone().map(|at| {
+            let of_pairs = neighbours[at].iter().map(|&(other, weight)| {
                 let weight = if is_reversed[other] { -weight } else { weight };
-                weight.min(0.0) + AGREEMENT_FACTOR * weight.max(0.0)
+                if weight < 0.0 { discount(-weight) } else { -AGREEMENT_FACTOR * weight }
             });
-            let log_odds = of_frequency[at] - support.sum::<f64>();
-            if !is_reversed[at] && is_above(at, log_odds) { log_odds } else { 0.0 }
+            let log_odds = of_frequency[at] + of_pairs.sum::<f64>();
+            (!is_reversed[at] && is_above(at, log_odds)).then_some(log_odds)
         }));
         let is_worst = |&at: &usize| {
-            excess[at] > 0.0 && neighbours[at].iter().all(|&(other, _)| excess[other] <= excess[at])
+            passing[at].is_some() && neighbours[at].iter().all(|it| passing[it.0] <= passing[at])
         };
-        let worst = Vec::from_iter((0..neighbours.len()).filter(is_worst));
+        let worst = Vec::from_iter(places.clone().filter(is_worst));
         if worst.is_empty() {
-            return (0..neighbours.len()).filter(|&at| is_reversed[at]).collect();
+            return places.filter(|&at| is_reversed[at]).collect();
         }
         worst.into_iter().for_each(|at| is_reversed[at] = true);
     }
 }
 
 /// Returns the log odds of a reversal that each variant's frequency gives. They are those with which sound
-/// variants of that frequency agree with the other sites, since a reversal exchanges the two outcomes.
+/// variants of its class agree with the other sites, since a reversal exchanges the two outcomes. So they
+/// are lower at a site of a distant ancestry.
 fn frequency_log_odds(
-    block: &[FrequencyVotes],
+    classes: &[Option<FrequencyClass>],
     is_sound: impl Fn(usize) -> bool,
-    limits: SecretLimits,
 ) -> Vec<f64> {
-    let classes = Vec::from_iter(block.iter().map(|votes| {
-        let (others, variant) = (votes.others()?, votes.variant);
-        let minor = variant.frequency?.minor() + limits.draw(&("band", variant.index), BAND_SHIFTS);
-        Some((usize::from(others.is_rare), ((10.0 * minor) as usize).min(BANDS - 1), others.agree))
-    }));
     let mut counts = [[[1.0; 2]; BANDS]; 2];
     let of_sound = classes.iter().enumerate().filter(|&(at, _)| is_sound(at));
-    for (is_rare, band, agree) in of_sound.filter_map(|(_, &class)| class) {
-        counts[is_rare][band][usize::from(agree)] += 1.0;
+    for class in of_sound.filter_map(|(_, &class)| class) {
+        counts[usize::from(class.is_rare_elsewhere)][class.band][usize::from(class.is_opposed)] +=
+            1.0;
     }
-    // Few rare variants have telling linkage, so a band takes the odds of any band of commoner ones.
-    let mut log_odds = counts.map(|bands| {
-        let of_bands = bands.map(|[opposed, agreeing]| libm::log(agreeing / opposed));
-        std::array::from_fn::<_, BANDS, _>(|band| {
-            of_bands[band..].iter().copied().fold(0.0, f64::max)
-        })
-    });
-    let opposed_share = |is_counted: fn(usize, usize) -> bool| {
-        let counted = classes.iter().flatten().filter(|it| is_counted(it.0, it.1));
-        counted.clone().filter(|it| !it.2).count() as f64 / counted.count().max(1) as f64
+    let of_bands =
+        counts.map(|bands| bands.map(|[agreeing, opposed]| libm::log(agreeing / opposed)));
+    let log_odds = |class: FrequencyClass| {
+        // Few rare variants have telling linkage, so a band takes the odds of any band of commoner ones.
+        let commoner = &of_bands[usize::from(class.is_rare_elsewhere)][class.band..];
+        let least = if class.is_rare_everywhere() { OPPOSITE_RARE_LOG_ODDS } else { 0.0 };
+        let log_odds = commoner.iter().copied().fold(least, f64::max);
+        if class.is_opposed { log_odds } else { -log_odds }
     };
-    let is_plain = opposed_share(|_, band| band < BANDS - 1)
-        <= MAX_EXCESS_OF_OPPOSITION * opposed_share(|is_rare, band| (is_rare, band) == (1, 0));
-    let least = if is_plain { HIGH_THRESHOLDS[1] } else { OPPOSITE_RARE_LOG_ODDS };
-    log_odds[1][0] = log_odds[1][0].max(least);
-    let signed = |(is_rare, band, agree): (usize, usize, bool)| match agree {
-        true => -log_odds[is_rare][band],
-        false => log_odds[is_rare][band],
+    classes.iter().map(|class| class.map_or(0.0, log_odds)).collect()
+}
+
+/// Returns how much of each variant's log odds `of_frequency` counts towards a plain reversal.
+fn plain_log_odds(classes: &[Option<FrequencyClass>], of_frequency: &[f64]) -> Vec<f64> {
+    let opposed_share = |is_counted: fn(&FrequencyClass) -> bool| {
+        let counted = classes.iter().flatten().filter(|it| is_counted(it));
+        counted.clone().filter(|it| it.is_opposed).count() as f64 / counted.count().max(1) as f64
     };
-    classes.into_iter().map(|class| class.map_or(0.0, signed)).collect()
+    let is_unexplained = opposed_share(|it| it.band < 3)
+        <= MAX_EXCESS_OF_OPPOSITION * opposed_share(FrequencyClass::is_rare_everywhere);
+    let log_odds = |(class, &odds): (&Option<FrequencyClass>, &f64)| match class {
+        Some(it) if it.is_opposed && it.is_rare_everywhere() && is_unexplained => {
+            PLAIN_THRESHOLDS[1]
+        }
+        _ => odds.min(MAX_PLAIN_FREQUENCY_LOG_ODDS),
+    };
+    classes.iter().zip(of_frequency).map(log_odds).collect()
 }
