@@ -110,6 +110,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [import](import.md) | How are files in any order matched to the list in bounded memory? |
 | [allele-matching](allele-matching.md) | Which variant, dosage and person is a record, and who is told of a doubt? |
 | [site-errors](site-errors.md) | How is one site's error found without showing its data, or blaming its ancestry? |
+| [reversed-alleles](reversed-alleles.md) | How do the sites find a variant at which one of them counts the other allele? |
 | [earlier-stores](earlier-stores.md) | What may a scan read of a store that an earlier release imported? |
 | [input-contract](input-contract.md) | Should the importer infer what a genotype file means, or should the site declare it? |
 | [anchored-lists](anchored-lists.md) | How does an import know the genome without a FASTA file? |

@@ -203,8 +203,11 @@ def test_errors_in_the_genotypes_name_their_sites(tmp_path):
     expected = {site: words for site, (_, words) in GENOTYPE_ERRORS.items()}
     with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
         assert own_report(cluster, "site05")[0] == ["Hardy-Weinberg"]
-        assert_only(verdicts(cluster, "--pheno", "height", *MODEL), expected)
-        assert_only(verdicts(cluster, "--pheno", "disease", "--chr", "3"), expected)
+        for scan in [("height", *MODEL), ("disease", "--chr", "3")]:
+            found = verdicts(cluster, "--pheno", *scan)
+            # The freeze has set most of that site's reversed variants aside.
+            assert "seem to count the other allele" in found["site03"].pop(0)
+            assert_only(found, expected)
         checks, page = own_report(cluster, "site03")
         assert checks == ["allele frequencies"] and page.count("<svg") > 20
         listed = re.findall(r"<td>\w+/\w+</td><td[^>]*>([\d.]+)</td><td[^>]*>([\d.]+)</td>", page)
