@@ -9,7 +9,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 ## Open
 
 - [Some allowances of the error bound are measured and not proved](allowances-are-measured.md)
-- [Calls that plink2 made from stale dosages are used](calls-from-stale-dosages.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [The rules on conditioning ignore earlier lists](conditioning-rules-ignore-earlier-lists.md)
 - [A standby's damaged database is not refilled before it takes over](damaged-standby-waits.md)
@@ -40,7 +39,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Several coordinators serve nothing while too few sites count](outage-blocks-complete-scans.md)
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
-- [PLINK forces REF without a trace, and flipped A/T and C/G SNPs are used](plink-forces-ref-without-trace.md)
 - [A queued scan gave up over hung work that it did not need](queued-scan-gives-up-untried.md)
 - [A reader stays on a branch of the charter that the sites have left](reader-stays-on-abandoned-branch.md)
 - [A rebuild gives up what a site's disk and files have both lost](rebuild-gives-up-lost-values.md)
@@ -138,6 +136,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Some amendments of an old copy were not repeated](branch-changes-not-repeated.md)
 - [A busy site counted as failing its checks](busy-site-fails-checks.md)
 - [A busy site confirms writes to files that were cut or overwritten under it](busy-site-misses-overwritten-files.md)
+- [Calls that plink2 made from stale dosages are used](calls-from-stale-dosages.md)
 - [Two links could overwrite a site's note of a cancel](cancel-note-overwritten.md)
 - [A confirmed cancel or resume was undone](cancel-or-resume-undone.md)
 - [On a full disk, a cancel could return before its status showed it](cancel-returns-before-publication.md)
@@ -565,6 +564,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [The series can lead Firth's null model to another maximum](penalised-null-uses-series.md)
 - [A pid file begins with spaces](pid-file-begins-with-spaces.md)
 - [PLINK's -9 is read as a value where it could be one](plink-code-among-true-values.md)
+- [PLINK forces REF without a trace, and flipped A/T and C/G SNPs are used](plink-forces-ref-without-trace.md)
 - [plink2's missing category becomes a level](plink-none-is-a-level.md)
 - [A polygenic scan made no progress while sites kept restarting](polygenic-plan-starts-over.md)
 - [With `--polygenic`, a freeze that corrected one person showed their other genotypes](polygenic-repeat-after-correction.md)
@@ -716,6 +716,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A reordered `.sample` passes](sample-file-reordered.md)
 - [A declared scale is ignored near the ends of X](scale-ignored-near-ends-of-x.md)
 - [A scan moves between two coordinators for ever](scan-moves-for-ever.md)
+- [Scans go on with an earlier freeze after the strand has failed](scans-after-failed-freeze.md)
 - [A small `peer_memory_mb` or a saturated link restarts scans for ever](scans-restart-for-ever.md)
 - [The web page's search found the mirrored indel](search-finds-mirrored-indel.md)
 - [The page's search of all scans passes off partial and reduced scans as whole](search-hides-gaps.md)
