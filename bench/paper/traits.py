@@ -52,7 +52,8 @@ class Simulator:
     def latent(self) -> Array:
         """Returns a heritable trait with a variance of about one, in which siblings are alike."""
         common = np.flatnonzero(abs(self.frequencies - 0.5) < 0.47)
-        causal = self.random.choice(common, len(CAUSAL_VARIANCES), replace=False)
+        count = len(CAUSAL_VARIANCES)
+        causal = self.random.choice(common, count, replace=len(common) < count)
         frequency, signs = self.frequencies[causal], self.random.choice([-1, 1], len(causal))
         effects = signs * np.sqrt(CAUSAL_VARIANCES / (2 * frequency * (1 - frequency)))
         genetic = effects @ self.genotypes[causal] - 2 * effects @ frequency

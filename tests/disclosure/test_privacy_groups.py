@@ -68,7 +68,9 @@ def test_a_scan_that_needs_several_groups_is_refused_with_the_remedy(tmp_path):
 
 def test_merging_the_groups_publishes_the_rows_that_they_withheld(tmp_path):
     study = Study(tmp_path, snps(200), sites=10, people=[400] * 5 + [300] * 5)
-    study.dosages[snps(1)[0]][study.at("ghij")] = 0
+    # Site f has nearly all of the second group's carriers of the first variant.
+    others = study.at("ghij")
+    study.dosages[snps(1)[0]][others] = study.table.index[others] % 150 == 0
     with Cluster(study.write(), tmp_path / "state", groups=2) as cluster:
         first_row = lambda scan: cluster.results(scan).read_text().splitlines()[1]
         cluster.wait(before := cluster.submit("--pheno", "y"))
