@@ -11,11 +11,12 @@ import pandas as pd
 import pytest
 from e2e.cluster import NO_ADMISSION, Cluster, until
 from e2e.settings import amend
-from known_issues.study import Study, snps
+from known_issues.study import Study, snps, variant_id
 
 VARIANTS = snps(240)
 SPECIFIC, LACKED = slice(0, 80), slice(80, 100)
 OWN = ("--site-intercepts",)
+CONDITION = ("--condition", variant_id(VARIANTS[-1]))
 REASON = "mostly at one site, at over 1% of the variants"
 
 
@@ -36,7 +37,10 @@ def draw(folder):
     table["disguised"] = table.y + table.age
     table["redrawn"] = np.where(at("aij"), normal(), table.y)
     table["drug"] = np.where(at("aij"), table.y + normal(), np.nan)
-    table["unrelated"] = normal()
+    table["unrelated"], table["case"] = normal(), 1 * (normal() > 0.3)
+    table["and_their_cases"] = 1 * ~(at("aij") & (table.case == 1))
+    table["at_seven"] = np.where(at("aij"), np.nan, normal())
+    table["conditioned"] = table.y + 5 * study.dosages[VARIANTS[-1]]
     return study
 
 
@@ -97,15 +101,38 @@ def assert_held(cluster, *scan):
         (("y", "--keep-if", "and_others=1"), SPECIFIC, 0.99),
         (("similar", "--keep-if", "and_others=1"), SPECIFIC, 0.85),
         (("disguised", "--covar", "age", "--keep-if", "and_others=1"), SPECIFIC, 0.99),
+        (("conditioned", *CONDITION, "--keep-if", "and_others=1"), SPECIFIC, 0.97),
         (("redrawn",), SPECIFIC, 0.55),
     ],
-    ids=["a few of the others", "another ancestry", "a similar trait", "a disguise", "new values"],
+    ids=[
+        "a few of the others",
+        "another ancestry",
+        "a similar trait",
+        "a disguise",
+        "a variant",
+        "new values",
+    ],
 )
 def test_two_scans_do_not_give_one_sites_scores(study, unchecked, cluster, second, variants, least):
     found = scores(unchecked, "y") - scores(unchecked, *second)
     assert correlation_with_site_a(study, found, variants) > least
     rows(cluster, "y")
     assert_held(cluster, *second)
+
+
+def test_two_unrelated_traits_do_not_give_the_alleles_of_one_sites_cases(cluster):
+    rows(cluster, "y")
+    assert REASON in assert_held(cluster, "unrelated", "--keep-if", "and_their_cases=1")["reason"]
+
+
+def test_a_large_site_is_not_asked_about_values_that_are_missing_at_random(tmp_path):
+    study = Study(tmp_path, VARIANTS, people=[7000] + [500] * 4)
+    for variant, frequency in zip(VARIANTS, np.geomspace(0.01, 0.2, len(VARIANTS))):
+        study.dosages[variant] = 1.0 * study.random.binomial(2, frequency, len(study.home))
+    study.table["bmi"] = np.where(study.normal() > 1.4, np.nan, study.normal())
+    with Cluster(study.write(), tmp_path / "state") as cluster:
+        rows(cluster, "y")
+        rows(cluster, "y", "--covar", "bmi")
 
 
 def test_the_order_of_the_two_scans_does_not_matter(cluster):
@@ -156,7 +183,7 @@ def test_sound_scans_are_not_held(cluster):
         ("y",),
         ("y", "--keep-if", "at_random=1"),
         ("similar", "--covar", "age"),
-        ("unrelated", "--keep-if", "and_others=1"),
+        ("at_seven",),
     ]:
         rows(cluster, *scan)
 

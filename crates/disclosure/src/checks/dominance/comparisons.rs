@@ -13,6 +13,7 @@ use super::traits::{Regressor, Sketch, VOTES_NEEDED};
 use crate::checks::column::{ColumnSource, Role};
 use crate::checks::evaluate::Evaluator;
 use crate::checks::job::{CheckJob, Target};
+use crate::checks::pair::Pairs;
 use crate::counts::{Counts, count_sites};
 
 /// A scan's people and its trait. A Cox model has two such pairs, for its events and its martingale residuals.
@@ -25,13 +26,23 @@ pub(super) struct Scanned {
     pub sketch: Arc<Sketch>,
 }
 
+/// What cancels in a [`Comparison`].
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Kind {
+    /// The scores of the people whom the scans share, since the traits correlate.
+    People,
+    /// The same, but not for people who differ in the trait, or in a covariate that only one scan has.
+    Values,
+    /// Their alleles, whatever the traits. Those of a site's cases and of its controls give its scores too.
+    Alleles,
+}
+
 /// A scan, less some others. Each is an index into [`Scans::all`].
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Comparison {
     pub whole: usize,
     pub subtracted: Vec<usize>,
-    /// Whether people also differ by their values of the trait, or by a covariate that only one scan has.
-    pub compares_values: bool,
+    pub kind: Kind,
 }
 
 impl Comparison {
@@ -136,20 +147,21 @@ impl<'a> Scans<'a> {
         self.evaluator.stored(self.job.stored_digest(scan.outcome)?)
     }
 
-    /// Lists the comparisons whose newest scan is one of the job's. It takes one round, and up to two more
-    /// if any traits correlate.
-    pub(super) async fn comparisons(&self, sum: &mut impl SecureSum) -> BTreeSet<Comparison> {
+    /// Lists the comparisons whose newest scan is one of the job's. It takes one round, and up to three
+    /// more if any traits correlate or any sets of people are equal at a site.
+    pub(super) async fn comparisons(
+        &self,
+        pairs: &Pairs,
+        sum: &mut impl SecureSum,
+    ) -> BTreeSet<Comparison> {
         let is_new = |&at: &usize| matches!(self.all[at].outcome, Target::Column(_));
         let new = Vec::from_iter((0..self.all.len()).filter(is_new));
         let mut related = self.correlated(&new, sum).await;
-        let mut comparisons = BTreeSet::new();
+        let mut comparisons = self.of_alleles(pairs, &related, sum).await;
         for (&scan, others) in &related {
             for &earlier in others.range(..scan) {
-                comparisons.extend([false, true].map(|compares_values| Comparison {
-                    whole: earlier,
-                    subtracted: vec![scan],
-                    compares_values,
-                }));
+                let of_kind = |kind| Comparison { whole: earlier, subtracted: vec![scan], kind };
+                comparisons.extend([Kind::People, Kind::Values].map(of_kind));
             }
         }
         // A new stratum shares nobody with the others of its sum, so those are found through the whole.
@@ -171,11 +183,58 @@ impl<'a> Scans<'a> {
                         .extend(strata.iter().all(|&it| !is_same(it, stratum)).then_some(stratum));
                 }
                 let sets = disjoint_sets(&strata, (newest != whole).then_some(newest), &shared);
-                let less = |subtracted| Comparison { whole, subtracted, compares_values: false };
+                let less = |subtracted| Comparison { whole, subtracted, kind: Kind::People };
                 comparisons.extend(sets.into_iter().map(less));
             }
         }
         comparisons
+    }
+
+    /// Pairs each new scan with the earlier ones that are not `related` to it, but whose people equal its own at some
+    /// site. Two traits with gaps of their own differ at every site, and there are too many such pairs to test.
+    async fn of_alleles(
+        &self,
+        pairs: &Pairs,
+        related: &BTreeMap<usize, BTreeSet<usize>>,
+        sum: &mut impl SecureSum,
+    ) -> BTreeSet<Comparison> {
+        let by_people = BTreeMap::from_iter(self.all.iter().map(|it| it.people).zip(0..));
+        let mut candidates = Vec::new();
+        for (&scan, correlated) in related {
+            let Target::Column(column) = self.all[scan].people else { continue };
+            // A set that came after the first repeat of these people has been compared with them.
+            let earlier =
+                pairs.notable_targets(column).filter_map(|it| Some((it, *by_people.get(&it)?)));
+            let earlier = earlier.take_while(|it| pairs.pair(column, it.0).differs > 0);
+            let is_partial =
+                |it: &(Target, usize)| pairs.differing_in_job(column, it.0) < sum.site_count();
+            let earlier = earlier.filter(is_partial).map(|it| it.1);
+            candidates.extend(earlier.filter(|it| !correlated.contains(it)).map(|it| (scan, it)));
+        }
+        // Many complete traits have the same people, whose secret fingerprints then have the same total.
+        let earlier = Vec::from_iter(BTreeSet::from_iter(candidates.iter().map(|it| it.1)));
+        let mut mine = Counts::new(u32::MAX as usize * sum.site_count());
+        for &scan in &earlier {
+            let subject =
+                (self.job.view.blur_secret, self.job.stored_digest(self.all[scan].people));
+            let [a, b, c, d, ..] = Digest::of("cofit fingerprint of people", &subject).0;
+            mine.push(u32::from_le_bytes([a, b, c, d]) as usize);
+        }
+        let (totals, mut seen) = (mine.sum(sum).await, BTreeSet::new());
+        candidates.retain(|&(scan, other)| {
+            let fingerprint = totals.get(earlier.partition_point(|&it| it < other));
+            seen.insert((scan, fingerprint, self.all[other].is_plain()))
+        });
+        let comparison =
+            |(scan, whole)| Comparison { whole, subtracted: vec![scan], kind: Kind::Alleles };
+        candidates.into_iter().map(comparison).collect()
+    }
+
+    /// Returns whether a comparison could show more of this site than the allele counts of a trait's people, which any
+    /// site shows that lacks another trait.
+    pub(super) fn could_expose_me(&self, comparison: &Comparison) -> bool {
+        let lacks_trait = |scan: usize| self.all[scan].is_plain() && !self.all[scan].has_people();
+        comparison.kind != Kind::Alleles || !comparison.members().any(lacks_trait)
     }
 
     /// Returns, for each of these `scans`, the others whose traits correlate with its own. Traits of one name
@@ -247,7 +306,7 @@ impl<'a> Scans<'a> {
         }
         let differing = analysed.combine(&once, |a, b| a ^ b).combine(&twice, |a, b| a | b);
         let other = &self.all[comparison.subtracted[0]];
-        if !comparison.compares_values {
+        if comparison.kind != Kind::Values {
             return Some(differing);
         } else if self.differ_in_covariates(whole, other) {
             return Some(analysed.combine(&once, |a, b| a | b));
@@ -272,6 +331,21 @@ impl<'a> Scans<'a> {
 }
 
 impl Scanned {
+    /// Returns whether the scan analyses anybody at this site.
+    pub(super) fn has_people(&self) -> bool {
+        self.analysed.as_ref().is_some_and(|it| it.count() > 0)
+    }
+
+    /// Returns whether the analyst has chosen no people, and the sketch allows for all that could disguise the trait.
+    fn is_plain(&self) -> bool {
+        self.analysis.as_ref().is_none_or(|it| {
+            it.stratum.is_none()
+                && it.filters.is_empty()
+                && it.conditioning.is_empty()
+                && it.offsets.is_none()
+        })
+    }
+
     fn covariates(&self) -> impl Iterator<Item = (&str, Role)> {
         self.analysis.iter().flat_map(Regressor::names)
     }

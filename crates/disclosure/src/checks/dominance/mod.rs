@@ -3,7 +3,8 @@
 //! If two scans have correlated [`traits`], the people whom both analyse cancel when their rows are
 //! subtracted. Those who are left may be at many sites, and yet at some variants only one site's matter, as when
 //! the others are of another ancestry. The difference is then that site's own association. The same holds
-//! for a scan less the sum of several of its [`strata`].
+//! for a scan less the sum of several of its [`strata`]. Allele counts cancel whatever the traits, so two scans whose
+//! people are equal at some site are compared too, but not for a site that simply lacks one of the traits.
 //!
 //! The sites test a fixed [`sample`] of variants. A site is *exposed* at a variant if it has enough carriers and
 //! over 90% of the variance among the people who differ, and if the scans would publish the variant's rows. A site
@@ -24,7 +25,7 @@ use cofit_core::shares::{MAX_ODDS, rounded};
 use cofit_core::{Digest, SecureSum};
 use rayon::prelude::*;
 
-use self::comparisons::{Comparison, Scans};
+use self::comparisons::{Comparison, Kind, Scans};
 use self::sample::GenotypeSpread;
 pub use self::sample::VariantSample;
 use super::column::ColumnSource;
@@ -41,6 +42,8 @@ const MAX_EXPOSED_SHARE: f64 = 0.01;
 const NOISE_CARRIERS: f64 = 2.0;
 /// The least sum of squares with which each of an exposed site's `min_carriers` must come. A rare allele gives one.
 const MIN_SQUARES_PER_CARRIER: f64 = 0.75;
+/// How many standard deviations the other sites must fall short of what chance would leave them. Under 1% of variants do.
+const MIN_DEVIATIONS: f64 = 2.5;
 /// The largest part of its variance that a site takes off before it is added. It is a policy choice.
 const MAX_BLUR: f64 = 0.25;
 /// The number of units into which one carrier is divided in a sum.
@@ -75,7 +78,7 @@ pub(crate) async fn dominated_pairs(
     };
     let scans = Scans::new(job, columns, evaluator, source, sample, sum).await;
     let test = Test { job, sample, scans: &scans };
-    let comparisons = Vec::from_iter(scans.comparisons(sum).await);
+    let comparisons = Vec::from_iter(scans.comparisons(pairs, sum).await);
     let mut suspects = Vec::new();
     for some in test.worth_testing(&comparisons, sum).await.chunks(MAX_AT_ONCE) {
         suspects.extend(test.dominated(some, sum).await);
@@ -88,7 +91,11 @@ pub(crate) async fn dominated_pairs(
 
     let mut exposed = BTreeMap::<_, bool>::new();
     for (comparison, dominated) in suspects {
-        let is_shown = |&variant: &usize| comparison.members().all(|it| published[&it][variant]);
+        let is_shown = |it: &DominatedVariant| {
+            comparison.members().all(|scan| {
+                published[&scan][it.variant].is_some_and(|ratio| it.is_beyond_chance(ratio))
+            })
+        };
         let is_exposed = test.are_many(dominated.into_iter().filter(is_shown).count());
         *exposed.entry(test.pair_of(comparison)).or_default() |= is_exposed;
     }
@@ -108,6 +115,23 @@ pub(crate) async fn dominated_pairs(
     .collect()
 }
 
+/// A variant of the sample at which this site dominates the people who differ, with their sums of squares.
+struct DominatedVariant {
+    variant: usize,
+    own: f64,
+    others: f64,
+}
+
+impl DominatedVariant {
+    /// Returns whether the other sites have less than a random part of a scan would leave them, if they have this
+    /// `ratio` to this site in the whole of it. A site with 80% of everybody has over 90% of some such parts.
+    fn is_beyond_chance(&self, ratio: f64) -> bool {
+        let expected = self.own * ratio * (1.0 - MAX_BLUR / 2.0);
+        let deviation = (expected + NOISE_CARRIERS.powi(2)).sqrt();
+        ratio.is_infinite() || self.others < expected - MIN_DEVIATIONS * deviation
+    }
+}
+
 /// One site's side of the test.
 struct Test<'a> {
     job: &'a CheckJob<'a>,
@@ -124,14 +148,14 @@ impl Test<'_> {
         sum: &mut impl SecureSum,
     ) -> Vec<&'c Comparison> {
         let (consortium, all) = (self.job.consortium, &self.scans.all);
-        let has_people = |scan: usize| all[scan].analysed.as_ref().is_some_and(|it| it.count() > 0);
+        let has_people = |scan: usize| all[scan].has_people();
         let flags = |comparison: &Comparison| {
             let differing = self.scans.differing(comparison);
             let count = differing.as_ref().map_or(0, |it| it.count());
-            let has_news = !comparison.compares_values || {
+            let has_news = comparison.kind != Kind::Values || {
                 let Comparison { whole, subtracted, .. } = comparison;
                 let subtracted = subtracted.clone();
-                let of_people = Comparison { whole: *whole, subtracted, compares_values: false };
+                let of_people = Comparison { whole: *whole, subtracted, kind: Kind::People };
                 self.scans.differing(&of_people) != differing
             };
             let whole = all[comparison.whole].analysed.as_ref().zip(differing.as_ref());
@@ -141,7 +165,8 @@ impl Test<'_> {
             let in_group = [count > 0, has_people(comparison.whole), is_subtracted];
             let groups = consortium.groups.iter().map(|group| group.contains(consortium.me));
             let in_groups = groups.flat_map(move |is_member| in_group.map(|it| it && is_member));
-            let has_enough = count >= consortium.rules.min_carriers;
+            let has_enough =
+                count >= consortium.rules.min_carriers && self.scans.could_expose_me(comparison);
             [count > 0, has_enough, has_news, cancels].into_iter().chain(in_groups)
         };
         let totals = count_sites(comparisons.par_iter().flat_map_iter(flags).collect(), sum).await;
@@ -149,8 +174,9 @@ impl Test<'_> {
             let (&[differing, with_enough, with_news, cancelling], groups) =
                 totals.split_first_chunk().expect("there are four such flags");
             // The rest of the pair check has asked for consent to a column that differs at one or two sites.
-            let is_near =
-                differing < MIN_SITES && comparison.compares_values && !consortium.is_reduced();
+            let is_near = differing < MIN_SITES
+                && comparison.kind == Kind::Values
+                && !consortium.is_reduced();
             // The groups' rules for rows cover a difference of whole privacy groups.
             let splits_a_group = groups.chunks(3).any(|counts| !counts.contains(&0));
             [with_enough, with_news, cancelling].iter().all(|&sites| sites > 0)
@@ -167,16 +193,13 @@ impl Test<'_> {
         &self,
         comparisons: &[&'c Comparison],
         sum: &mut impl SecureSum,
-    ) -> Vec<(&'c Comparison, Vec<usize>)> {
+    ) -> Vec<(&'c Comparison, Vec<DominatedVariant>)> {
         let sites = sum.site_count();
         let measure = |comparison: &&Comparison| {
             let spreads = self.scans.differing(comparison).map(|it| self.sample.spreads(&it));
             let own = (0..self.sample.len()).map(|at| spreads.as_ref().map(|all| all[at]));
-            let noises = self.noises(
-                comparison.members(),
-                ("difference", comparison.compares_values),
-                sites,
-            );
+            let noises =
+                self.noises(comparison.members(), ("difference", comparison.kind as u8), sites);
             Vec::from_iter(own.zip(noises).map(|(own, noise)| {
                 let sent = noise.disguise(own.map_or(0.0, |it| it.squares)) + Noise::bound(sites);
                 (own, (sent * UNITS_PER_CARRIER).round() as usize)
@@ -188,13 +211,17 @@ impl Test<'_> {
         let totals = mine.sum(sum).await;
 
         let offsets = (sites - 1) as f64 * Noise::bound(sites);
-        let dominated = Vec::from_iter(measured.iter().enumerate().map(|(row, variants)| {
-            Vec::from_iter((0..variants.len()).filter(|&at| {
-                let (own, sent) = variants[at];
-                let others = totals.get(row * variants.len() + at).saturating_sub(sent);
-                let others = others as f64 / UNITS_PER_CARRIER - offsets;
-                own.is_some_and(|own| self.has_enough(own) && own.squares > MAX_ODDS * others)
-            }))
+        let dominated = |row: usize, variant: usize| {
+            let (own, sent) = measured[row][variant];
+            let others = totals.get(row * self.sample.len() + variant).saturating_sub(sent);
+            let others = others as f64 / UNITS_PER_CARRIER - offsets;
+            let own = own.filter(|&it| self.has_enough(it))?.squares;
+            (own > MAX_ODDS * others).then_some(DominatedVariant { variant, own, others })
+        };
+        let dominated = Vec::from_iter(comparisons.iter().enumerate().map(|(row, comparison)| {
+            let variants =
+                if self.scans.could_expose_me(comparison) { self.sample.len() } else { 0 };
+            Vec::from_iter((0..variants).filter_map(|variant| dominated(row, variant)))
         }));
         let sites =
             count_sites(dominated.iter().map(|it| self.are_many(it.len())).collect(), sum).await;
@@ -208,16 +235,16 @@ impl Test<'_> {
             .collect()
     }
 
-    /// Says for each of the `scans` and each variant whether the row would be published, as far as this site can
-    /// tell: it has about enough carriers, and is not nearly this site's own already. It takes one round.
-    async fn published(&self, scans: &[usize], sum: &mut impl SecureSum) -> Vec<Vec<bool>> {
+    /// Returns, for each of the `scans` and each variant, the other sites' information as a multiple of this one's. It
+    /// is `None` if the row would be withheld, as far as this site can tell. This takes one round.
+    async fn published(&self, scans: &[usize], sum: &mut impl SecureSum) -> Vec<Vec<Option<f64>>> {
         let (sites, rules) = (sum.site_count(), self.job.consortium.rules);
         let measure = |&scan: &usize| {
             let comparisons::Scanned { analysed, sketch, .. } = &self.scans.all[scan];
             let (spreads, weight) =
                 (analysed.as_ref().map(|it| self.sample.spreads(it)), rounded(sketch.variance));
             let [for_carriers, for_squares] =
-                [false, true].map(|it| self.noises([scan].into_iter(), ("scan", it), sites));
+                [0, 1].map(|it| self.noises([scan].into_iter(), ("scan", it), sites));
             Vec::from_iter(for_carriers.zip(for_squares).enumerate().map(
                 |(at, (first, second))| {
                     let (carriers, squares) = spreads
@@ -231,13 +258,14 @@ impl Test<'_> {
         let measured: Vec<_> = scans.par_iter().map(measure).collect();
         let totals = sum.sum_f64(measured.iter().flatten().flat_map(|it| it.1).collect()).await;
         let mut totals = totals.as_chunks().0.iter();
-        let mut is_published = |&(own, [_, sent]): &(f64, [f64; 2])| {
-            totals.next().is_none_or(|&[carriers, information]| {
-                carriers > f64::from(rules.min_carriers) - 1.5 * NOISE_CARRIERS
-                    && own <= MAX_ODDS * (information - sent) / (1.0 - MAX_BLUR / 2.0)
-            })
+        let mut ratio = |&(own, [_, sent]): &(f64, [f64; 2])| {
+            let &[carriers, information] = totals.next()?;
+            let others = (information - sent) / (1.0 - MAX_BLUR / 2.0);
+            let ratio = if own > 0.0 { others / own } else { f64::INFINITY };
+            let has_carriers = carriers > f64::from(rules.min_carriers) - 1.5 * NOISE_CARRIERS;
+            (has_carriers && MAX_ODDS * ratio >= 1.0).then_some(ratio)
         };
-        measured.iter().map(|variants| variants.iter().map(&mut is_published).collect()).collect()
+        measured.iter().map(|variants| variants.iter().map(&mut ratio).collect()).collect()
     }
 
     /// Returns whether some people have enough carriers of a variant, and vary accordingly. A site that has imputed
@@ -257,9 +285,9 @@ impl Test<'_> {
     /// the whole or else the newest stratum.
     fn pair_of(&self, comparison: &Comparison) -> (usize, Target) {
         let stratum = *comparison.subtracted.last().expect("a comparison subtracts a scan");
-        let column = |scan: usize| match comparison.compares_values {
-            true => self.scans.all[scan].outcome,
-            false => self.scans.all[scan].people,
+        let column = |scan: usize| match comparison.kind {
+            Kind::Values => self.scans.all[scan].outcome,
+            Kind::People | Kind::Alleles => self.scans.all[scan].people,
         };
         let Target::Column(newest) = column(stratum.max(comparison.whole)) else {
             unreachable!("the newest scan of a comparison is one of the job's")
@@ -272,7 +300,7 @@ impl Test<'_> {
     fn noises(
         &self,
         scans: impl Iterator<Item = usize>,
-        purpose: (&str, bool),
+        purpose: (&str, u8),
         sites: usize,
     ) -> impl Iterator<Item = Noise> {
         let identify = |scan: usize| {

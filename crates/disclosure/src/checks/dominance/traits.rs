@@ -31,8 +31,8 @@ const SKETCH_PEOPLE: f64 = 1024.0;
 const MIN_SHARE_OF_VARIANCE: f64 = 0.25;
 /// A regressor is left out if the earlier ones leave under this share of its squares.
 const MIN_INDEPENDENT_SHARE: f64 = 1e-9;
-/// The most levels of a categorical covariate that are regressed out. It bounds the time.
-const MAX_LEVELS: usize = 64;
+/// How often the means of the levels are taken off in turn, if several covariates are categorical.
+const CENTRING_SWEEPS: usize = 8;
 
 /// The sketches of the last job, by a digest of all that each was made from.
 pub(super) type SketchCache = Mutex<BTreeMap<Digest, Arc<Sketch>>>;
@@ -77,18 +77,10 @@ impl Regressor {
         varies.then_some(Self { values, is_categorical: role == Role::SiteCategorical })
     }
 
-    /// Returns the columns of a regression on this covariate, for some `people`.
-    fn columns(&self, people: &[usize]) -> Vec<Vec<f64>> {
+    /// Returns the values of some `people`, with zero for a missing one.
+    fn of(&self, people: &[usize]) -> Vec<f64> {
         let value = |&person: &usize| Some(self.values[person]).filter(|it| it.is_finite());
-        let values = Vec::from_iter(people.iter().map(|it| value(it).unwrap_or(0.0)));
-        if !self.is_categorical {
-            return vec![values];
-        }
-        let mut levels = values.clone();
-        levels.sort_by(f64::total_cmp);
-        levels.dedup();
-        let indicator = |level| values.iter().map(|&it| f64::from(it == level)).collect();
-        levels.into_iter().take(MAX_LEVELS).map(indicator).collect()
+        people.iter().map(|it| value(it).unwrap_or(0.0)).collect()
     }
 }
 
@@ -114,10 +106,13 @@ impl Sketch {
 
         // Each person stands for the reciprocal of their chance, so the regression is weighted.
         let roots = Vec::from_iter(people.iter().map(|&it| chance(it).recip().sqrt()));
-        let weighted = |column: Vec<f64>| column.iter().zip(&roots).map(|(x, w)| x * w).collect();
-        let columns = regressors.iter().flat_map(|it| it.columns(&people)).map(weighted);
-        let scores = weighted(people.iter().map(|&it| score(it)).collect());
-        let residuals = residuals(scores, [roots.clone()].into_iter().chain(columns));
+        let (categorical, numeric): (Vec<&Regressor>, _) =
+            regressors.iter().partition(|it| it.is_categorical);
+        let mut factors = Vec::from_iter(categorical.iter().map(|it| it.of(&people)));
+        factors.push(vec![0.0; people.len()]);
+        let centred = |column| centred_and_weighted(column, &factors, &roots);
+        let scores = centred(people.iter().map(|&it| score(it)).collect());
+        let residuals = residuals(scores, numeric.iter().map(|it| centred(it.of(&people))));
         let deviation = (dot(&residuals, &residuals) / dot(&roots, &roots)).sqrt();
         let drawn = people.iter().zip(residuals).zip(&roots).map(|((&person, residual), root)| {
             let residual = residual / root / deviation.max(MIN_INDEPENDENT_SHARE.sqrt());
@@ -186,6 +181,25 @@ impl Moments {
     }
 }
 
+/// Takes the weighted mean of each level of the `factors` off the `values`, by alternating projections, and then
+/// multiplies each by the root of its weight.
+fn centred_and_weighted(mut values: Vec<f64>, factors: &[Vec<f64>], roots: &[f64]) -> Vec<f64> {
+    // One factor is the intercept, which any other includes.
+    let sweeps = if factors.len() > 2 { CENTRING_SWEEPS } else { 1 };
+    for levels in std::iter::repeat_n(factors, sweeps).flatten() {
+        let mut sums = BTreeMap::<u64, [f64; 2]>::new();
+        for ((level, value), root) in levels.iter().zip(&values).zip(roots) {
+            let [weight, sum] = sums.entry(level.to_bits()).or_default();
+            (*weight, *sum) = (*weight + root * root, *sum + root * root * value);
+        }
+        for (level, value) in levels.iter().zip(&mut values) {
+            let [weight, sum] = sums[&level.to_bits()];
+            *value -= sum / weight;
+        }
+    }
+    values.iter().zip(roots).map(|(value, root)| value * root).collect()
+}
+
 /// Returns what a regression on the `columns` leaves of `values`, by modified Gram-Schmidt.
 fn residuals(mut values: Vec<f64>, columns: impl Iterator<Item = Vec<f64>>) -> Vec<f64> {
     let remove = |from: &mut [f64], unit: &[f64]| {
@@ -243,6 +257,15 @@ mod tests {
             [plain.votes(&disguised(&[])), plain.votes(&disguised(&[&age]))],
             [0, VOTES_NEEDED]
         );
+    }
+
+    #[test]
+    fn nor_does_a_covariate_of_many_levels() {
+        let (y, effects) = (uniform(1), uniform(2));
+        let values = (0..PEOPLE).map(|it| (it % 200) as f64).collect();
+        let batch = Regressor { values, is_categorical: true };
+        let disguised = sketch(|it| y[it] + 30.0 * effects[it % 200], &[&batch]);
+        assert_eq!(sketch(|it| y[it], &[]).votes(&disguised), VOTES_NEEDED);
     }
 
     #[test]
