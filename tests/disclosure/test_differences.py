@@ -39,6 +39,8 @@ def draw(folder):
     table["drug"] = np.where(at("aij"), table.y + normal(), np.nan)
     table["unrelated"], table["case"] = normal(), 1 * (normal() > 0.3)
     table["and_their_cases"] = 1 * ~(at("aij") & (table.case == 1))
+    table["rare"] = 1 * (row % np.where(at("a"), 50, 25) == 0)
+    table["and_rare_cases"] = 1 * ~(at("aij") & (table.rare == 1) & (row > 50))
     table["at_seven"] = np.where(at("aij"), np.nan, normal())
     table["conditioned"] = table.y + 5 * study.dosages[VARIANTS[-1]]
     return study
@@ -123,6 +125,11 @@ def test_two_scans_do_not_give_one_sites_scores(study, unchecked, cluster, secon
 def test_two_unrelated_traits_do_not_give_the_alleles_of_one_sites_cases(cluster):
     rows(cluster, "y")
     assert REASON in assert_held(cluster, "unrelated", "--keep-if", "and_their_cases=1")["reason"]
+
+
+def test_two_scans_do_not_differ_by_one_sites_few_cases(cluster):
+    rows(cluster, "rare")
+    assert REASON in assert_held(cluster, "rare", "--keep-if", "and_rare_cases=1")["reason"]
 
 
 def test_a_large_site_is_not_asked_about_values_that_are_missing_at_random(tmp_path):

@@ -26,7 +26,7 @@ use cofit_core::{Digest, SecureSum};
 use rayon::prelude::*;
 
 use self::comparisons::{Comparison, Kind, Scans};
-use self::sample::GenotypeSpread;
+use self::sample::People;
 pub use self::sample::VariantSample;
 use super::column::ColumnSource;
 use super::evaluate::Evaluator;
@@ -40,8 +40,10 @@ const MAX_EXPOSED_SHARE: f64 = 0.01;
 /// The standard deviation of the noise in the other sites' total, in carriers. It hides any one person's
 /// genotype in one job, and is about the total that 20 carriers dominate.
 const NOISE_CARRIERS: f64 = 2.0;
-/// The least sum of squares with which each of an exposed site's `min_carriers` must come. A rare allele gives one.
-const MIN_SQUARES_PER_CARRIER: f64 = 0.75;
+/// Up to this many people who have most of a site's variation in a trait are taken for a rare disease's cases.
+const MAX_FEW_CASES: u32 = 100;
+/// The carriers that expose a site among such cases. They give its whole score, although they are never 20.
+const MIN_CARRIERS_OF_FEW_CASES: u32 = 4;
 /// How many standard deviations the other sites must fall short of what chance would leave them. Under 1% of variants do.
 const MIN_DEVIATIONS: f64 = 2.5;
 /// The largest part of its variance that a site takes off before it is added. It is a policy choice.
@@ -165,8 +167,8 @@ impl Test<'_> {
             let in_group = [count > 0, has_people(comparison.whole), is_subtracted];
             let groups = consortium.groups.iter().map(|group| group.contains(consortium.me));
             let in_groups = groups.flat_map(move |is_member| in_group.map(|it| it && is_member));
-            let has_enough =
-                count >= consortium.rules.min_carriers && self.scans.could_expose_me(comparison);
+            let has_enough = count >= self.min_carriers(comparison, differing.as_ref())
+                && self.scans.could_expose_me(comparison);
             [count > 0, has_enough, has_news, cancels].into_iter().chain(in_groups)
         };
         let totals = count_sites(comparisons.par_iter().flat_map_iter(flags).collect(), sum).await;
@@ -196,13 +198,18 @@ impl Test<'_> {
     ) -> Vec<(&'c Comparison, Vec<DominatedVariant>)> {
         let sites = sum.site_count();
         let measure = |comparison: &&Comparison| {
-            let spreads = self.scans.differing(comparison).map(|it| self.sample.spreads(&it));
+            let differing = self.scans.differing(comparison);
+            let min_carriers = self.min_carriers(comparison, differing.as_ref());
+            let spreads = differing.map(|it| self.sample.spreads(&it));
             let own = (0..self.sample.len()).map(|at| spreads.as_ref().map(|all| all[at]));
             let noises =
                 self.noises(comparison.members(), ("difference", comparison.kind as u8), sites);
             Vec::from_iter(own.zip(noises).map(|(own, noise)| {
                 let sent = noise.disguise(own.map_or(0.0, |it| it.squares)) + Noise::bound(sites);
-                (own, (sent * UNITS_PER_CARRIER).round() as usize)
+                (
+                    own.filter(|it| it.reaches(min_carriers)),
+                    (sent * UNITS_PER_CARRIER).round() as usize,
+                )
             }))
         };
         let measured: Vec<_> = comparisons.par_iter().map(measure).collect();
@@ -215,7 +222,7 @@ impl Test<'_> {
             let (own, sent) = measured[row][variant];
             let others = totals.get(row * self.sample.len() + variant).saturating_sub(sent);
             let others = others as f64 / UNITS_PER_CARRIER - offsets;
-            let own = own.filter(|&it| self.has_enough(it))?.squares;
+            let own = own?.squares;
             (own > MAX_ODDS * others).then_some(DominatedVariant { variant, own, others })
         };
         let dominated = Vec::from_iter(comparisons.iter().enumerate().map(|(row, comparison)| {
@@ -268,12 +275,18 @@ impl Test<'_> {
         measured.iter().map(|variants| variants.iter().map(&mut ratio).collect()).collect()
     }
 
-    /// Returns whether some people have enough carriers of a variant, and vary accordingly. A site that has imputed
-    /// one dosage for everybody has many carriers, and would dominate wherever the noise is negative.
-    fn has_enough(&self, spread: GenotypeSpread) -> bool {
-        let min_carriers = self.job.consortium.rules.min_carriers;
-        spread.carriers >= min_carriers
-            && spread.squares >= MIN_SQUARES_PER_CARRIER * f64::from(min_carriers)
+    /// Returns how many carriers this site needs among the `differing` people of a comparison, to be exposed.
+    fn min_carriers(&self, comparison: &Comparison, differing: Option<&People>) -> u32 {
+        let are_its_cases = |people: &People| {
+            let has_most = |scan: usize| self.scans.all[scan].sketch.share_of(people) > 0.5;
+            people.count() <= MAX_FEW_CASES && comparison.members().any(has_most)
+        };
+        let usual = self.job.consortium.rules.min_carriers;
+        if differing.is_some_and(are_its_cases) {
+            usual.min(MIN_CARRIERS_OF_FEW_CASES)
+        } else {
+            usual
+        }
     }
 
     /// Returns whether this many variants are more than a site may be exposed at.

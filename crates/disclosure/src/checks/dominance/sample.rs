@@ -9,6 +9,9 @@ use crate::VariantEligibility;
 /// The most variants in the sample. With this many, a share of 1% is found to within a third of itself.
 const MAX_SAMPLED_VARIANTS: usize = 1024;
 
+/// The least sum of squares with which each carrier must come, to count. A rare allele gives one.
+const MIN_SQUARES_PER_CARRIER: f64 = 0.75;
+
 /// A set of a site's people, with one bit for each.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct People(Vec<u64>);
@@ -51,6 +54,14 @@ pub(super) struct GenotypeSpread {
     /// The sum of squares about the mean, of having one ALT allele or more plus that of having two. For a
     /// rare variant it is about the number of carriers.
     pub squares: f64,
+}
+
+impl GenotypeSpread {
+    /// Returns whether the people have this many `carriers`, and vary accordingly. A site that has imputed one dosage
+    /// for everybody has many carriers, and would dominate wherever the noise is negative.
+    pub(super) fn reaches(&self, carriers: u32) -> bool {
+        self.carriers >= carriers && self.squares >= MIN_SQUARES_PER_CARRIER * f64::from(carriers)
+    }
 }
 
 /// A site's hard calls at the sampled variants. They are participant records, and never leave the site.

@@ -122,6 +122,13 @@ impl Sketch {
         Self { drawn: drawn.collect(), variance }
     }
 
+    /// Estimates the share of the trait's variation that these `people` have.
+    pub(super) fn share_of(&self, people: &People) -> f64 {
+        let squares = |it: &Drawn| f64::from(it.values[0].powi(2) / it.chance);
+        let theirs = self.drawn.iter().filter(|it| people.contains(it.person as usize));
+        theirs.map(squares).sum::<f64>() / self.drawn.iter().map(squares).sum::<f64>()
+    }
+
     /// Returns this site's votes that the two traits correlate among the people whom both scans analyse.
     pub(super) fn votes(&self, other: &Self) -> usize {
         let (mut ours, mut theirs) = (&self.drawn[..], &other.drawn[..]);
