@@ -9,6 +9,7 @@ import numpy as np
 import pandas as pd
 import pgenlib
 from oracle import Design, Variant
+from oracle.fill import filled
 
 # The sample is split into this many parts, each timed by itself, to show how firm the figure is.
 PARTS = 4
@@ -49,7 +50,7 @@ def time_plink(data, scan, rows, folder, more_traits=()):
     """
     folder.mkdir(parents=True, exist_ok=True)
     prefix = folder / "pooled"
-    _pool_genotypes(data, rows, prefix)
+    _pool_genotypes(data, scan, rows, prefix)
     covariates = _pool_phenotypes(data, scan, more_traits, prefix)
     command = ["plink2", "--pfile", prefix, "--threads", 1, "--memory", 4000]
     command += ["--pheno", f"{prefix}.tsv", "--pheno-name", scan.pheno, *more_traits, "--1"]
@@ -103,7 +104,7 @@ def _gaps(table, rows):
     return (abs(beta - ours["BETA"].astype(float)) / ours["SE"].astype(float))[alike]
 
 
-def _pool_genotypes(data, rows, prefix):
+def _pool_genotypes(data, scan, rows, prefix):
     """Missing dosages get the mean, as in cofit. That spares plink2 its slower path for them.
 
     On one thread, since a site's reader must not be shared.
@@ -116,8 +117,9 @@ def _pool_genotypes(data, rows, prefix):
     with pgenlib.PgenWriter(path, len(people), len(rows), False, dosage_present=True) as writer:
         for row in rows:
             variant = Variant.of(row["CHROM"], row["POS"], row["REF"], row["ALT"])
-            dosages = np.concatenate(list(data.dosages(variant).values()))
-            writer.append_dosages(np.nan_to_num(dosages, nan=2 * float(row["ALT_FREQ"])))
+            parts = list(data.dosages(variant).values())
+            parts = parts if scan.site_intercepts or scan.own else [np.concatenate(parts)]
+            writer.append_dosages(np.concatenate([filled(part) for part in parts]))
 
 
 def _pool_phenotypes(data, scan, more_traits, prefix):

@@ -10,6 +10,7 @@ import numpy as np
 from oracle import Data, Report, Scan, Variant, compare
 from oracle.comparison import LOG10P_TOLERANCE, TOLERANCE
 from oracle.design import ML_BOUND
+from oracle.fill import filled
 from scipy.special import expit
 
 MAX_STEPS = 50
@@ -85,12 +86,11 @@ class BlockModel:
         return None
 
     def fit(self, variant: Variant) -> tuple[str, float, float, float]:
-        """Returns METHOD, BETA, SE and CHISQ. A missing dosage gets the pooled mean."""
+        """Returns METHOD, BETA, SE and CHISQ. A missing dosage gets its site's mean."""
         dosages = self.data.dosages(variant)
-        analysed = [dosages[name][block.people] for name, block in self.blocks.items()]
-        mean = np.nanmean(np.concatenate(analysed))
+        analysed = [filled(dosages[name][block.people]) for name, block in self.blocks.items()]
         blocks = [
-            Block(people, y, np.vstack([x, np.nan_to_num(g - mean)]), np.r_[places, self.columns])
+            Block(people, y, np.vstack([x, g - g.mean()]), np.r_[places, self.columns])
             for (people, y, x, places), g in zip(self.blocks.values(), analysed)
         ]
         found = self._maximise(blocks, np.r_[self.null.coefficients, 0], log_f=self.logistic)

@@ -89,6 +89,9 @@ rounded the same way on a carrier's large one. The score and the information are
 | without any rounding | 0.0 | 42 | 2 | 53 |
 | with Σ w'h²z from one person in two | 3.9 | 54 | 22 | 73 |
 
+**The two columns for shared PCs are wrong.** `cofit synth` writes every second site's phenotypes in another order than its genotypes, and the replay read them by position. Those sites then had no ancestry structure, which spoiled the pooled slopes.
+A later program that aligned them by id read 0.1% of these rows again on `borealis`, and about 20% on `diverse` with either kind of PCs. The replay itself was not run again. What we had concluded follows.
+
 With shared PCs, the pooled slopes are far from the site's own, and that gap meets a matrix whose norm is only bounded. On `diverse`, rare variants have dense records, and the planes are too coarse for them.
 
 ## Not kept
@@ -98,7 +101,7 @@ With shared PCs, the pooled slopes are far from the site's own, and that gap mee
 | counts as everybody's less those left out, and zeroing a reply just before it is filled ([the patch](../experiments/fewer-products/set-sums.patch)) | 0.27 ns with and without, and no gain at 4,500 people |
 | sweeps of four registers, so that the sums fit the L2 cache | 0.320 against 0.316 |
 | Σ w'h zz' from a secret eighth of the people | by estimate, six deviations are still a third to a half of today's bound |
-| that matrix for the leading three components | by estimate 14% with shared PCs, for a third part in every term of the bound; it is the next thing to try there |
+| that matrix for the leading three components | by estimate 14% with shared PCs, for a third part in every term of the bound; but that estimate rests on the misaligned replay, so there is nothing to gain |
 | a rare variant's carriers added exactly, as missing calls are, and finer planes for the rest | by estimate 10% on `diverse` with own PCs |
 | words for the score; one decoding for linear and logistic scans | by estimate 3% each, and our other estimates were up to twice the real gain |
 

@@ -66,10 +66,8 @@ class Checker:
     def _genotype(self, pooled: _PooledFit, variant: Variant) -> tuple[Expected, Floats]:
         dosages = pooled._pooled(self.data.dosages(variant))
         is_called = ~np.isnan(dosages)
-        mean = dosages[is_called].mean()
-        dosages[~is_called] = mean
-        genotype = pooled._genotype(variant) if pooled._halves(variant) else dosages
-        return Expected("OK", is_called.sum(), mean / 2), genotype
+        frequency = dosages[is_called].mean() / 2
+        return Expected("OK", is_called.sum(), frequency), pooled._genotype(variant)
 
 
 def _judge(

@@ -10,6 +10,7 @@ from dataclasses import replace
 import numpy as np
 import statsmodels.api as sm
 from oracle import Data, Design, Model, Report, Variant, compare
+from oracle.fill import filled
 
 CODINGS = {"dominant": lambda d: np.minimum(d, 1), "recessive": lambda d: np.maximum(d - 1, 0)}
 LOCUS_LOG10P, LOCUS_GAP = -np.log10(5e-8), 500_000
@@ -44,7 +45,7 @@ def _dosages(data: Data, design: Design, row: dict) -> list[np.ndarray]:
 
 def _case_frequencies(data: Data, design: Design, row: dict) -> Iterator[str]:
     dosages = np.concatenate(_dosages(data, design, row))
-    dosages = np.nan_to_num(dosages, nan=np.nanmean(dosages))
+    dosages = filled(dosages, design.groups, no_call=np.nanmean(dosages))
     for status, name in enumerate(["ALT_FREQ_CONTROLS", "ALT_FREQ_CASES"]):
         part = dosages[design.y == status]
         alleles = float(row[name].replace("NA", "nan")) * 2 * len(part)
@@ -74,12 +75,14 @@ def _leads(rows: list[dict]) -> list[dict]:
 
 
 def _site_statistics(data: Data, model: Model, design: Design, lead: dict) -> Iterator[float]:
-    for (site, chosen), dosages in zip(design.analysed.items(), _dosages(data, design, lead)):
+    by_site = _dosages(data, design, lead)
+    genotypes = design.by_site(filled(np.concatenate(by_site), design.groups))
+    for (site, chosen), dosages in zip(design.analysed.items(), by_site):
         called = dosages[~np.isnan(dosages)]
         if np.sum(abs(called - 2 * (called.sum() > len(called))) >= 0.5) < 20:
             continue
         table = data.sites[site].phenotypes([model.pheno, *model.covar])[chosen]
-        genotype = np.nan_to_num(dosages, nan=2 * float(lead["ALT_FREQ"]))
+        genotype = genotypes[site]
         covariates = sm.add_constant(table[[c for c in model.covar if table[c].nunique() > 1]])
         fit = sm.GLM(table[model.pheno], covariates, offset=float(lead["BETA"]) * genotype).fit()
         yield fit.score_test(exog_extra=genotype[:, None])[0].item()

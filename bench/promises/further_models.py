@@ -14,6 +14,7 @@ from e2e.survival import PooledCox, at_risk
 from oracle import Data, Design, Model, Report
 from oracle.comparison import TOLERANCE, _check_row, _variant
 from oracle.data import Site
+from oracle.fill import filled
 from oracle.rows import expected_rows
 
 COMPONENTS = ["own1", "own2"]
@@ -104,7 +105,7 @@ def refit_cox(data: Data, model: Model, rows: list[dict]) -> Report:
         for row in (row for row in estimates if row["SITES"] == declared):
             found = data.dosages(_variant(row))
             dosages = np.concatenate([found[site] for site in sites])[table.index]
-            method, beta, se, chisq = pooled.fit(np.nan_to_num(dosages, nan=np.nanmean(dosages)))
+            method, beta, se, chisq = pooled.fit(filled(dosages, table.site))
             error = max(abs(float(row["BETA"]) - beta), abs(float(row["SE"]) - se))
             wanted = [method, str(len(table)), str(round(table.chd.sum()))]
             is_close = error <= TOLERANCE and abs(float(row["CHISQ"]) - chisq) < 1e-4 * (1 + chisq)

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 from analyses import LOCUS_GAP, LOCUS_LOG10P, _dosages
 from oracle import Data, Design, Model
+from oracle.fill import filled
 from scipy import special, stats
 
 # A signal's lead, and the members of its credible set with their probabilities.
@@ -34,8 +35,8 @@ def expected(data: Data, model: Model, estimates: list[dict]) -> Iterator[Signal
     for start, end in spans:
         rows = [row for row in estimates if start <= int(row["POS"]) <= end]
         dosages = (np.concatenate(_dosages(data, design, row)) for row in rows)
-        filled = np.array([np.nan_to_num(values, nan=np.nanmean(values)) for values in dosages])
-        yield from _search(design, [row["ID"] for row in rows], filled)
+        genotypes = np.array([filled(values, design.groups) for values in dosages])
+        yield from _search(design, [row["ID"] for row in rows], genotypes)
 
 
 def _search(design: Design, names: list[str], dosages: np.ndarray) -> Iterator[Signal]:

@@ -17,9 +17,9 @@ from oracle.extended import (
     MIN_INDEPENDENT_SHARE,
     Basis,
     Logistic,
-    filled,
     least_squares,
 )
+from oracle.fill import filled
 from scipy.special import expit, logit
 
 from .cluster import NO_ADMISSION
@@ -139,13 +139,14 @@ class RoundingCohort:
         columns = [self.site == site for site in range(SITES)]
         columns = columns if model.site_intercepts else [np.ones(len(self.site))]
         columns += [self.table[model.covariate].to_numpy()]
-        basis = Basis(columns + [filled(self.dosages[0])] * model.conditioned)
+        sites = self.site if model.site_intercepts else None
+        basis = Basis(columns + [filled(self.dosages[0], sites)] * model.conditioned)
         y = self.table[model.trait].to_numpy()
         logistic, residual = model.trait in CASE_RATES and Logistic(basis, y), basis.residual(y)
 
         def fit(dosages):
-            g = filled(self._centred(dosages))
-            h = basis.residual(filled(self._less_lead(dosages)) if model.conditioned else g)
+            g = filled(self._centred(dosages), sites)
+            h = basis.residual(filled(self._less_lead(dosages), sites) if model.conditioned else g)
             share = h.var() / g.var() / MIN_INDEPENDENT_SHARE if np.ptp(g) > 0 else 0
             if share < 1.001:
                 return "COLLINEAR" if share < 0.999 else None

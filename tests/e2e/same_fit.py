@@ -13,12 +13,20 @@ SLACK = {
 }
 
 
-def assert_same_fit(text, other):
-    """Requires the estimates to agree to 1e-6, and `other`'s remaining cells to the letter."""
+def depends_on_fill(row, column):
+    """Whether a cell may differ between two definitions of the fill."""
+    return row["N_CALLED"] != row["N"] and column in SLACK.keys() - {"ALT_FREQ"}
+
+
+def assert_same_fit(text, other, has_other_fill=False):
+    """Requires the estimates to agree to 1e-6, and `other`'s remaining cells to the letter.
+
+    With `has_other_fill`, the estimates may differ where dosages are missing.
+    """
     tables = (csv.DictReader(one.splitlines(), delimiter="\t") for one in (text, other))
     for row, expected in zip(*tables, strict=True):
         for column, cell in expected.items():
-            if row[column] != cell:
+            if row[column] != cell and not (has_other_fill and depends_on_fill(expected, column)):
                 assert column in SLACK, (column, row, expected)
                 near = pytest.approx(float(cell), **SLACK[column])
                 assert float(row[column]) == near, (column, row, expected)

@@ -7,6 +7,7 @@ import pandas as pd
 import pytest
 import statsmodels.api as sm
 from known_issues.study import variant_id
+from oracle.fill import filled
 
 from .browser import Browser, login_link
 from .cluster import NO_ADMISSION, SMALL_GROUPS, Cluster
@@ -48,10 +49,6 @@ def scan(cluster, *words):
     return pd.read_csv(cluster.scan(*words), sep="\t", index_col="ID")
 
 
-def filled(values):
-    return np.where(np.isnan(values), np.nanmean(values), values)
-
-
 @pytest.mark.parametrize(
     "model",
     [
@@ -87,7 +84,8 @@ def test_every_row_is_the_pooled_fit(consortium, model):
     assert len(rows) > 20 if "coding" in model else len(rows) > 41 and "LOGF" in set(rows.METHOD)
     for variant, dosages in study.dosages.items():
         if variant_id(variant) in rows.index:
-            genotype = filled(dosages[table.index].clip(0, 1 if "coding" in model else 2))
+            coded = dosages[table.index].clip(0, 1 if "coding" in model else 2)
+            genotype = filled(coded, table.site)
             if variant in ON_X and "x-males" in model:
                 genotype = genotype / np.where(table.sex == 1, 2, 1)
             row, (method, beta, se, chisq) = rows.loc[variant_id(variant)], pooled.fit(genotype)
@@ -101,7 +99,7 @@ def test_statsmodels_agrees(consortium):
     study, cluster = consortium
     rows, table = scan(cluster, *DELAYED), at_risk(study.table.assign(site=study.home), "age_in")
     for variant in AUTOSOMAL[:5]:
-        x = np.column_stack([filled(study.dosages[variant][table.index]), table.y])
+        x = np.column_stack([filled(study.dosages[variant][table.index], table.site), table.y])
         # In statsmodels, people are already at risk at the time of their entry.
         options = {"status": table.chd, "entry": table.age_in + 0.01, "strata": table.site}
         fit = sm.PHReg(table.age_out, x, **{k: v.to_numpy() for k, v in options.items()})

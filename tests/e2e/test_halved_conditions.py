@@ -4,7 +4,8 @@ import numpy as np
 import pandas as pd
 from known_issues.study import Study, snps, variant_id
 from oracle.comparison import TOLERANCE
-from oracle.extended import EXTENDED, Basis, filled, least_squares
+from oracle.extended import EXTENDED, Basis, least_squares
+from oracle.fill import filled
 
 from .cluster import Cluster
 

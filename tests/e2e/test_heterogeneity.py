@@ -94,7 +94,7 @@ def site_statistic(people, lead, scan):
     if carriers.sum() < 20:
         return []
     is_halved = (people.sex == 1) & ((scan, lead.CHROM) == ("halved", "X"))
-    genotype = dosage.fillna(2 * lead.ALT_FREQ) / (1 + is_halved)
+    genotype = dosage.fillna(dosage.mean()) / (1 + is_halved)
     covariates = people[["age", "sex"] + ["PC1"] * (scan == "own") + ["ward"] * (scan == "ward")]
     fit = sm.GLM(
         people.disease if is_binary else people.height,

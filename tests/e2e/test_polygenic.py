@@ -13,6 +13,7 @@ import pandas as pd
 import pytest
 import statsmodels.api as sm
 from faults.shards import WatchedSite
+from oracle.fill import filled
 
 from .cluster import Cluster, synth, until
 from .cohorts import declare, write_phenotypes, write_sexes
@@ -142,8 +143,8 @@ def dense_offsets(cluster, trait, site):
     null, is_here = pooled_fit(people, trait), (people.IID.str[0] == site).to_numpy()
     weights, dosages = null.family.variance(null.mu), cluster.dosages[people.index]
     residuals = null.resid_response / null.scale**0.5
-    filled = np.where(np.isnan(dosages), np.nanmean(dosages, 0), dosages)
-    scores = (rows.BETA / rows.SE**2).to_numpy() if trait == "disease" else residuals @ filled
+    genotypes = np.apply_along_axis(filled, 0, dosages, people.IID.str[0].to_numpy(str))
+    scores = (rows.BETA / rows.SE**2).to_numpy() if trait == "disease" else residuals @ genotypes
     spreads = np.sqrt(2 * rows.ALT_FREQ * (1 - rows.ALT_FREQ)).to_numpy()
     used = np.setdiff1d(np.flatnonzero(CHROMOSOMES < 23), [RARE] + [LACKED] * (site == "c"))
     # The sites' secret dithers decide which way a score near the middle of a step is rounded.
@@ -181,7 +182,7 @@ def test_the_scan_is_exact_given_the_offsets(cluster, trait):
         parts = [offsets[CHROMOSOMES[variant]] for offsets in cluster.offsets[trait].values()]
         dosages = pd.Series(cluster.dosages[people.index, variant])
         offset = unit * np.concatenate(parts)[people.index]
-        fit = pooled_fit(people, trait, dosages.fillna(dosages.mean()), offset=offset)
+        fit = pooled_fit(people, trait, filled(dosages, people.IID.str[0]), offset=offset)
         found = rows.loc[variant, ["BETA", "SE"]].tolist()
         np.testing.assert_allclose(found, [fit.params[0], fit.bse[0]], rtol=0, atol=1e-6)
     assert rows.CHISQ.mean() > read(cluster, f"{trait}_plain").CHISQ.mean()

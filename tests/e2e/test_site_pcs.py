@@ -9,6 +9,7 @@ import pandas as pd
 import pytest
 import statsmodels.api as sm
 from faults.shards import WatchedSite
+from oracle.fill import filled
 from scipy.linalg import block_diag
 from scipy.stats import norm, rankdata
 
@@ -133,7 +134,8 @@ def test_the_scan_is_exact_given_the_components(cluster, name):
     family = sm.families.Binomial() if name == "disease" else sm.families.Gaussian()
     for variant in [RARE, PATCHY, *range(0, VARIANTS, 300)]:
         dosage = pd.Series(np.concatenate([it[:, variant] for it in dosages])[people.index])
-        fit = sm.GLM(outcome, np.c_[dosage.fillna(dosage.mean()), design], family).fit(tol=1e-10)
+        genotype = filled(dosage, people.IID.str[0])
+        fit = sm.GLM(outcome, np.c_[genotype, design], family).fit(tol=1e-10)
         found = read(cluster, name).loc[variant, ["BETA", "SE"]].tolist()
         np.testing.assert_allclose(found, [fit.params[0], fit.bse[0]], rtol=0, atol=1e-6)
     assert read(cluster, name).CHISQ.mean() < 1.1 and read(cluster, "plain").CHISQ.mean() > 5

@@ -5,7 +5,8 @@ import pandas as pd
 import pytest
 from oracle import Report, read_results
 from oracle.comparison import TOLERANCE
-from oracle.extended import EXTENDED, Basis, Logistic, filled, least_squares
+from oracle.extended import EXTENDED, Basis, Logistic, least_squares
+from oracle.fill import filled
 from scipy.optimize import brentq
 from scipy.special import expit
 from threadpoolctl import threadpool_limits

@@ -66,6 +66,7 @@ class Design:
     sites      the site set
     analysed   for each site with anyone in the fit, which of its people
     y          their outcomes, site after site
+    groups     for each of them, which intercept is theirs; a missing dosage takes its group's mean
     offset     added to their log odds; zero unless a model option sets it
     x          one row for each intercept and each covariate that was kept, standardised
     basis      orthonormal rows that span the same space
@@ -111,6 +112,7 @@ class Design:
         sizes = [chosen.sum() for chosen in self.analysed.values()]
         has_own_columns = scan.site_intercepts or bool(scan.own)
         groups = sizes if has_own_columns else [len(self.y)]
+        self.groups = np.repeat(np.arange(len(groups)), groups)
         self.x = np.repeat(np.eye(len(groups)), groups, axis=1)
         self.basis = self.x / np.sqrt(groups)[:, None]
         for site, places in self.by_site(np.arange(len(self.y))).items():

@@ -15,11 +15,6 @@ MIN_REFINED_SE = 30
 MIN_INDEPENDENT_SHARE = 1e-10
 
 
-def filled(dosages):
-    """Replaces each missing dosage by the mean of the others."""
-    return np.where(np.isnan(dosages), np.nanmean(dosages), dosages)
-
-
 class Basis:
     """Orthonormal rows that span the columns, which must be independent."""
 

@@ -13,6 +13,7 @@ from threadpoolctl import threadpool_limits
 from . import reference, tails
 from .comparison import Report, _agrees, _check_row, _list_problems, _name, _variant, read_results
 from .design import Design, Scan
+from .fill import filled
 from .rows import Expected, exposes_a_group, passes_carrier_filter
 from .shares import Shares
 
@@ -115,9 +116,8 @@ class _PooledFit:
         return self.model.males and variant.chromosome == "X" and variant.position in HEMIZYGOUS
 
     def _genotype(self, variant):
-        dosages = self._pooled(self.data.dosages(variant))
-        filled = np.where(np.isnan(dosages), np.nanmean(dosages), dosages)
-        return filled * (1 - self._column("is male") / 2) if self._halves(variant) else filled
+        dosages = filled(self._pooled(self.data.dosages(variant)), self.design.groups)
+        return dosages * (1 - self._column("is male") / 2) if self._halves(variant) else dosages
 
     def design_for(self, chromosome):
         design = copy.copy(self.design)

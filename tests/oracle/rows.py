@@ -12,6 +12,7 @@ from threadpoolctl import threadpool_limits
 
 from . import fast, reference
 from .design import Fit
+from .fill import filled
 from .shares import Shares
 
 ENGINES = {"fast": fast.fit_all, "reference": reference.fit_all}
@@ -67,10 +68,9 @@ def _block(data, design, min_carriers, groups, fit_all, variants):
         if shares and shares.status(pooled, not exposes_a_group(dosages, groups)):
             rows.append(Expected("WITHHELD"))
             continue
-        missing = np.isnan(pooled)
-        called = pooled[~missing]
+        called = pooled[~np.isnan(pooled)]
         mean = called.mean() if len(called) else np.nan
-        pooled[missing] = mean
+        pooled = filled(pooled, design.groups)
         if len(called) and np.ptp(called) > 0 and design.residual(pooled) is not None:
             genotypes[len(rows)] = pooled
         rows.append(Expected("COLLINEAR", len(called), mean / 2))

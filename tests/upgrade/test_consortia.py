@@ -4,7 +4,7 @@ import json
 import shutil
 
 import pytest
-from e2e.cluster import audit_files, cofit
+from e2e.cluster import Failed, audit_files, cofit
 from e2e.same_fit import assert_same_fit
 from oracle import read_results
 
@@ -45,6 +45,12 @@ def check_look_up(cluster):
     assert [{name: row[name] for name in expected[0]} for row in found] == expected
 
 
+def check_linear_rows(cluster, rows):
+    """Releases up to 0.4.0 filled missing dosages with the pooled mean, even with site intercepts."""
+    has_other_fill = "--site-intercepts" in cluster.scans["linear"]["arguments"]
+    assert_same_fit(rows, (cluster.fixture / "expected/linear.tsv").read_text(), has_other_fill)
+
+
 def stored_chunks(cluster):
     paths = list(cluster.state.glob("state/*-gateway/store/chunks.*"))
     assert paths
@@ -59,7 +65,7 @@ def test_exports_are_unchanged_and_the_stores_give_the_same_rows_again(cluster):
         check_look_up(cluster)
         rows = cluster.scan(*cluster.scans["linear"]["arguments"]).read_text()
     assert stored_chunks(cluster) == before
-    assert_same_fit(rows, (cluster.fixture / "expected/linear.tsv").read_text())
+    check_linear_rows(cluster, rows)
 
 
 def test_its_exports_verify_without_the_consortium(cluster):
@@ -155,7 +161,7 @@ def test_a_store_whose_files_are_gone_is_kept_until_its_site_vouches_for_it(untr
             cluster.start(node)
         rows = cluster.scan(*arguments).read_text()
     assert stored_chunks(cluster) == before
-    assert_same_fit(rows, (cluster.fixture / "expected/linear.tsv").read_text())
+    check_linear_rows(cluster, rows)
 
 
 def test_a_store_is_confirmed_once_its_index_can_be_written(untrusted):
@@ -170,4 +176,11 @@ def test_a_store_is_confirmed_once_its_index_can_be_written(untrusted):
         check_declines(cluster, cluster.submit(*arguments))
         lock.rmdir()
         rows = cluster.scan(*arguments).read_text()
-    assert_same_fit(rows, (cluster.fixture / "expected/linear.tsv").read_text())
+    check_linear_rows(cluster, rows)
+
+
+@pytest.mark.parametrize("cluster", [BUILDS / "0.4.0/standard.tar.xz"], ids=name_of, indirect=True)
+def test_its_scans_are_not_conditioned_under_another_definition(cluster):
+    with cluster, pytest.raises(Failed, match="under another definition; scan again"):
+        scan, out = cluster.scans["logistic"]["id"], cluster.state / "signals.tsv"
+        cluster.run("scan", "loci", scan, "--stepwise", "--out", out)

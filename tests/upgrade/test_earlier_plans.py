@@ -1,18 +1,19 @@
-"""A plan of a build since 0.2.0 gives no more rows. `make_unfinished.py` wrote the fixture."""
+"""A plan of a build since 0.2.0 gives no more rows. `make_unfinished.py` wrote the fixtures."""
 
 import json
 
+import pytest
 from e2e.cohorts import declare_true_values
 from oracle import read_results
 
 from .fixture import BUILDS, fixed_port_of, restore
 
-FIXTURE = BUILDS / "a648cea"
 
-
-def test_unfinished_scans_end_and_finished_ones_stay(tmp_path):
-    scans = json.loads((FIXTURE / "scans.json").read_text())
-    with fixed_port_of(FIXTURE), restore(FIXTURE, tmp_path) as cluster:
+@pytest.mark.parametrize("build", ["a648cea", "0.4.0-unfinished"])
+def test_unfinished_scans_end_and_finished_ones_stay(tmp_path, build):
+    fixture = BUILDS / build
+    scans = json.loads((fixture / "scans.json").read_text())
+    with fixed_port_of(fixture), restore(fixture, tmp_path) as cluster:
         for name in ("running", "linear", "cancelled"):
             if name == "cancelled":
                 cluster.run("scan", "resume", scans[name])
@@ -23,10 +24,14 @@ def test_unfinished_scans_end_and_finished_ones_stay(tmp_path):
 
         export = cluster.results(scans["complete"])
         cluster.run("verify", export)
-        assert export.read_text() == (FIXTURE / "complete.tsv").read_text()
+        assert export.read_text() == (fixture / "complete.tsv").read_text()
         assert cluster.scan_status(scans["complete"])["state"] == "complete"
+        assert cluster.scan_status(scans["complete"])["definition"] == 1
+        sidecar = json.loads(export.with_name(export.name + ".provenance.json").read_text())
+        assert dict(sidecar["fields"])["definition"] == "1"
 
-        assert cluster.scan_status(scans["running"])["people"] < scans["people"]
+        if build == "a648cea":
+            assert cluster.scan_status(scans["running"])["people"] < scans["people"]
         declare_true_values(cluster.data, ["code"])
         rows = read_results(cluster.scan(*scans["logistic"]))
         assert [int(row["N"]) for row in rows] == [scans["people"]] * 2

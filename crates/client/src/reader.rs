@@ -456,6 +456,7 @@ impl ScanReader {
                 if self.plans.is_empty() {
                     let model = request.analysis.model_name(cohort.family());
                     fields.push(("model".into(), model.into()));
+                    fields.push(("definition".into(), certified.definition().to_string()));
                 }
                 let consenting = &plan.consents.founder_variants;
                 let consent = ("founder_variants_allowed_by".into(), consenting.to_string());

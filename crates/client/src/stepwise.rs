@@ -5,8 +5,8 @@ use cofit_core::{NamedVariant, VariantIndex};
 use cofit_genotypes::VariantList;
 use cofit_protocol::history::{HistoryUpdate, Ruling};
 use cofit_protocol::{
-    Certified, OnSiteLoss, Plan, ScanId, ScanLabels, ScanRequest, Selection, Signed, SourceInputs,
-    keys, near_duplicate,
+    Certified, FitDefinition, OnSiteLoss, Plan, ScanId, ScanLabels, ScanRequest, Selection, Signed,
+    SourceInputs, keys, near_duplicate,
 };
 use cofit_report::signals::{Conditioning, Region, Signal};
 
@@ -27,11 +27,16 @@ pub async fn pinned_request(
     source: &Signed<ScanRequest>,
 ) -> Result<Option<ScanRequest>, Error> {
     let bytes = document(coordinator, keys::plan(&source.id(), &source.body.sites)).await?;
-    let plan = Certified::<Plan>::from_bytes(&bytes)?.verify_outline(coordinator.charter())?;
-    let pins = plan.pins.map(|pins| pins.inputs()).filter(|pins| !pins.is_empty());
+    let plan = Certified::<Plan>::from_bytes(&bytes)?;
+    let definition = Some(plan.definition()).filter(|&it| it != FitDefinition::FIRST);
+    let pins = plan
+        .verify_outline(coordinator.charter())?
+        .pins
+        .map(|pins| pins.inputs())
+        .filter(|pins| !pins.is_empty());
     Ok(pins.map(|pins| {
         let chromosomes = source.body.analysis.segments.iter().map(|it| it.chromosome).collect();
-        let inputs = SourceInputs { scan: source.digest(), chromosomes, pins };
+        let inputs = SourceInputs { scan: source.digest(), chromosomes, pins, definition };
         let labels = ScanLabels { source: Some(inputs), ..ScanLabels::default() };
         ScanRequest { labels, ..source.body.clone() }
     }))

@@ -512,6 +512,7 @@ impl RequestHandler<'_> {
         Ok(ScanStatus {
             model: Analysis { family, ..request.analysis.clone() }.to_string(),
             coding: request.analysis.options.coding.to_string(),
+            definition: scan.definition,
             study: request.study(),
             freeze: request.freeze,
             state,

@@ -15,8 +15,8 @@ use cofit_ledger::{Confirmed, Entry, Lease, Ledger, LedgerError, PublishedCount}
 use cofit_protocol::analyst::{FreezeSummary, ScanControl, ScanState};
 use cofit_protocol::site::SealedWithdrawals;
 use cofit_protocol::{
-    Charter, CharterChain, Cohort, ControlRequest, Endorsement, LedgerGeneration, OnSiteLoss,
-    ScanId, ScanRequest, Signed, WitnessedPosition,
+    Charter, CharterChain, Cohort, ControlRequest, Endorsement, FitDefinition, LedgerGeneration,
+    OnSiteLoss, ScanId, ScanRequest, Signed, WitnessedPosition,
 };
 use cofit_transport::Live;
 use serde::{Deserialize, Serialize};
@@ -45,8 +45,8 @@ pub(crate) enum LedgerEvent {
     Frozen(FreezeSummary),
     /// An analyst submitted a scan.
     Submitted(Arc<Signed<ScanRequest>>),
-    /// A site set signed its plan for a scan.
-    Planned { scan: ScanId, sites: SiteSet, notices: Vec<String>, cohort: Option<Cohort> },
+    /// A site set signed its plan for a scan, with a release up to 0.4.0.
+    PlannedByEarlierRelease(ScanPlanned),
     /// A scan's driver finished.
     Ended(ScanId, TerminalStatus),
     /// An analyst cancelled, resumed or reprioritised a scan, with a release up to 0.2.0.
@@ -78,6 +78,17 @@ pub(crate) enum LedgerEvent {
     LossDecided(Box<DecidedLoss>),
     /// The sites that this edition removes have begun to hand over their rows, or have finished.
     HandOver { edition: u32, is_done: bool },
+    /// A site set signed its plan for a scan, under this definition of the fit.
+    Planned(ScanPlanned, FitDefinition),
+}
+
+/// What an event says about a plan.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ScanPlanned {
+    pub scan: ScanId,
+    pub sites: SiteSet,
+    pub notices: Vec<String>,
+    pub cohort: Option<Cohort>,
 }
 
 /// The state in which a scan ended, and the reason to show to the analyst.
@@ -112,6 +123,8 @@ pub(crate) struct RegisteredScan {
     pub site_sets: Vec<SiteSet>,
     /// The people analysed on the requested sites or, if those have no plan, on the first that do.
     pub cohort: Option<Cohort>,
+    /// The definition of the fit under which it was planned.
+    pub definition: Option<FitDefinition>,
     pub notices: Vec<String>,
     pub terminal_status: Option<TerminalStatus>,
     /// The sequence number of the entry that last said that the scan had ended.
@@ -594,6 +607,7 @@ impl ScanRegistry {
                     priority: 0,
                     site_sets: Vec::new(),
                     cohort: None,
+                    definition: None,
                     terminal_status: None,
                     ended: 0,
                     waits: Vec::new(),
@@ -605,18 +619,8 @@ impl ScanRegistry {
                 };
                 self.scans.entry(scan.id.clone()).or_insert(scan);
             }
-            LedgerEvent::Planned { scan, sites, notices, cohort } => self.update(&scan, |scan| {
-                // A plan without a cohort is a refusal, unless release 0.1.0 recorded it.
-                if cohort.is_some() || scan.request.is_from_earlier_release() {
-                    scan.add_notices(Vec::from_iter(scan.request.body.reduction_notice(&sites)));
-                }
-                if sites == scan.request.body.sites || scan.cohort.is_none() {
-                    scan.cohort = cohort;
-                }
-                scan.site_sets.push(sites);
-                scan.waits.retain(|wait| !wait.cause.is_decline());
-                scan.add_notices(notices);
-            }),
+            LedgerEvent::PlannedByEarlierRelease(plan) => self.add_plan(plan, FitDefinition::FIRST),
+            LedgerEvent::Planned(plan, definition) => self.add_plan(plan, definition),
             LedgerEvent::Noticed(scan, notices) => {
                 self.update(&scan, |scan| scan.add_notices(notices))
             }
@@ -637,6 +641,23 @@ impl ScanRegistry {
                 scan.waits = waits;
             }),
         }
+    }
+
+    fn add_plan(&mut self, plan: ScanPlanned, definition: FitDefinition) {
+        let ScanPlanned { scan, sites, notices, cohort } = plan;
+        self.update(&scan, |scan| {
+            // A plan without a cohort is a refusal, unless release 0.1.0 recorded it.
+            if cohort.is_some() || scan.request.is_from_earlier_release() {
+                scan.add_notices(Vec::from_iter(scan.request.body.reduction_notice(&sites)));
+            }
+            if sites == scan.request.body.sites || scan.cohort.is_none() {
+                scan.cohort = cohort;
+            }
+            scan.site_sets.push(sites);
+            scan.definition = Some(definition);
+            scan.waits.retain(|wait| !wait.cause.is_decline());
+            scan.add_notices(notices);
+        });
     }
 
     fn update(&mut self, id: &ScanId, change: impl FnOnce(&mut RegisteredScan)) {

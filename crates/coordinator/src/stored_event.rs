@@ -10,7 +10,7 @@ use cofit_protocol::format1::{Event, site_set};
 use cofit_protocol::{Certified, Cohort, Plan, ScanId, keys};
 
 use crate::admission::AdmissionEvent;
-use crate::ledger_view::{LedgerEvent, LedgerView, RegisteredScan, TerminalStatus};
+use crate::ledger_view::{LedgerEvent, LedgerView, RegisteredScan, ScanPlanned, TerminalStatus};
 use crate::scan::{SiteWait, WaitCause};
 use crate::{Coordinator, lock};
 
@@ -19,18 +19,19 @@ const MAX_PAGE_BYTES: usize = 8 << 20;
 
 impl Stored for LedgerEvent {
     const NAME: &'static str = "a ledger event";
-    const FORMAT: u8 = 3;
+    const FORMAT: u8 = 4;
 
     fn from_earlier(format: u8, body: &[u8]) -> Result<Self, FormatError> {
-        // Format 3 only adds variants at the end of format 2.
-        if format == 2 {
+        // Formats 3 and 4 only add variants at the end of format 2.
+        if format >= 2 {
             return decode(Self::NAME, body);
         }
         Ok(match decode(Self::NAME, body)? {
             Event::Frozen { .. } => Self::FrozenByEarlierRelease,
             Event::Submitted(request) => Self::Submitted(Arc::new(request.upgrade()?)),
             Event::Planned { scan, sites, notices } => {
-                Self::Planned { scan: ScanId(scan), sites: site_set(&sites), notices, cohort: None }
+                let (scan, sites) = (ScanId(scan), site_set(&sites));
+                Self::PlannedByEarlierRelease(ScanPlanned { scan, sites, notices, cohort: None })
             }
             Event::Ended { scan, state, reason } => {
                 Self::Ended(ScanId(scan), TerminalStatus { state: state.into(), reason })

@@ -48,8 +48,8 @@ fn choose_copy<'a>(copies: &mut Vec<ChunkCopy<'a>>, one: &ChunkTask<'a>) -> Opti
     let means: Vec<f64> = match one.task.work() {
         _ if coding == Coding::Additive => return None,
         Work::Count { .. } | Work::CountParts { .. } => return None,
-        Work::CrossProducts(all) => all.iter().map(|genotype| genotype.mean).collect(),
-        Work::Evaluate(points) => points.iter().map(|point| point.genotype.mean).collect(),
+        Work::CrossProducts(all) => all.iter().map(|genotype| genotype.fill).collect(),
+        Work::Evaluate(points) => points.iter().map(|point| point.genotype.fill).collect(),
         Work::Expand(points) => points.iter().map(|point| point.mean).collect(),
         Work::ExpandAt(points) => (0..points.rows()).map(|row| points.row(row).0.mean).collect(),
     };

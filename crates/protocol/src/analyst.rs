@@ -352,6 +352,8 @@ pub struct ScanStatus {
     pub model: String,
     /// `additive`, `dominant` or `recessive`.
     pub coding: String,
+    /// The definition of the pooled fit that its rows follow, once it has a plan.
+    pub definition: Option<crate::FitDefinition>,
     /// The digest of the freeze whose genotypes are scanned.
     pub freeze: Digest,
     /// The scan's place in a study, if it has one.

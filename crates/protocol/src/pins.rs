@@ -41,9 +41,16 @@ pub struct SourceInputs {
     /// Its pins, in site order.
     #[n(2)]
     pub pins: Vec<InputPin>,
+    /// The definition of its rows. It is left out if it is the first, as in the requests of earlier releases.
+    #[n(3)]
+    pub definition: Option<crate::FitDefinition>,
 }
 
 impl SourceInputs {
+    /// Why a scan fails if the earlier one's rows follow another definition of the fit.
+    pub const OTHER_DEFINITION: &str = "an earlier release fitted the scan that this one follows, \
+        under another definition of the fit; run that scan again";
+
     /// Why a scan fails if some site has other inputs. It does not say which.
     pub const CHANGED: &str = "a site's data have changed since the scan that this one follows";
 }

@@ -125,7 +125,8 @@ pub struct Admitted {
     pub contributing: SiteSet,
     /// The sites whose data hide each column. A variant is withheld unless three of them hold it.
     pub voters: Voters,
-    /// The mean dosage of each conditioning variant, which replaces its missing dosages.
+    /// The pooled mean dosage of each conditioning variant, which replaces its missing dosages. It is empty if
+    /// each site uses its own mean.
     pub conditioning_means: Vec<f64>,
     /// The fit of the model without any tested variant.
     pub null_model: NullModel,
@@ -173,7 +174,7 @@ pub struct StandingConsents {
 /// A null fit in which the shared covariates predicted some people's case status exactly.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SeparatedFit {
-    /// The mean dosages of the conditioning variants among the people in that fit.
+    /// The [`Admitted::conditioning_means`] among the people in that fit.
     pub conditioning_means: Vec<f64>,
     /// What each site needs to find its separated people.
     pub separation: Separation,
@@ -222,7 +223,7 @@ impl Stored for Plan {
     const NAME: &'static str = "a scan's plan";
     /// A plan in an earlier format gives no more rows. So raise this, even if the layout stays the same,
     /// with any fix that can change a plan's people, columns, null fit or disclosure checks.
-    const FORMAT: u8 = 7;
+    const FORMAT: u8 = 8;
 
     fn from_earlier(format: u8, body: &[u8]) -> Result<Self, FormatError> {
         match format {
@@ -232,7 +233,7 @@ impl Stored for Plan {
                 let with = |zeros| decode(Self::NAME, &[body, &[0; 3][..zeros]].concat());
                 (0..3).rev().fold(with(3), |plan, zeros| plan.or_else(|_| with(zeros)))
             }
-            6 => decode(Self::NAME, body),
+            6 | 7 => decode(Self::NAME, body),
             _ => Err(FormatError::Retired(Self::NAME, format)),
         }
     }

@@ -372,6 +372,11 @@ impl<T: JobRecord> Certified<T> {
         self.format < T::FORMAT
     }
 
+    /// Returns the format in which the record was signed.
+    pub(crate) fn format(&self) -> u8 {
+        self.format
+    }
+
     /// Returns the signatures, in site order.
     pub fn signatures(&self) -> &[Signature] {
         &self.signatures

@@ -1,12 +1,37 @@
-//! The pooled mean of a variant that a conditional analysis uses as a covariate.
+//! The column of a variant that a conditional analysis uses as a covariate.
 //!
-//! Such a variant must pass the minimum-carrier filter like any other, and its missing dosages are
-//! replaced by this mean.
+//! Such a variant must pass the minimum-carrier filter like any other, and is filled in the same way.
 
 use cofit_core::{Columns, DisclosureThresholds, SecureSum, VariantIndex};
 
 use crate::null::{MIN_VOTERS, OwnColumns, add, offset_votes};
 use crate::{CarrierLimit, DosageCounts, DosageRegression, ShareRule, Variation, carrier_filter};
+
+/// Returns a conditioning variant's covariate. `dosages` has one entry per sample in the store, with NaN for a
+/// missing value, and the males' are `halved` after the fill if that is set.
+///
+/// Without a `pooled_mean`, the fill is the mean of this site's analysed people, and the column is centred at
+/// this site. That changes only the site's intercept. The null fit opens each covariate's total, which would
+/// otherwise give the mean of a site that alone lacks some dosages.
+pub fn conditioning_column(
+    dosages: &[f64],
+    halved: bool,
+    pooled_mean: Option<f64>,
+    columns: &Columns,
+) -> Vec<f64> {
+    let own_mean = |values: &[f64]| DosageCounts::of(&mut columns.of_analysed(values)).mean();
+    let fill = pooled_mean.unwrap_or_else(|| own_mean(dosages));
+    let mut values = Vec::from_iter(dosages.iter().map(|&it| if it.is_nan() { fill } else { it }));
+    let male = columns.male.as_ref().filter(|_| halved);
+    for (value, male) in values.iter_mut().zip(male.into_iter().flatten()) {
+        *value *= 1.0 - 0.5 * male;
+    }
+    if pooled_mean.is_none() {
+        let centre = if male.is_some() { own_mean(&values) } else { fill };
+        values.iter_mut().for_each(|value| *value -= centre);
+    }
+    values
+}
 
 /// Returns the dosage, 0 or 2, that every analysed sample with a call has, if there is one.
 ///
@@ -141,4 +166,23 @@ async fn too_few_suppliers_carry(
     let totals = sum.sum_i64(mine.map(i64::from).collect()).await;
     let enough = i64::from(MIN_VOTERS);
     totals[1..].chunks(2).any(|set| (enough..totals[0]).contains(&set[0]) && set[1] < enough)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sites_own_fill_adds_nothing_to_a_total() {
+        // The last sample is not analysed.
+        let dosages = [0.0, 2.0, f64::NAN, 1.0, 2.0];
+        let (analysed, male) = (vec![true, true, true, true, false], vec![0.0, 1.0, 1.0, 0.0, 0.0]);
+        let columns = Columns { analysed, male: Some(male), ..Columns::default() };
+        let column = |halved, pooled| {
+            columns.of_analysed(&conditioning_column(&dosages, halved, pooled, &columns))
+        };
+        assert_eq!(column(false, None), [-1.0, 1.0, 0.0, 0.0]);
+        assert_eq!(column(true, None), [-0.625, 0.375, -0.125, 0.375]);
+        assert_eq!(column(true, Some(0.5)), [0.0, 1.0, 0.25, 1.0]);
+    }
 }

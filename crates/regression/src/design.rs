@@ -37,8 +37,8 @@ pub struct Design {
     pub columns: Vec<Vec<f64>>,
     /// The number of columns after the constant that are this site's own covariates.
     pub site_covariate_count: usize,
-    /// The dosages of the conditioning variants, with one entry for each sample in the store. They are among
-    /// the covariates too, and are repeated here to measure what they leave of a variant at this site.
+    /// The [columns of the conditioning variants](crate::conditioning_column), for all samples in the store. They
+    /// are among the covariates too, and are repeated here to measure what they leave of a variant at this site.
     #[serde(with = "raw::columns")]
     pub conditioning: Vec<Vec<f64>>,
     /// The males, if this design is for a region where they are hemizygous.

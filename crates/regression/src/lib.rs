@@ -60,7 +60,9 @@ pub use batch::{
     BatchError, CaseFrequencies, FittedBatch, IterationBudget, PrivacyGroups, fit_batch,
 };
 pub use carrier_count::{CarrierLimit, CovariateRows};
-pub use conditioning::{dosage_if_no_carriers, first_with_few_suppliers, mean_if_enough_carriers};
+pub use conditioning::{
+    conditioning_column, dosage_if_no_carriers, first_with_few_suppliers, mean_if_enough_carriers,
+};
 pub use cox::{CoxDesign, CoxError, CoxNull};
 pub use design::{Design, DesignShape, MaleSamples, PooledSize, raw};
 pub use group::{GroupError, GroupMember, GroupWorkers, fit_group};

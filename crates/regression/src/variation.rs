@@ -1,7 +1,7 @@
 //! Measures how much a variant's dosages vary at one site, which is that site's part in the variant's row.
 //!
-//! Missing dosages are replaced by the site's own mean, so they add no variation. A conditioning variant's have
-//! the pooled mean, so a regression on it lets the missing dosages have whichever one value leaves the least.
+//! Missing dosages are replaced by the site's own mean, so they add no variation. Without site intercepts
+//! the fit has the pooled mean, so a regression on a conditioning variant lets the missing dosages have whichever one value leaves the least.
 
 use std::sync::Arc;
 

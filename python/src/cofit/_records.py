@@ -30,6 +30,7 @@ class ScanStatus:
     name: str | None
     phenotype: str
     model: str
+    definition: int | None
     analyst: str
     state: ScanState
     reason: str | None

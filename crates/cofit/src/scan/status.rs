@@ -28,6 +28,7 @@ pub(crate) fn describe(status: &ScanStatus) -> String {
         ("name", status.name.clone()),
         ("study", status.study.as_ref().map(|place| place.name.clone())),
         ("model", Some(status.model.clone())),
+        ("definition", status.definition.map(|it| format!("{it}: {}", it.summary()))),
         ("state", Some(state.to_string())),
         ("people", status.people.map(|people| people.to_string() + &cases_and_controls(status))),
         ("published", Some(progress(status, format!("{published} of {variants} variants")))),

@@ -13,7 +13,7 @@ use cofit_client::stepwise::{
 use cofit_client::{Analyst, snapshot};
 use cofit_core::{Coding, Digest, Policy};
 use cofit_protocol::analyst::{ScanState, Snapshot};
-use cofit_protocol::{ScanId, ScanLabels, ScanRequest, SourceInputs};
+use cofit_protocol::{FitDefinition, ScanId, ScanLabels, ScanRequest, SourceInputs};
 use cofit_report::Results;
 use cofit_report::signals::{Conditioning, Region, Signal, regions};
 
@@ -107,6 +107,13 @@ impl Search<'_> {
             used.len() == steps.len()
                 || analyst.current_freeze().await?.digest == self.request.freeze,
             "--stepwise needs the genotypes of scan {}, and there is a newer freeze; scan again",
+            self.id
+        );
+        let definition = self.request.labels.source.as_ref().and_then(|it| it.definition);
+        ensure!(
+            used.len() == steps.len() || definition == Some(FitDefinition::CURRENT),
+            "--stepwise cannot follow scan {}, which an earlier release fitted under another \
+             definition; scan again",
             self.id
         );
         let mut ids = Vec::new();

@@ -10,7 +10,7 @@ use cofit_protocol::{Certified, Plan, PlanOutline, ScanRequest, SitePcsReady, Ve
 
 use super::driver::{RunError, ScanDriver, ended};
 use crate::admission::Applicant;
-use crate::ledger_view::{LedgerEvent, TerminalStatus};
+use crate::ledger_view::{LedgerEvent, ScanPlanned, TerminalStatus};
 use crate::sites::{CertifiedOutput, JobAttempts, JobFailure, SharedJobContext};
 
 impl ScanDriver {
@@ -37,12 +37,9 @@ impl ScanDriver {
                 Err(reason) => return Ok(Err(ended(ScanState::Refused, reason))),
             };
             let PlanOutline { notices, cohort, .. } = record.outline();
-            let planned = LedgerEvent::Planned {
-                scan: self.scan.id.clone(),
-                sites: sites.clone(),
-                notices,
-                cohort,
-            };
+            let plan =
+                ScanPlanned { scan: self.scan.id.clone(), sites: sites.clone(), notices, cohort };
+            let planned = LedgerEvent::Planned(plan, certified.definition());
             let document = Entry::Document { key: key.clone(), body: certified.to_bytes() };
             view.append(
                 Some(&self.lease),

@@ -160,7 +160,7 @@ impl<'a, W: Doubles, const N: usize> Points<'a, W, N> {
             codes: by_sample,
             floats,
             unit: from_lanes(units),
-            mean: vector(&|point| point.genotype.mean),
+            mean: vector(&|point| point.genotype.fill),
             beta,
             is_at_null: is_zero(&[beta]) && is_zero(factors.as_flattened()),
             factors,

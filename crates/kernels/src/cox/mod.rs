@@ -68,7 +68,7 @@ impl CoxRows {
         point: &NewtonPoint,
         decoded: &Dosages,
     ) -> Evaluation {
-        let (mut dosages, mean) = (Vec::new(), point.genotype.mean);
+        let (mut dosages, mean) = (Vec::new(), point.genotype.fill);
         decoded.to_f64(&mut dosages);
         let centred = |(&sample, scale): (&u32, &f64)| {
             let dosage = dosages[sample as usize];

@@ -50,7 +50,7 @@ fn variants(rng: &mut Rng) -> Vec<(NewtonPoint, Dosages)> {
         let mut draw = |count| Vec::from_iter((0..count).map(|_| f64::from(lane > 2) * rng.f64()));
         let point = NewtonPoint {
             genotype: GenotypeCoding {
-                mean: 0.9,
+                fill: 0.9,
                 projection_coefficients: draw(COLUMNS),
                 exact: None,
             },

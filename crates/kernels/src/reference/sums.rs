@@ -123,13 +123,13 @@ pub(crate) fn into_column<'a>(
         exact.apply(&conditioning, 0, dosages, &mut vec![0.0; dosages.len()]);
     } else {
         for dosage in dosages.iter_mut() {
-            *dosage = if dosage.is_nan() { 0.0 } else { *dosage - genotype.mean };
+            *dosage = if dosage.is_nan() { 0.0 } else { *dosage - genotype.fill };
         }
     }
     if let Some(males) = &design.males {
         // Halving moves the mean too, which is put back so that the column stays centred.
         for (centred, male) in dosages.iter_mut().zip(&males.indicator) {
-            *centred -= 0.5 * (male * *centred + (male - males.share) * genotype.mean);
+            *centred -= 0.5 * (male * *centred + (male - males.share) * genotype.fill);
         }
     }
     for (coefficient, column) in genotype.projection_coefficients.iter().zip(&design.columns) {

@@ -60,7 +60,7 @@ impl Vectorised for TiledTasks<'_> {
         for &TiledTask { chunk, design, task } in self.tasks {
             let variants = task.variants().iter();
             let genotype = |variant, coding: &GenotypeCoding| {
-                Genotype::new(design, chunk, variant, coding.mean)
+                Genotype::new(design, chunk, variant, coding.fill)
             };
             match task.work() {
                 Work::CrossProducts(all) => {

@@ -35,6 +35,8 @@ pub(crate) struct Oracle<'a> {
     scan: &'a Scan,
     /// The analysed people. Columns number them from zero.
     people: Vec<usize>,
+    /// The people who share an intercept, and so a fill.
+    groups: Vec<Range<usize>>,
     ones: Vec<f64>,
     /// The model's columns, orthonormal without weights.
     basis: Vec<Column>,
@@ -98,7 +100,7 @@ impl<'a> Oracle<'a> {
             let start = offset.map_or_else(|| vec![0.0; people.len()], |it| it.high);
             logistic_null(&basis, outcome.high, start)
         };
-        Self { scan, people, ones, basis, null }
+        Self { scan, people, groups, ones, basis, null }
     }
 
     /// Returns the residual degrees of freedom of a variant's fit.
@@ -108,7 +110,11 @@ impl<'a> Oracle<'a> {
 
     /// Returns the number of analysed people with a dosage, and their mean dosage.
     pub(crate) fn calls(&self, variant: &Variant) -> (usize, Extended) {
-        let called = || self.people.iter().map(|&i| variant.numerator(i)).filter(|g| !g.is_nan());
+        Self::calls_among(&self.people, variant)
+    }
+
+    fn calls_among(people: &[usize], variant: &Variant) -> (usize, Extended) {
+        let called = || people.iter().map(|&i| variant.numerator(i)).filter(|g| !g.is_nan());
         let count = called().count();
         let divisor = count.max(1) as f64 * variant.denominator();
         (count, called().map(Extended::from).sum::<Extended>() / divisor.into())
@@ -117,10 +123,12 @@ impl<'a> Oracle<'a> {
     /// Fits a variant. Firth's objective can have several maxima, so its climb starts at `near_beta`.
     /// The tests in `pooled` check which of them the product reaches.
     pub(crate) fn fit(&self, variant: &Variant, near_beta: f64) -> Expected {
-        let mean = self.calls(variant).1;
+        let mean = |group: &Range<usize>| Self::calls_among(&self.people[group.clone()], variant).1;
+        let means = Vec::from_iter(self.groups.iter().map(mean));
         let step = Extended::from(1.0) / variant.denominator().into();
         let dosage = |i: usize| {
             let (person, numerator) = (self.people[i], variant.numerator(self.people[i]));
+            let mean = means[self.groups.partition_point(|group| group.end <= i)];
             let filled = if numerator.is_nan() { mean } else { step * numerator.into() };
             self.scan
                 .male

@@ -200,10 +200,16 @@ impl<'a> Oracle<'a> {
     }
 
     fn genotype(&self, variant: usize) -> Option<Vec<f64>> {
-        let mean = self.calls(variant).1;
+        let PooledCohort { variants, site, site_intercepts, .. } = self.cohort;
+        let group = |i: usize| if *site_intercepts { site[i] } else { 0 };
+        let mut totals = vec![(0.0, 0.0); self.cohort.sites];
+        for &i in self.samples.iter().filter(|&&i| !variants[variant][i].is_nan()) {
+            let (sum, calls) = totals[group(i)];
+            totals[group(i)] = (sum + variants[variant][i], calls + 1.0);
+        }
         let dosage = |&i: &usize| {
-            let filled =
-                Some(self.cohort.variants[variant][i]).filter(|d| !d.is_nan()).unwrap_or(mean);
+            let mean = totals[group(i)].0 / f64::max(totals[group(i)].1, 1.0);
+            let filled = Some(variants[variant][i]).filter(|d| !d.is_nan()).unwrap_or(mean);
             filled * self.cohort.male.as_ref().map_or(1.0, |male| 1.0 - 0.5 * male[i])
         };
         unexplained(&self.basis, self.samples.iter().map(dosage).collect())

@@ -1,12 +1,18 @@
-//! The sums of the minimum-carrier filter, and the pooled mean dosages that replace missing
-//! ones. A *call* is a dosage that is not missing.
+//! The sums of the minimum-carrier filter, and the mean dosages that replace missing ones. A *call* is a
+//! dosage that is not missing.
+//!
+//! With site intercepts, a missing dosage takes its own site's mean. The site subtracts that mean from its whole
+//! column, which changes only its intercept. No total then holds the filled dosages, whose sum would give the
+//! mean of a site that alone lacks some.
 
 use cofit_core::sum::Forecast;
-use cofit_core::{CallStats, DisclosureThresholds, SecureSum, VariantIndex};
+use cofit_core::{CallStats, Coding, DisclosureThresholds, SecureSum, VariantIndex};
 
 use super::context::{BatchContext, BatchError};
 use crate::fixed_point::power_of_two_below;
-use crate::{DosageCounts, GenotypeCoding, Partials, SampleGroup, Work, Workers, carrier_filter};
+use crate::{
+    DosageCounts, GenotypeCoding, Partials, SampleGroup, ScanOptions, Work, Workers, carrier_filter,
+};
 
 /// The most that the rounding of the sites' sums may change an allele frequency, where nothing else
 /// depends on the mean dosage. It is a twentieth of the last published digit.
@@ -24,7 +30,13 @@ pub(super) struct Called {
 pub(crate) struct GenotypeColumn {
     pub variant: VariantIndex,
     pub calls: CallStats,
+    /// The pooled mean of the coded dosages, which is the same at all sites.
+    pub mean: f64,
     pub genotype: GenotypeCoding,
+    /// Whether each site fills and centres the column with its own mean.
+    pub has_own_fill: bool,
+    /// A public bound on the sum over the sites of their calls times the square of their own mean.
+    pub fill_squares: f64,
     /// This site's counts of the dosages that `genotype` centres.
     pub own: DosageCounts,
     /// The most that the sites' fixed-point sums have moved the mean, if it fills any dosage.
@@ -40,12 +52,34 @@ pub(crate) struct GenotypeColumn {
 impl GenotypeColumn {
     /// Returns the mean, or zero if its roundings in float64 cannot move the estimate.
     pub(super) fn rounded_mean(&self) -> f64 {
-        if self.is_exact { 0.0 } else { self.genotype.mean }
+        if self.is_exact { 0.0 } else { self.mean }
     }
 
     /// Returns the mean dosage of the minor allele.
     pub(super) fn minor_mean(&self) -> f64 {
-        self.genotype.mean.min(2.0 - self.genotype.mean)
+        self.mean.min(2.0 - self.mean)
+    }
+
+    /// Returns the size of one pooled fill whose rounding would matter as much as that of the column's fills,
+    /// if `missing` dosages are filled.
+    ///
+    /// A site's own mean m is not public, and may be far above the pooled one. With c calls and u missing
+    /// dosages it matters by m² c u / (c + u), which is at most m² c.
+    pub(super) fn rounded_fill(&self, missing: f64) -> f64 {
+        let called = f64::from(self.calls.samples).max(1.0);
+        match self.has_own_fill && missing > 0.0 && !self.is_exact {
+            true => (self.fill_squares * (1.0 / missing + 1.0 / called)).sqrt().min(2.0),
+            false => self.rounded_mean(),
+        }
+    }
+
+    /// Returns what centring on this site's own mean takes off its sum of squares about the pooled mean.
+    pub(super) fn squares_between_sites(&self, coding: Coding) -> f64 {
+        let unshifted = |mean| match coding != Coding::Additive && ScanOptions::adds_one(mean) {
+            true => mean - 1.0,
+            false => mean,
+        };
+        f64::from(self.own.called) * (unshifted(self.genotype.fill) - unshifted(self.mean)).powi(2)
     }
 }
 
@@ -56,17 +90,7 @@ pub(crate) async fn count(
     variants: &[VariantIndex],
     group: SampleGroup,
 ) -> Result<Vec<DosageCounts>, BatchError> {
-    count_up_to(context, thresholds.carriers_counted_per_site(), variants, group).await
-}
-
-/// Does what [`count`] does. The workers need not count more than `enough` carriers.
-pub(super) async fn count_up_to(
-    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
-    enough: u32,
-    variants: &[VariantIndex],
-    group: SampleGroup,
-) -> Result<Vec<DosageCounts>, BatchError> {
-    let work = Work::Count { group, enough };
+    let work = Work::Count { group, enough: thresholds.carriers_counted_per_site() };
     let requests = variants.iter().map(|&variant| (variant, work.clone())).collect();
     let unpack = |reply| if let Partials::Counts(all) = reply { Some(all) } else { None };
     context.ask(requests, |mut same| same.swap_remove(0), unpack).await
@@ -93,7 +117,7 @@ pub(super) async fn pool_calls(
     Ok(passed.into_iter().zip(totals).map(called).collect())
 }
 
-/// Pools each variant's mean dosage.
+/// Pools each variant's mean dosage, and chooses its fill.
 ///
 /// A mean that replaces missing dosages, or enters INFO, keeps all its digits. Any other only centres a
 /// column whose spread the carrier filter has proved, so the allele frequency sets its precision.
@@ -118,19 +142,34 @@ pub(super) async fn pool_dosages(
         ((one.own.dosage / unit(one) + 0.5) as i64, forecast)
     };
     let totals = context.add_fields(passed.iter().map(field).collect()).await?;
-    let from_halving = null.male_share.map_or(0.0, |_| 0.25 * samples.sqrt());
+    let is_conditioned = !context.model.conditioning_means.is_empty();
     let column = |(one, total): (&Called, i64)| {
         let calls = f64::from(one.calls);
         let mean = (total as f64 * unit(one) / calls.max(1.0)).clamp(0.0, 2.0);
         // Dosages in [0, 2] have a variance of at most mean (2 - mean).
         let squares = calls * mean * (2.0 - mean) + sites * unit(one) + 1e-3;
+        // Conditioning variants are centred at each site, and a close proxy must cancel against them.
+        let has_own_fill = null.site_intercepts && (calls < samples || is_conditioned);
+        // Halving the males' dosages adds half the fill, times the centred indicator of males.
+        let from_halving = match null.male_share {
+            None => 0.0,
+            Some(_) if has_own_fill => {
+                0.5 * (2.0 * mean * calls + 4.0 * (samples - calls)).min(samples).sqrt()
+            }
+            Some(_) => 0.25 * samples.sqrt() * mean,
+        };
+        let has_pooled_fill = calls < samples && !has_own_fill;
         GenotypeColumn {
             variant: one.variant,
             calls: CallStats { samples: one.calls, alt_frequency: 0.5 * mean, info: None },
-            genotype: GenotypeCoding::centred(mean),
+            mean,
+            genotype: GenotypeCoding::centred(if has_own_fill { one.own.mean() } else { mean }),
+            has_own_fill,
+            // No mean is above 2.
+            fill_squares: 2.0 * mean * calls,
             own: one.own,
-            fill_error: if calls < samples { 0.5 * sites * fine / calls.max(1.0) } else { 0.0 },
-            length: squares.sqrt() + from_halving * mean,
+            fill_error: if has_pooled_fill { 0.5 * sites * fine / calls.max(1.0) } else { 0.0 },
+            length: squares.sqrt() + from_halving,
             cancelled: 0.0,
             is_exact: false,
         }

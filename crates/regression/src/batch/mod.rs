@@ -34,7 +34,7 @@ use cofit_core::{
 use self::calls::GenotypeColumn;
 pub use self::context::BatchError;
 pub(crate) use self::context::{BatchContext, add_fields};
-pub(crate) use self::exact_means::{CodeSum, RoundedMean};
+pub(crate) use self::exact_means::RoundedMean;
 use self::newton::NewtonFit;
 pub use self::parts::cases::CaseFrequencies;
 use self::rounding::Candidate;

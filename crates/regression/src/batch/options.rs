@@ -8,7 +8,7 @@ use super::newton::NewtonFit;
 use super::{IterationBudget, newton, projection};
 use crate::fixed_point::{FixedPointLayout, WordCount};
 use crate::p_value::normal_log10p;
-use crate::{Partials, Work, Workers};
+use crate::{GenotypeCoding, Partials, Work, Workers};
 
 /// Sets each variant's INFO: the variance of its dosages divided by 2p(1 - p), the variance of true
 /// genotypes in Hardy-Weinberg equilibrium.
@@ -16,7 +16,7 @@ pub(super) async fn add_info(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     columns: &mut [GenotypeColumn],
 ) -> Result<(), BatchError> {
-    let requests = columns.iter().map(|c| (c.variant, c.genotype.clone())).collect();
+    let requests = columns.iter().map(|c| (c.variant, GenotypeCoding::centred(c.mean))).collect();
     let unpack = |reply| if let Partials::CrossProducts(all) = reply { Some(all) } else { None };
     let products = context.ask(requests, Work::CrossProducts, unpack).await?;
     let layout = |column: &GenotypeColumn| {

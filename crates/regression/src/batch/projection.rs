@@ -3,7 +3,7 @@
 //! This finds the collinear variants. For a quantitative trait it also gives β and its standard
 //! error, by the Frisch-Waugh-Lovell theorem. `journal/fit-numerics.md` explains the error control.
 
-use cofit_core::{Estimate, Family, Firth, Method, Outcome, Row, SecureSum};
+use cofit_core::{Coding, Estimate, Family, Firth, Method, Outcome, Row, SecureSum};
 
 use super::calls::GenotypeColumn;
 use super::context::{BatchContext, BatchError};
@@ -173,8 +173,14 @@ async fn round(
         )
     };
     let layouts: Vec<FixedPointLayout> = columns.iter().map(layout).collect();
-    let (own_parts, mine): (Vec<_>, _) =
+    let (own_parts, mut mine): (Vec<_>, Vec<_>) =
         products.iter().map(|products| contribution(model, products)).unzip();
+    if word_count == WordCount::One {
+        // R² is measured against the calls' variation about their pooled mean, whatever the fill.
+        for (mine, column) in mine.iter_mut().zip(&columns) {
+            mine[SQUARES] += column.squares_between_sites(model.design().options.coding);
+        }
+    }
     let totals = context.add(&layouts, mine).await?;
 
     let mut projected = Vec::with_capacity(columns.len());
@@ -194,6 +200,11 @@ async fn round(
         let squares = totals[SQUARES];
         column.length = (squares.max(0.0) + error(SQUARES)).sqrt();
         column.cancelled = column.length + terms;
+        if word_count == WordCount::One && model.design().options.coding == Coding::Additive {
+            // The sum of squares includes that between the sites' means.
+            let of_pooled = f64::from(column.calls.samples) * column.mean.powi(2);
+            column.fill_squares = column.fill_squares.min(of_pooled + column.length.powi(2));
+        }
         // Columns made from nearly collinear covariates are orthonormal only up to this error.
         let from_basis = 2.0 * f64::EPSILON * terms * column.length;
         let unexplained = totals[SQUARES_WITHIN_SITES] - dot(&orthonormal, &orthonormal);
@@ -243,10 +254,10 @@ impl Projected {
     /// Returns the length of the terms that cancel. It includes the mean if the design nearly copies the
     /// variant, since both are rounded before they are centred.
     fn cancelled_with_mean(&self, null: &NullModel) -> f64 {
-        let GenotypeColumn { cancelled, ref genotype, .. } = self.column;
+        let GenotypeColumn { cancelled, mean, .. } = self.column;
         let is_near_copy = is_near_copy(self.unexplained, cancelled);
         let copied = if is_near_copy { f64::from(null.sample_count()) } else { 0.0 };
-        libm::hypot(cancelled, 0.5 * genotype.mean * copied.sqrt())
+        libm::hypot(cancelled, 0.5 * mean * copied.sqrt())
     }
 
     fn is_exact_enough(&self, model: &SiteModel) -> bool {
@@ -285,7 +296,7 @@ impl Projected {
         // The fill for missing dosages is rounded before it is centred.
         let (samples, called) = (f64::from(null.sample_count()), self.column.calls.samples);
         let filled = (f64::from(called) * (1.0 - f64::from(called) / samples)).max(0.0);
-        let of_fill = 2.0 * self.column.rounded_mean() * filled.sqrt();
+        let of_fill = 2.0 * self.column.rounded_fill(samples - f64::from(called)) * filled.sqrt();
         let cancelled = libm::hypot(self.cancelled_with_mean(null), of_fill);
         let magnified = libm::hypot(se * cancelled, in_trait) / self.unexplained.sqrt();
         let rounding =

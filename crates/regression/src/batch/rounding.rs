@@ -3,7 +3,7 @@
 //!
 //! Most rounding errors differ from person to person, and average out. That of the mean which
 //! replaces missing dosages does not: it is multiplied by the sum of those people's residuals, which
-//! is large if a site lacks the variant and differs in the trait. The mean that fills a conditioning
+//! is large if they differ in the trait. The mean that fills a conditioning
 //! variant acts in the same way on that variant's close proxies. Neither mean is rounded in an
 //! [exact coding](crate::ExactCoding), which needs dosages that every site stores as whole codes.
 //!
@@ -16,9 +16,10 @@
 
 use cofit_core::{CallStats, Estimate, Outcome, Row, SecureSum, VariantIndex};
 
-use super::calls::{GenotypeColumn, count_up_to};
+use super::calls::GenotypeColumn;
 use super::context::{BatchContext, BatchError};
-use crate::{DosageCounts, NullModel, SampleGroup, SiteModel, Workers};
+use crate::fixed_point::power_of_two_below;
+use crate::{NullModel, SiteModel, Workers};
 
 /// The accuracy that cofit promises for every published β and SE, less what their rounding takes.
 pub(super) const MAX_PUBLISHED_ERROR: f64 = 9.5e-7;
@@ -27,10 +28,15 @@ pub(super) const MAX_PUBLISHED_ERROR: f64 = 9.5e-7;
 pub(super) struct Candidate {
     variant: VariantIndex,
     calls: CallStats,
+    /// The number of calls at this site.
+    own_calls: u32,
     estimate: Estimate,
     /// The largest sum of the residuals of the people without a dosage at which the estimate is
     /// accurate enough. It is negative if the estimate is not accurate enough anyway.
     max_missing_residual: f64,
+    /// With site intercepts, the estimate is also accurate enough if no site with a call lacks a larger share of
+    /// its dosages.
+    max_missing_share: f64,
 }
 
 /// Says how much rounding matters to one estimate.
@@ -50,7 +56,8 @@ impl Candidate {
         estimate: Estimate,
         Sensitivity { error, information, cancelled }: Sensitivity,
     ) -> Self {
-        let (mean, missing) = (column.rounded_mean(), missing_count(null, column.calls));
+        let missing = missing_count(null, column.calls);
+        let mean = column.rounded_fill(missing);
         let samples = f64::from(null.sample_count());
         // The fill also changes the information, by at most this share.
         let weight = null.weight() / samples * missing * (1.0 - missing / samples);
@@ -60,16 +67,25 @@ impl Candidate {
         let room = MAX_PUBLISHED_ERROR - error - in_information * estimate.beta.abs() - of_shift;
         // Each of the two means is rounded when it is added up, divided and centred.
         let in_fill = f64::EPSILON * (2.0 * mean + cancelled) + shift;
+        // These are the bounds of `rounded_fill` and `is_accurate` for sites that each lack a share of one.
+        let called = f64::from(column.calls.samples);
+        let of_means = if column.is_exact { 0.0 } else { column.fill_squares.sqrt() };
+        let of_all = 2.0 * of_means + called.sqrt() * cancelled;
+        let at_most = f64::EPSILON * of_all * null.max_residual_length() * null.trait_unit();
+        let share = (room * information / at_most).powi(2).clamp(f64::MIN_POSITIVE, 1.0);
         Self {
+            // It is coarse, so that traits in many units cannot find a site's share.
+            max_missing_share: power_of_two_below(share.sqrt()).powi(2),
             variant: column.variant,
             calls: column.calls,
+            own_calls: column.own.called,
             estimate,
             max_missing_residual: room * information / (in_fill * null.trait_unit()),
         }
     }
 
-    /// Returns whether the estimate is accurate enough, or `None` if it is so provided that the sites'
-    /// intercepts absorb the fill.
+    /// Returns whether the estimate is accurate enough, or `None` if that depends on each site's share of missing
+    /// dosages.
     pub(super) fn is_accurate(&self, model: &SiteModel) -> Option<bool> {
         let (null, missing) = (&model.null, missing_count(&model.null, self.calls));
         // This is the Cauchy-Schwarz inequality, for residuals that add up to zero.
@@ -78,9 +94,7 @@ impl Candidate {
         if self.max_missing_residual >= most {
             return Some(true);
         }
-        // Where the males' dosages are halved, the fill is not one number for a whole site.
-        let may_be_absorbed = null.site_intercepts && null.male_share.is_none();
-        (!(may_be_absorbed && self.max_missing_residual > 0.0)).then_some(false)
+        (!(null.site_intercepts && self.max_missing_residual > 0.0)).then_some(false)
     }
 }
 
@@ -90,9 +104,9 @@ fn missing_count(null: &NullModel, calls: CallStats) -> f64 {
 
 /// Adds a row for each candidate.
 ///
-/// A site's own intercept absorbs the fill if the site has no call at all. Where an estimate depends on
-/// that, one round counts the sites that have both calls and missing dosages. The count does not depend
-/// on any value of the trait or of a dosage.
+/// With site intercepts, a site that has no call at all has exact zeros, and the rounding of any other's fill
+/// matters by its share of missing dosages. Where an estimate depends on that, one round counts the sites whose
+/// share is too large. The count does not depend on any value of the trait or of a dosage.
 pub(super) async fn publish(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     mut candidates: Vec<Candidate>,
@@ -101,18 +115,17 @@ pub(super) async fn publish(
     let model = context.model;
     candidates.sort_by_key(|one| one.variant);
     let doubtful = candidates.iter().filter(|one| one.is_accurate(model).is_none());
-    let variants = Vec::from_iter(doubtful.map(|one| one.variant));
-    let counts = count_up_to(context, 0, &variants, SampleGroup::All).await?;
-    let is_partly_called =
-        |counts: &DosageCounts| (1..model.sample_count()).contains(&(counts.called as usize));
-    let mine = counts.iter().map(is_partly_called).collect();
-    let mut partly_called = context.count_sites(mine).await?.into_iter();
+    let lacks_many = |one: &Candidate| {
+        let called_share = f64::from(one.own_calls) / model.sample_count() as f64;
+        one.own_calls > 0 && 1.0 - called_share > one.max_missing_share
+    };
+    let mine = doubtful.map(lacks_many).collect();
+    let mut objections = context.count_sites(mine).await?.into_iter();
     for one in candidates {
-        let outcome =
-            match one.is_accurate(model).unwrap_or_else(|| partly_called.next() == Some(0)) {
-                true => Outcome::Fitted(one.calls, one.estimate),
-                false => Outcome::NoConvergence(one.calls),
-            };
+        let outcome = match one.is_accurate(model).unwrap_or_else(|| objections.next() == Some(0)) {
+            true => Outcome::Fitted(one.calls, one.estimate),
+            false => Outcome::NoConvergence(one.calls),
+        };
         rows.push(Row { variant: one.variant, outcome });
     }
     Ok(())

@@ -30,7 +30,7 @@ const MAX_STEPS: usize = 100;
 pub struct PublishedEffect {
     /// The effect of one copy of ALT.
     pub beta: f64,
-    /// The pooled mean dosage, which replaces missing ones.
+    /// The pooled mean dosage, which replaces missing ones unless the scan has site intercepts.
     pub mean_dosage: f64,
 }
 
@@ -73,7 +73,8 @@ impl SiteScoreTest {
         if counts.carriers() < MIN_CARRIERS || dosages.len() != design.outcome.len() {
             return None;
         }
-        let filled = |&dosage: &f64| if dosage.is_nan() { effect.mean_dosage } else { dosage };
+        let fill = if design.site_intercepts { counts.mean() } else { effect.mean_dosage };
+        let filled = |&dosage: &f64| if dosage.is_nan() { fill } else { dosage };
         let mut genotype = Vec::from_iter(dosages.iter().map(filled));
         if let Some(males) = &design.males {
             genotype.iter_mut().zip(&males.indicator).for_each(|(g, male)| *g *= 1.0 - 0.5 * male);

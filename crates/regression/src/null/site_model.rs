@@ -9,7 +9,7 @@ use super::leverage::{curvature_margin, longest, squared_lengths};
 use super::null_columns::NullColumns;
 use super::sharing::votes_for_partly_shared;
 use super::{AnalysedData, NullModel};
-use crate::batch::{CodeSum, RoundedMean};
+use crate::batch::RoundedMean;
 use crate::design::{Design, DesignShape};
 use crate::elimination::Elimination;
 use crate::linalg::PackedTriangle;
@@ -159,15 +159,23 @@ impl SiteModel {
         Self { share_rule, ..self }
     }
 
-    /// Says that the last covariates of the model's `columns` are conditioning variants, whose missing
-    /// dosages were filled with these `means`.
-    pub fn with_conditioning(mut self, columns: &Columns, means: &[f64]) -> Self {
-        self.design.conditioning = last_covariates(columns, means.len());
-        let rounded = |(dosages, &mean): (&Vec<f64>, &f64)| {
-            let own = CodeSum::of_filled(&columns.of_analysed(dosages), mean);
-            RoundedMean { mean, own, fills: true }
+    /// Says that the last `count` covariates of the model's `columns` are conditioning variants, each the
+    /// [`conditioning_column`](crate::conditioning_column) for its entry in `pooled_means`, if it has one.
+    pub fn with_conditioning(
+        mut self,
+        columns: &Columns,
+        count: usize,
+        pooled_means: &[f64],
+    ) -> Self {
+        self.design.conditioning = last_covariates(columns, count);
+        let rounded = |(at, values): (usize, &Vec<f64>)| {
+            RoundedMean::of_conditioning(
+                &columns.of_analysed(values),
+                pooled_means.get(at).copied(),
+            )
         };
-        self.conditioning_means = self.design.conditioning.iter().zip(means).map(rounded).collect();
+        self.conditioning_means =
+            self.design.conditioning.iter().enumerate().map(rounded).collect();
         self
     }
 

@@ -13,10 +13,12 @@ use crate::linalg::exact_sum;
 pub struct ExactCentre {
     /// Each dosage at this site is a whole number divided by this.
     pub denominator: u16,
-    /// The pooled mean, rounded.
+    /// The mean, rounded.
     pub mean: f64,
     /// What that rounding lost.
     pub rest: f64,
+    /// What must be added to a conditioning variant's values in the design to give its dosages.
+    pub offset: f64,
 }
 
 impl ExactCentre {
@@ -62,6 +64,7 @@ impl ExactCoding {
         }
         for (&(centre, factor), column) in self.conditioning.iter().zip(conditioning) {
             for ((high, low), &other) in dosages.iter_mut().zip(&mut *rests).zip(&column[first..]) {
+                let other = other + centre.offset;
                 let other = if other == centre.mean { (0.0, 0.0) } else { centre.apply(other) };
                 let product = factor * other.0;
                 let (left, lost) = exact_sum(*high, -product);

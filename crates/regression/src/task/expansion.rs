@@ -1,8 +1,8 @@
 //! A site's Taylor model of its own log-likelihood for one variant, and the points at which a
 //! gateway asks for one.
 //!
-//! Let g be the column that a [`GenotypeCoding`](crate::GenotypeCoding) with the variant's pooled
-//! mean and no projection defines, and z the columns of the site's [`SiteBasis`](crate::SiteBasis).
+//! Let g be the column that a [`GenotypeCoding`](crate::GenotypeCoding) with the variant's
+//! fill and no projection defines, and z the columns of the site's [`SiteBasis`](crate::SiteBasis).
 //! The linear predictor differs from the null fit's by `β g + z·(base + t tangent + u)`, where t is
 //! β less the expansion's own. The model of the gain in log-likelihood is
 //!
@@ -157,7 +157,7 @@ impl Expansions {
 /// the tangent, from the site's frozen data and the scan alone.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NullPoint {
-    /// The pooled mean dosage.
+    /// The column's [`fill`](crate::GenotypeCoding::fill).
     pub mean: f64,
     /// Whether the sums must be computed in float64, without rounded planes.
     pub exact: bool,
@@ -166,7 +166,7 @@ pub struct NullPoint {
 /// The scalar part of a point at which a variant is read again.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SeriesPoint {
-    /// The pooled mean dosage.
+    /// The column's [`fill`](crate::GenotypeCoding::fill).
     pub mean: f64,
     /// The value of β.
     pub beta: f64,

@@ -8,23 +8,24 @@ use crate::linalg::PackedTriangle;
 
 /// Says how a variant's dosages become a column of the regression.
 ///
-/// The column is `dosage - mean`, or zero where the dosage is missing (mean imputation), minus a
+/// The column is `dosage - fill`, or zero where the dosage is missing (mean imputation), minus a
 /// linear combination of the design's columns. By the Frisch-Waugh-Lovell theorem, that combination
 /// changes neither β nor its standard error.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct GenotypeCoding {
-    /// The value that is subtracted from every dosage, normally the pooled mean.
-    pub mean: f64,
+    /// The mean that replaces missing dosages, and is subtracted from all. With site intercepts it may be this
+    /// site's own, so nothing that the sites must agree on may depend on it.
+    pub fill: f64,
     /// The coefficient of each of the design's columns in the combination. Empty if there is none.
     pub projection_coefficients: Vec<f64>,
-    /// Is set if the column starts from an exact coding, and not from `dosage - mean` in float64.
+    /// Is set if the column starts from an exact coding, and not from `dosage - fill` in float64.
     pub exact: Option<Box<ExactCoding>>,
 }
 
 impl GenotypeCoding {
-    /// Returns the coding that only subtracts `mean`.
-    pub fn centred(mean: f64) -> Self {
-        Self { mean, projection_coefficients: Vec::new(), exact: None }
+    /// Returns the coding that only subtracts `fill`.
+    pub fn centred(fill: f64) -> Self {
+        Self { fill, projection_coefficients: Vec::new(), exact: None }
     }
 }
 

@@ -41,6 +41,11 @@ impl DosageCounts {
         Self { dosage: compensated_total(dosages), ..counts }
     }
 
+    /// Returns the mean of the dosages, or zero if there are none.
+    pub fn mean(&self) -> f64 {
+        self.dosage / f64::from(self.called.max(1))
+    }
+
     /// Returns the number of samples that carry the site's minor allele.
     pub fn carriers(&self) -> u32 {
         let mostly_zero = self.dosage <= f64::from(self.called);

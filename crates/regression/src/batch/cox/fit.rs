@@ -200,7 +200,7 @@ impl CoxFit {
     fn growth(&self, information: f64) -> f64 {
         let measured =
             |step: f64| (libm::log(information / self.information) / step).clamp(-2.0, 2.0);
-        self.step.last().copied().map_or(1.0 - self.column.genotype.mean, measured)
+        self.step.last().copied().map_or(1.0 - self.column.mean, measured)
     }
 
     /// Steps to the maximum of a likelihood whose information keeps growing at that rate.

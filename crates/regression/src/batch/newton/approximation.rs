@@ -55,7 +55,10 @@ impl ApproximationPolicy {
         {
             return Self { stage: ApproximationStage::Exact, kurtosis: 0.0 };
         }
-        let shift = (column.genotype.mean.round() - column.genotype.mean) / model.constant;
+        // A site's own fill may be far from the pooled mean. Its intercept then absorbs the shift, so the
+        // length of what it sends does not grow.
+        let fill = column.genotype.fill;
+        let shift = (if fill > 1.0 { 2.0 } else { 0.0 } - fill) / model.constant;
         column.genotype.projection_coefficients = vec![0.0; start.len() - 1];
         column.genotype.projection_coefficients[0] = shift;
         column.length += minor * f64::from(null.sample_count()).sqrt();

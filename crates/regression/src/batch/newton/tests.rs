@@ -45,7 +45,7 @@ impl Site {
         for (person, dosage) in self.dosages.iter().enumerate() {
             let mut row = Vec::from_iter(design.columns.iter().map(|column| column[person]));
             let projected = row.iter().zip(&point.genotype.projection_coefficients);
-            row.push(dosage - point.genotype.mean - projected.map(|(x, c)| x * c).sum::<f64>());
+            row.push(dosage - point.genotype.fill - projected.map(|(x, c)| x * c).sum::<f64>());
             let predictor = design.predictor[person] + dot(&row, &point.coefficients);
             let terms = LogisticTerms::at(predictor, design.outcome[person]);
             let products = PackedTriangle::from_fn(order, |i, j| row[i] * row[j]);
@@ -114,7 +114,10 @@ fn fit(sites: &[Site], hostile: u32) -> Vec<Outcome> {
             let column = GenotypeColumn {
                 variant,
                 calls: CallStats { samples, alt_frequency: 0.5 * mean, info: None },
+                mean,
                 genotype: GenotypeCoding::centred(mean),
+                has_own_fill: false,
+                fill_squares: 0.0,
                 own: Default::default(),
                 fill_error: 0.0,
                 length: (f64::from(samples) * mean * (2.0 - mean)).sqrt(),

@@ -1,10 +1,13 @@
-//! Pools the frequency of the ALT allele among the cases, from which the controls' follows.
+//! Pools the frequency of the ALT allele among the cases, and among the controls.
 //!
 //! Where one site lacks a variant, the number of called cases would give that site's number of cases.
 //! So would the fraction that its filled dosages leave in an exact sum. Neither is ever opened.
+//!
+//! Where sites fill with their own means, the two frequencies and `ALT_FREQ` give the sum of the filled dosages.
+//! A variant gets no frequencies if that sum would be nearly one or two sites' own.
 
 use cofit_core::shares::rounded;
-use cofit_core::sum::Forecast;
+use cofit_core::sum::{Fields, Forecast};
 use cofit_core::{Digest, DisclosureThresholds, SecureSum, VariantIndex};
 
 use super::{Divided, PartCounts, keep_widely_carried};
@@ -16,6 +19,8 @@ use crate::{VariantPart, Workers};
 /// A site counts no carriers among fewer called cases, or controls, than this. The other sites could
 /// otherwise follow a few people's genotypes in the filter's totals. It is a policy choice.
 const MIN_COUNTED_CALLS: u32 = 10;
+/// With fewer missing dosages than this, the rounding to whole alleles blurs a site's fill. It is a policy choice.
+const MIN_REVEALING_FILLS: usize = 10;
 
 /// The frequencies among cases and among controls, of each variant that may have them.
 pub type CaseFrequencies = std::collections::BTreeMap<VariantIndex, [f64; 2]>;
@@ -56,27 +61,69 @@ pub(in crate::batch) async fn frequencies(
         let mut passes =
             shares.comparer.are_shared(kept.len(), terms, context.sum).await?.into_iter();
         kept.retain(|_| passes.next() == Some(true));
+        keep_shared_fills(context, shares, &mut kept).await?;
     }
 
-    let forecast = Forecast::AtMost(2 * people[0] as u64 + context.sum.site_count() as u64);
-    let alleles = |(column, [cases, _]): &Divided<2>| {
-        let filled = column.genotype.mean * (own_people[0] - f64::from(cases.called));
-        let dither = dither(model.part_rules.rounding_key, column.variant);
-        (f64::from(cases.called) <= own_people[0])
-            .then_some(((cases.dosage + filled + dither) as i64, forecast))
-    };
-    let mine = kept.iter().map(alleles).collect::<Option<_>>().ok_or(BatchError::MalformedReply)?;
+    let mut mine = Fields::with_capacity(kept.len());
+    for (column, own) in &kept {
+        let fill = if column.own.called > 0 { column.genotype.fill } else { column.mean };
+        let dithers = dithers(model.part_rules.rounding_key, column.variant);
+        for status in 0..opened_totals(column, samples) {
+            let missing = own_people[status] - f64::from(own[status].called);
+            if missing < 0.0 {
+                return Err(BatchError::MalformedReply);
+            }
+            let most = 2 * people[status] as u64 + context.sum.site_count() as u64;
+            let alleles = own[status].dosage + fill * missing + dithers[status];
+            mine.push(alleles as i64, Forecast::AtMost(most));
+        }
+    }
     let totals = context.add_fields(mine).await?;
-    let means = Vec::from_iter(kept.iter().zip(totals).map(|((column, _), in_cases)| {
-        let alleles = split(column.genotype.mean * samples, in_cases as f64);
-        [0, 1].map(|status| (alleles[status] / people[status]).clamp(0.0, 2.0))
-    }));
-    let means = kept.iter().zip(means);
-    Ok(means.map(|((column, _), means)| (column.variant, means.map(|mean| 0.5 * mean))).collect())
+    let mut totals = totals.into_iter().map(|total| total as f64);
+    let frequencies = |(column, _): &Divided<2>| {
+        let mut opened = totals.by_ref().take(opened_totals(column, samples));
+        let mut alleles = split(column.mean * samples, opened.next().unwrap_or(0.0));
+        alleles[1] = opened.next().unwrap_or(alleles[1]);
+        (column.variant, [0, 1].map(|it| 0.5 * (alleles[it] / people[it]).clamp(0.0, 2.0)))
+    };
+    Ok(kept.iter().map(frequencies).collect())
 }
 
-/// Returns a secret number that is uniform in [0, 1). Adding it and rounding down has no bias.
-fn dither(key: Digest, variant: VariantIndex) -> f64 {
-    let [low, high, ..] = *blake3::keyed_hash(&key.0, &variant.to_le_bytes()).as_bytes();
-    f64::from(u16::from_le_bytes([low, high])) / 65_536.0
+/// Returns 1 if the controls' alleles follow from the cases' and the pooled mean, and otherwise 2.
+fn opened_totals(column: &GenotypeColumn, samples: f64) -> usize {
+    1 + usize::from(column.has_own_fill && f64::from(column.calls.samples) < samples)
+}
+
+/// Drops the variants in which one or two sites have nearly all the dosages that take a site's own mean.
+///
+/// One round counts the sites that fill many. The limits on their shares are those of a row's information.
+async fn keep_shared_fills(
+    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    shares: &ShareTest<'_>,
+    kept: &mut Vec<Divided<2>>,
+) -> Result<(), BatchError> {
+    let (model, samples) = (context.model, f64::from(context.model.null.sample_count()));
+    let own_fills = |column: &GenotypeColumn| match column.own.called {
+        0 => 0,
+        called => model.sample_count().saturating_sub(called as usize),
+    };
+    let rows =
+        Vec::from_iter((0..kept.len()).filter(|&at| opened_totals(&kept[at].0, samples) > 1));
+    let has_many = rows.iter().map(|&row| own_fills(&kept[row].0) >= MIN_REVEALING_FILLS);
+    let with_many = context.count_sites(has_many.collect()).await?;
+    let terms = rows.into_iter().zip(with_many).filter(|&(_, sites)| sites > 0).map(|(row, _)| {
+        let column = &kept[row].0;
+        Term { row, variant: column.variant, value: own_fills(column) as f64 / samples }
+    });
+    let passes = shares.comparer.are_shared(kept.len(), terms.collect(), context.sum).await?;
+    let mut passes = passes.into_iter();
+    kept.retain(|_| passes.next() == Some(true));
+    Ok(())
+}
+
+/// Returns secret numbers for the cases and the controls that are uniform in [0, 1). Adding one and rounding down
+/// has no bias.
+fn dithers(key: Digest, variant: VariantIndex) -> [f64; 2] {
+    let [a, b, c, d, ..] = *blake3::keyed_hash(&key.0, &variant.to_le_bytes()).as_bytes();
+    [[a, b], [c, d]].map(|bytes| f64::from(u16::from_le_bytes(bytes)) / 65_536.0)
 }

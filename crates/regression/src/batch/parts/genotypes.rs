@@ -60,12 +60,17 @@ pub(in crate::batch) async fn recode(
     for ((mut column, own), pooled) in kept.into_iter().zip(pooled.chunks(3)) {
         let is_recessive = model.design().options.coding == Coding::Recessive;
         let homozygotes = &pooled[if is_recessive { 2 } else { 0 }];
-        let (share, length) = (homozygotes.genotype.mean, homozygotes.length);
-        column.genotype.mean =
-            ScanOptions::shifted_mean(if is_recessive { share } else { 1.0 - share });
+        let (share, length) = (homozygotes.mean, homozygotes.length);
+        column.mean = ScanOptions::shifted_mean(if is_recessive { share } else { 1.0 - share });
         let called = f64::from(column.own.called);
-        column.own.dosage = if is_recessive { own[2].dosage } else { called - own[0].dosage }
-            + called * f64::from(ScanOptions::adds_one(column.genotype.mean));
+        column.own.dosage = if is_recessive { own[2].dosage } else { called - own[0].dosage };
+        column.genotype.fill = match column.has_own_fill {
+            true => ScanOptions::shifted_mean(column.own.mean()),
+            false => column.mean,
+        };
+        column.own.dosage += called * f64::from(ScanOptions::adds_one(column.genotype.fill));
+        // A site may have added one where the others have not.
+        column.fill_squares = 4.5 * column.mean * f64::from(column.calls.samples);
         // That length allows for values up to 2, and these end at 1.
         column.length = (length * length - share * f64::from(column.calls.samples)).sqrt();
         recoded.push(column);

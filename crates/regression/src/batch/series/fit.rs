@@ -54,8 +54,7 @@ pub(super) struct SeriesFit {
 impl SeriesFit {
     /// Starts a fit at the null fit, with guesses that follow from the pooled calls alone.
     pub(super) fn new(scan: &Scan, column: GenotypeColumn, slot: usize) -> Self {
-        let (null, mean, called) =
-            (scan.null, column.genotype.mean, f64::from(column.calls.samples));
+        let (null, mean, called) = (scan.null, column.mean, f64::from(column.calls.samples));
         let called_share = called / f64::from(null.sample_count());
         // This is the variance in Hardy-Weinberg equilibrium. Opening the true one would show homozygotes.
         let variance = 0.5 * mean * (2.0 - mean) * (1.0 - 0.5 * null.male_share.unwrap_or(0.0));

@@ -204,7 +204,7 @@ async fn read(
             ))
         } else {
             let point = |fit: &&mut SeriesFit| NullPoint {
-                mean: fit.column.genotype.mean,
+                mean: fit.column.genotype.fill,
                 exact: fit.is_exact,
             };
             Work::Expand(fits.iter().map(point).collect())
@@ -236,7 +236,7 @@ fn series_point(scan: &Scan, fit: &SeriesFit, [score, score_sd]: [f64; 2]) -> Se
     let in_gain =
         if scan.uses_gain { 0.5 * scan.share(fit.is_at_point) * tolerance } else { f64::INFINITY };
     SeriesPoint {
-        mean: fit.column.genotype.mean,
+        mean: fit.column.genotype.fill,
         beta: fit.beta,
         exact: fit.is_exact,
         score,

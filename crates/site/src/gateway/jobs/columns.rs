@@ -10,7 +10,7 @@ use cofit_disclosure::{HolderSet, MissingCalls};
 use cofit_phenotypes::columns_with_site_pcs;
 use cofit_protocol::history::Recipe;
 use cofit_protocol::{OnSiteLoss, SeparatedFit};
-use cofit_regression::leave_out_separated;
+use cofit_regression::{conditioning_column, leave_out_separated};
 use cofit_transport::{Reservation, Sender};
 
 use super::site_job::read_dosages;
@@ -223,21 +223,17 @@ impl SiteData {
         Ok(columns)
     }
 
-    /// Appends each conditioning variant's dosages to the covariates. Missing calls get the variant's
-    /// entry in `means`, and males' dosages are halved where they are hemizygous.
+    /// Appends each conditioning variant's column to the covariates. Missing calls get the variant's entry in
+    /// the pooled `means`, or this site's own mean if there are none.
     pub(super) fn add_conditioning(
         &self,
         analysis: &Analysis,
         means: &[f64],
         columns: &mut Columns,
     ) -> Result<(), String> {
-        for (named, &mean) in analysis.conditioning.iter().zip(means) {
-            let mut values = self.dosages(named)?.to_vec();
-            values.iter_mut().filter(|dosage| dosage.is_nan()).for_each(|dosage| *dosage = mean);
-            let male = columns.male.as_ref().filter(|_| analysis.is_hemizygous(named.variant));
-            for (dosage, male) in values.iter_mut().zip(male.into_iter().flatten()) {
-                *dosage *= 1.0 - 0.5 * male;
-            }
+        for (place, named) in analysis.conditioning.iter().enumerate() {
+            let (halved, mean) = (analysis.is_hemizygous(named.variant), means.get(place).copied());
+            let values = conditioning_column(self.dosages(named)?, halved, mean, columns);
             columns.covariates.push(Covariate { name: named.name.clone(), values });
         }
         columns.restore_invariants();

@@ -7,6 +7,7 @@ use cofit_core::{CHUNK_VARIANTS, Digest, SecureSum, SiteSet, VariantIndex};
 use cofit_protocol::{Heterogeneity, OfferedLeads};
 use cofit_regression::{SiteScoreTest, test_heterogeneity};
 
+use super::earlier_plans::PLANNED_BY_EARLIER_RELEASE;
 use super::recipe::disallowed_column;
 use super::site_job::SiteJob;
 use super::{DeclineReason, GatewayState, VerifiedPlan, admitted_columns, frozen_genotypes};
@@ -63,6 +64,9 @@ impl HeterogeneityJob {
         if !scan.request.tests_heterogeneity() || sites != plan.sites || sites != scan.request.sites
         {
             return Err("the scan did not ask for these tests of heterogeneity".into());
+        }
+        if plan.is_from_earlier_release {
+            return Err(PLANNED_BY_EARLIER_RELEASE.into());
         }
         scan.request.check_heterogeneity(&scan.freeze.record)?;
         let refusal = disallowed_column(site, &plan.admitted.recipe.model);

@@ -89,11 +89,12 @@ pub(super) async fn build(
             (missing.patterns().map(|it| |sample| it.is_called(sample)), missing.clone());
         rule.with_batches(&columns, patterns, Arc::new(move |variant| all.pattern_of(variant)))
     });
+    let conditioning = plan.scan.request.analysis.conditioning.len();
     let model = SiteModel::with_ancestry(null, &columns, ancestry)
         .with_options(ScanOptions { coding, case_frequencies, diploid }, part_rules)
         .with_cox(cox)
         .with_dither_key(dither_key)
-        .with_conditioning(&columns, &plan.admitted.conditioning_means)
+        .with_conditioning(&columns, conditioning, &plan.admitted.conditioning_means)
         .with_share_rule(share_rule)
         .with_privacy_groups(counted_groups(site, plan));
 

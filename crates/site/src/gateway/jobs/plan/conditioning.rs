@@ -16,8 +16,8 @@ use crate::gateway::jobs::earlier_variants::{note_refusal, note_use};
 use crate::gateway::jobs::{DeclineReason, recipe, row_rules};
 
 impl Planning<'_> {
-    /// Appends the conditioning variants to `columns`, and returns their pooled means. A fit that `is_reused`
-    /// has passed the test of suppliers on the same inputs.
+    /// Appends the conditioning variants to `columns`, and returns the pooled means that fill them, of which
+    /// there are none with site intercepts. A fit that `is_reused` has passed the test of suppliers on the same inputs.
     pub(super) async fn add_conditioning(
         &self,
         columns: &mut Columns,
@@ -44,6 +44,7 @@ impl Planning<'_> {
             false => (self.pool_means(unconditioned, sum).await, Vec::new()),
         };
         let means = means?.map_err(Stop::refused)?;
+        let means = if analysis.site_intercepts { Vec::new() } else { means };
         let carries = self.has_carriers(unconditioned)?;
         if let Some(place) = first_with_few_suppliers(&carries, &suppliers, sum).await {
             return Err(self.refuse_variant(place));

@@ -6,7 +6,7 @@ use cofit_core::format::Stored;
 use cofit_core::sum::SharedSum;
 use cofit_core::{Columns, Digest, SecureSum, side_by_side};
 use cofit_disclosure::checks::{ColumnSource, fingerprint};
-use cofit_protocol::{SourceInputs, Verdict};
+use cofit_protocol::{FitDefinition, SourceInputs, Verdict};
 use cofit_regression::count_voters;
 
 use super::{Planning, Stop};
@@ -97,6 +97,9 @@ impl Planning<'_> {
     async fn check_source(&self, sum: &mut impl SecureSum) -> Result<(), Stop> {
         let Self { site, scan, sites, data, .. } = *self;
         let Some(source) = &scan.request.labels.source else { return Ok(()) };
+        if source.definition != Some(FitDefinition::CURRENT) {
+            return Err(Stop::failed(SourceInputs::OTHER_DEFINITION));
+        }
         let compare = async { has_inputs_of(source, site, sites, data, &self.checked.recipe) };
         let has_changed = !poll_with_permit(&site.planning_permits, compare).await;
         match sum.sum_i64(vec![has_changed.into()]).await == [0] {
