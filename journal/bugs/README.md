@@ -568,6 +568,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [plink2's missing category becomes a level](plink-none-is-a-level.md)
 - [A polygenic scan made no progress while sites kept restarting](polygenic-plan-starts-over.md)
 - [With `--polygenic`, a freeze that corrected one person showed their other genotypes](polygenic-repeat-after-correction.md)
+- [The mean of all sites, as a fill, gave false hits](pooled-fill-false-hits.md)
 - [An analyst's position from another consortium marks a new ledger as rolled back](position-of-another-consortium.md)
 - [Genes and searches take positions from one genome build to another](positions-across-builds.md)
 - [A damaged PostgreSQL page defeats export, check, backup and repair](postgres-damaged-page.md)
