@@ -237,7 +237,7 @@ def test_no_scan_runs_on_an_earlier_freeze_of_outvoted_genotypes(cluster, tmp_pa
     give_files("{}-old".format)
     cluster.kill("a-gateway")
     for folder in ["state_dir", "history_dir"]:
-        shutil.rmtree(Path(cluster.node(name="a-gateway")[folder]) / "outvoted")
+        shutil.rmtree(Path(cluster.node(name="a-gateway")[folder]) / "outvoted", ignore_errors=True)
     cluster.start("a-gateway")
     outcome = cluster.outcome(cluster.submit(*MODEL.arguments()))
     assert (outcome["state"], outcome["published"]) == ("failed", 0)
