@@ -55,7 +55,6 @@ def test_two_rows_do_not_differ_in_three_people_where_two_sites_lack_the_variant
     require((age.N_CALLED - y.N_CALLED).min() >= 10, "two rows give three people's allele count")
 
 
-@known_issue("only pairs of analysed sets are compared where whole sites lack a variant")
 def test_a_row_does_not_lack_three_controls_where_two_sites_lack_the_variant(start, tmp_path):
     study = Study(tmp_path, people=600)
     next(iter(study.dosages.values()))[study.at("ab")] = np.nan
@@ -96,7 +95,6 @@ def test_a_batch_that_lacks_a_single_variant_is_found(start, tmp_path):
 
 
 @pytest.mark.parametrize("words", ["scaled", "other --covar again"])
-@known_issue("among the people who have calls, only traits on one scale are compared")
 def test_no_multiple_or_covariate_differs_from_a_trait_in_one_called_person(words, start, tmp_path):
     study = Study(tmp_path, sites=6, people=600)
     row, table = study.table.index, study.table
@@ -107,3 +105,19 @@ def test_no_multiple_or_covariate_differs_from_a_trait_in_one_called_person(word
     cluster = start(study.write(), STANDARD)
     assert state(cluster, "y") == "complete"
     require(state(cluster, words) == "held", "it differs in one called person")
+
+
+@pytest.mark.parametrize("people, expected", [(1, "held"), (0, "complete")])
+def test_two_diseases_do_not_differ_in_one_person_outside_a_batch(
+    people, expected, start, tmp_path
+):
+    """Where the batch lacks a variant, the two scans' scores differ by that person's dosage."""
+    study = Study(tmp_path, sites=6, people=600)
+    row, table = study.table.index, study.table
+    for dosages in list(study.dosages.values())[::3]:
+        dosages[row % 3 == 1] = np.nan
+    table["one"] = 1 * (study.normal() > 1)
+    table["other"] = 1 * np.where(row % 3 == 1, study.normal() > 1, table.one ^ (row < people))
+    cluster = start(study.write(), STANDARD)
+    assert state(cluster, "one --model linear") == "complete"
+    assert state(cluster, "other --model linear") == expected

@@ -140,6 +140,7 @@ fn check_name(cause: &Cause) -> &'static str {
         | Cause::SiteSets { .. }
         | Cause::Controls { .. }
         | Cause::Dominated { .. }
+        | Cause::Remainder { .. }
         | Cause::Reranked { .. }
         | Cause::RepeatedOption { .. }
         | Cause::Consent { .. } => "pair",

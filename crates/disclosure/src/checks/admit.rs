@@ -11,7 +11,8 @@ use super::controls;
 use super::coverage::approved_distances;
 use super::decide::{CheckTotals, JobVerdicts, decide};
 use super::differences::add_voters;
-use super::distance::{Classes, Distances, combinations, polygenic, unlisted};
+
+use super::distance::{Classes, Distances, combinations, polygenic, subtraction, unlisted};
 use super::dominance::dominated_pairs;
 use super::dry_run::{decide_deferred, is_dry_run_of_study};
 use super::evaluate::Evaluator;
@@ -113,6 +114,7 @@ pub(super) async fn check_together(
         outliers: None,
         shares: None,
         combinations: &Default::default(),
+        subtractions: &Default::default(),
         refitted: &BTreeMap::new(),
         beside_unlisted: &BTreeMap::new(),
         close_among_called: &BTreeSet::new(),
@@ -155,12 +157,40 @@ pub(super) async fn check_together(
         pairs.close_controls = unequal.of_controls;
         listed_pairs = list_pairs(&job, &pairs, &evaluator, sum).await;
     }
-    pairs.dominated = dominated_pairs(&job, &pairs, &weighed, &evaluator, source, sum).await;
-    if !pairs.dominated.is_empty() {
-        pairs.note_isolating(Vec::from_iter(pairs.dominated.keys().copied()));
+    let inputs = subtraction::Inputs {
+        job: &job,
+        pairs: &pairs,
+        columns: &weighed,
+        classes,
+        shares: &shares,
+        holder_sets: source.holder_sets(),
+        evaluator: &evaluator,
+    };
+    let (dominated, subtractions) = side_by_side(
+        sum,
+        |mut sum| async move {
+            dominated_pairs(
+                inputs.job,
+                inputs.pairs,
+                inputs.columns,
+                inputs.evaluator,
+                source,
+                &mut sum,
+            )
+            .await
+        },
+        |mut sum| async move { subtraction::subtract(inputs, &mut sum).await },
+    )
+    .await;
+    let subtractions = subtractions?;
+    if !dominated.is_empty() || !subtractions.exposing.is_empty() {
+        pairs.note_isolating(dominated.keys().copied());
+        pairs.dominated = dominated;
+        pairs.note_remainders(&subtractions);
         listed_pairs = list_pairs(&job, &pairs, &evaluator, sum).await;
     }
     let evidence = CheckTotals {
+        subtractions: &subtractions,
         pairs: &pairs,
         listed_pairs: &listed_pairs,
         approved_distances,
@@ -174,8 +204,14 @@ pub(super) async fn check_together(
     };
     let mut outcome = decide(&job, evidence);
     add_voters(&job, &pairs, &mut outcome, sum).await?;
-    let withheld =
+    let mut withheld =
         withheld_holders(&job, &pairs, &outcome, source.holder_sets(), &evaluator, sum).await?;
+    for (&column, sets) in &subtractions.withheld {
+        let has_passed = outcome.standings[column].as_ref().is_some_and(|it| it.voters.is_some());
+        if let Some(scan) = job.columns[column].scan.filter(|_| has_passed) {
+            withheld.entry(scan).or_default().extend(sets);
+        }
+    }
 
     let mut body = Body::new(consortium, history.next_number(), Event::Admission);
     let (mut part, max_consents) = enter_columns(&job, &pairs, &shares, &outcome, &mut body);

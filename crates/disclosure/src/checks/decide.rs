@@ -11,6 +11,7 @@ use super::approval::{Check, Finding};
 use super::column::Role;
 use super::coverage;
 use super::distance::combinations::Combinations;
+use super::distance::subtraction::{FewPeople, Subtractions};
 use super::distance::{self, Distance, Distances, Scope};
 use super::dry_run::is_dry_run_of_study;
 use super::history::Standing;
@@ -36,6 +37,7 @@ pub(crate) struct CheckTotals<'a> {
     pub(crate) outliers: Option<&'a Outliers>,
     pub(crate) shares: Option<&'a Shares>,
     pub(crate) combinations: &'a Combinations,
+    pub(crate) subtractions: &'a Subtractions,
     /// The traits whose [polygenic offsets](distance::polygenic) an earlier scan fitted to other genotypes.
     pub(crate) refitted: &'a BTreeMap<usize, Target>,
     /// The conditioning variants that cannot be compared with an [unlisted](distance::unlisted) one.
@@ -191,12 +193,17 @@ impl Decider<'_> {
             && self.job.spec_of(target) == Some(&self.job.columns[column].spec)
         {
             return Err(Cause::Reranked { column: name, role, listed });
-        } else if pairs.dominated.contains_key(&(column, target)) {
+        } else if pairs.dominated.contains_key(&(column, target))
+            && !pairs.remainders.contains(&(column, target))
+        {
             return Err(Cause::Dominated { column: name, role, listed });
         } else if pairs.close_controls.contains(&(column, target)) {
             return Err(Cause::Controls { column: name, role, listed });
         }
         let is_close_version = pairs.close_versions.contains(&(column, target));
+        if pairs.remainders.contains(&(column, target)) && !is_close_version {
+            return Err(Cause::Remainder { column: name, role, listed });
+        }
         if !pairs.pair(column, target).is_near() && !is_close_version {
             return Err(match pairs.repeated_options.get(&(column, target)) {
                 Some(&option) => {
@@ -233,7 +240,10 @@ impl Decider<'_> {
         let Combinations { explained, terms, .. } = self.evidence.combinations;
         let is_dropped =
             |&term: &usize| term < scan.columns.start && self.standings[term].is_none();
-        if !is_approved && explained.contains(&column) && terms.iter().any(is_dropped) {
+        let Subtractions { failed, rests_on, .. } = self.evidence.subtractions;
+        if rests_on.get(&column).is_some_and(|earlier| earlier.iter().any(is_dropped))
+            || !is_approved && explained.contains(&column) && terms.iter().any(is_dropped)
+        {
             return Err(NoVoters::Undecided);
         } else if self.is_near_combination(scan, column) {
             return is_approved.then_some(None).ok_or(NoVoters::TooClose(Closeness::Near));
@@ -241,6 +251,10 @@ impl Decider<'_> {
             return is_approved
                 .then_some(None)
                 .ok_or(NoVoters::TooClose(Closeness::NearAmongCalled));
+        } else if let Some(&FewPeople { earlier, is_among_called }) = failed.get(&column) {
+            let earlier = self.job.earlier(scan, earlier).into();
+            let closeness = Closeness::Remainder { earlier, is_among_called };
+            return is_approved.then_some(None).ok_or(NoVoters::TooClose(closeness));
         }
         let Some(distances) = self.evidence.distances.filter(|_| applies) else {
             return Ok(Standing::exempt(spec).voters);

@@ -13,7 +13,8 @@
 //!
 //! [`site_sets`] adds the rule for scans on different sites, [`empty_groups`] that for a group in which
 //! a scan analyses nobody, [`super::versions`] that for nearly equal values,
-//! [`super::dominance`] that for a difference that one site dominates, and [`super::differences`] that for each variant.
+//! [`super::dominance`] that for a difference that one site dominates,
+//! [`super::distance::subtraction`] that for what a combination of scans leaves, and [`super::differences`] that for each variant.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,6 +24,7 @@ use super::approval::Check;
 use super::changes::Changes;
 use super::coverage::{consented_against, exceeds_approval};
 use super::digest::{ColumnDigest, Digests};
+use super::distance::subtraction::Subtractions;
 use super::dominance::Dominance;
 use super::empty_groups;
 use super::history::Known;
@@ -64,7 +66,11 @@ pub(crate) struct Pairs {
     pub(crate) close_controls: BTreeSet<(usize, Target)>,
     /// The pairs of versions that [repeat an option](super::repeated_options), with its name.
     pub(crate) repeated_options: BTreeMap<(usize, Target), &'static str>,
-    /// The pairs that fail only because some sites [dominate](super::dominance) their difference. Only those object.
+
+    /// The pairs that fail by the [subtraction check](super::distance::subtraction) alone.
+    pub(crate) remainders: BTreeSet<(usize, Target)>,
+    /// Those, and the pairs that fail only because some sites [dominate](super::dominance) their difference. Only the
+    /// sites that they expose object.
     pub(crate) dominated: BTreeMap<(usize, Target), Dominance>,
     pub(crate) site_sets: SiteSets,
     pub(crate) changes: Changes,
@@ -267,6 +273,7 @@ impl Pairs {
             close_controls: BTreeSet::new(),
             close_versions: BTreeSet::new(),
             repeated_options: BTreeMap::new(),
+            remainders: BTreeSet::new(),
             dominated: BTreeMap::new(),
             site_sets: SiteSets::default(),
         };
@@ -298,6 +305,21 @@ impl Pairs {
                 self.notable[column].insert(place, target);
             }
         }
+    }
+
+    /// Notes the pairs by which the subtraction check names the remainders that need consent.
+    pub(crate) fn note_remainders(&mut self, found: &Subtractions) {
+        for (&pair, &exposure) in &found.exposing {
+            if let Some(known) = self.dominated.get_mut(&pair) {
+                known.objectors += exposure.objectors;
+                known.needs_my_consent |= exposure.needs_my_consent;
+            } else if !self.pair(pair.0, pair.1).needs_consent() {
+                self.dominated.insert(pair, exposure);
+                self.remainders.insert(pair);
+            }
+        }
+        self.close_versions.extend(&found.few_people);
+        self.note_isolating(found.exposing.keys().copied());
     }
 
     /// Returns, for each column, the targets that are not [plainly different](super::screen) from it.

@@ -186,12 +186,21 @@ pub(crate) async fn are_dominated(
     secret: Digest,
     sum: &mut impl SecureSum,
 ) -> Vec<bool> {
-    if !Defence::MinSampleCount.is_enabled() {
-        return vec![false; weights.len()];
+    dominating_sites(weights, secret, sum).await.iter().map(Option::is_some).collect()
+}
+
+/// Does the same, and says for each weight that is dominated whether this site is one of those.
+pub(crate) async fn dominating_sites(
+    weights: &[f64],
+    secret: Digest,
+    sum: &mut impl SecureSum,
+) -> Vec<Option<bool>> {
+    if weights.is_empty() || !Defence::MinSampleCount.is_enabled() {
+        return vec![None; weights.len()];
     }
     let divisions =
         Division::of_each(weights.iter().copied().map(rounded).collect(), secret, sum).await;
-    divisions.into_iter().map(Division::is_dominated).collect()
+    divisions.into_iter().map(|it| it.is_dominated().then(|| it.exposes_me())).collect()
 }
 
 fn is_people_or_trait(column: &NewColumn) -> bool {

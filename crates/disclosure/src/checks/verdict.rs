@@ -153,6 +153,15 @@ pub enum Cause {
         /// The pairs that an approval would cover.
         listed: Vec<Finding>,
     },
+    /// What a combination of earlier scans leaves of a column is nearly one or two sites' own.
+    Remainder {
+        /// The column's name.
+        column: String,
+        /// The column's role.
+        role: Role,
+        /// The pairs that an approval would cover.
+        listed: Vec<Finding>,
+    },
     /// A column of ranks has changed since an earlier release scanned it, in people whom no site can count.
     Reranked {
         /// The column's name.
@@ -227,6 +236,13 @@ pub enum Closeness {
     Refitted(Box<Earlier>),
     /// The variant list no longer has this earlier conditioning variant.
     Unlisted(Box<Earlier>),
+    /// A combination of earlier scans leaves only a few people of it.
+    Remainder {
+        /// The earlier column that explains most of it.
+        earlier: Box<Earlier>,
+        /// Whether that is so only among the people who have calls at some variants.
+        is_among_called: bool,
+    },
 }
 
 /// How a column fails the share check.
@@ -370,6 +386,15 @@ impl fmt::Display for Hold {
                 describe(column, *role),
                 describe_pairs(listed),
             ),
+            Cause::Remainder { column, role, listed } => write!(
+                f,
+                "{}{} differs from a combination of earlier scans almost only at one or two sites{}, so \
+                 subtracting the scans could expose those sites' own results. To run it, ask for an \
+                 approval, and those sites must then consent",
+                Check::Pair.heading(),
+                describe(column, *role),
+                describe_pairs(listed),
+            ),
             Cause::Reranked { column, role, listed } => write!(
                 f,
                 "{}{} rests on ranks that have changed since an earlier release of cofit scanned it{}, so \
@@ -449,6 +474,29 @@ impl fmt::Display for Hold {
                     "{}{} cannot be compared with {earlier}, which the variant list no longer has, so the \
                  results could expose the people in whom the two differ, if they are few. Have that variant \
                  listed again, or {APPROVE}",
+                    Check::Distance.heading(),
+                    describe_all(column, *role, others),
+                )
+            }
+            Cause::Distance {
+                column,
+                role,
+                others,
+                closeness: Closeness::Remainder { earlier, is_among_called },
+            } => {
+                let (rows, remedy) = match is_among_called {
+                    true => (
+                        " at variants that only some people have, such as those of chromosome Y or of one batch",
+                        "Leave such variants out, as --region 1-22,X does for Y",
+                    ),
+                    false => {
+                        ("", "Have the sites derive it from the same people and values as before")
+                    }
+                };
+                write!(
+                    f,
+                    "{}{} differs in too few people from a combination of {earlier} and other scanned \
+                     columns{rows}, so subtracting the scans could expose them. {remedy}, or {APPROVE}",
                     Check::Distance.heading(),
                     describe_all(column, *role, others),
                 )

@@ -30,7 +30,11 @@ fn called_people_differ_in_nobody_or_in_ten_at_three_sites() {
             let mut network = measured_twice(policy, people, 0.0);
             let [first, second] = ["level", "again"].map(Model::of);
             let verdicts = network.check_all(&[first.clone(), second.clone()]);
-            let expected = if held.contains(&people) { "distance again" } else { "admitted" };
+            let expected = match held.iter().position(|&it| it == people) {
+                Some(2) => "remainder again; distance again",
+                Some(_) => "distance again",
+                None => "admitted",
+            };
             assert_eq!(verdicts, ["admitted", expected], "{policy:?}, {people:?}");
             if held.contains(&people) {
                 assert_eq!(network.approve(&second), "admitted");
@@ -84,9 +88,7 @@ fn one_approval_covers_a_correction_after_a_scan_of_the_called_people() {
     assert_eq!(network.approve(&level), "admitted");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "one site has nearly all of the difference")]
 fn last_digits_elsewhere_do_not_hide_one_sites_called_people() {
     let mut network = measured_twice(Standard, [0, 0, 300, 0, 0, 0], 0.0);
     (3..6).for_each(|site| network.column(site, "again")[0] += 0.001);

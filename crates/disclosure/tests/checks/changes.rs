@@ -103,7 +103,9 @@ fn a_stratum_is_tested_although_it_equals_an_earlier_covariate() {
     let sexes = Vec::from_iter(network.sites.iter().map(|site| site.files.columns["sex"].clone()));
     network.add("female", |_, site, person| f64::from(sexes[site][person] == 1.0));
     let [everyone, men, women] = strata("y");
-    assert_eq!(network.check_all(&[everyone.and("female"), men]), ["admitted"; 2]);
+    assert_eq!(network.check(&everyone.and("female")), "admitted");
+    // The covariate's sums already stand for the women.
+    assert_eq!(network.approve(&men), "admitted");
     assert_eq!(network.check(&women), HELD);
 }
 

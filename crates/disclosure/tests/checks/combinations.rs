@@ -86,7 +86,7 @@ fn the_rounding_at_a_large_site_hides_no_mistyped_value() {
 #[test]
 fn a_rescaled_trait_may_not_be_adjusted_at_one_site_alone() {
     for (people, expected) in
-        [([0, 0, 300, 0, 0, 0], "distance adjusted"), ([0, 0, 300, 200, 100, 0], "admitted")]
+        [([0, 0, 300, 0, 0, 0], "remainder adjusted"), ([0, 0, 300, 200, 100, 0], "admitted")]
     {
         let mut network = with_lipids();
         derive(&mut network, "adjusted", people, |it| -0.7 * it["total"]);
@@ -281,9 +281,7 @@ fn a_tiny_difference_counts_if_everybody_else_cancels_exactly() {
     );
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the three traits differ in six people")]
 fn a_sum_of_two_traits_is_compared_although_it_lacks_people_for_whom_both_are_zero() {
     let mut network = six_sites(Standard);
     for name in ["beer", "wine"] {

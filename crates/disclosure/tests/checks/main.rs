@@ -15,6 +15,7 @@ mod membership;
 mod network;
 mod one_person;
 mod other_sites;
+mod planted;
 mod ranks;
 mod sequences;
 mod shared_people;
@@ -59,6 +60,7 @@ fn summary(verdict: &CheckVerdict) -> String {
         Cause::SiteSets { column, .. } => format!("site sets {column}"),
         Cause::Controls { column, .. } => format!("controls {column}"),
         Cause::Dominated { column, .. } => format!("dominated {column}"),
+        Cause::Remainder { column, .. } => format!("remainder {column}"),
         Cause::Reranked { column, .. } => format!("reranked {column}"),
         Cause::RepeatedOption { column, option, .. } => format!("{option} {column}"),
         Cause::Share { columns } => {

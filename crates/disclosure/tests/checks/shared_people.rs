@@ -107,9 +107,7 @@ fn an_approval_or_a_rebuild_admits_a_correction_in_a_cohort_of_women() {
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the three scans leave one person's covariate")]
 fn a_covariate_does_not_differ_in_one_person_of_a_cohort_of_women() {
     let mut network = with_versions([0, 0, 1, 0, 0, 0]);
     network.column(2, "sex").fill(0.0);
@@ -132,9 +130,7 @@ fn related_traits_may_share_two_sites() {
     assert_eq!(network.check_all(&["level", "again"].map(Model::of)), ["admitted"; 2]);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the scans leave one person")]
 fn a_cohort_with_five_men_does_not_differ_in_one_woman() {
     let admitted = admitted_orders(|| {
         let mut network = with_versions([0, 0, 1, 0, 0, 0]);
@@ -145,9 +141,7 @@ fn a_cohort_with_five_men_does_not_differ_in_one_woman() {
     assert_eq!(admitted, 0, "the scans leave one person");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the scans leave one person")]
 fn a_cohort_without_the_last_of_three_strata_does_not_differ_in_one_person() {
     let mut network = with_versions([0, 0, 1, 0, 0, 0]);
     network.add("band", |_, site, person| (person % if site == 2 { 2 } else { 3 }) as f64);

@@ -122,7 +122,10 @@ fn a_rebuild_does_not_take_an_edited_set_for_the_lost_one_that_was_scanned() {
     assert_eq!(network.check(&Model::of("height")), "admitted");
     assert_eq!(network.check(&Model::of("y").of_sex(0)), HELD);
     network.rebuild_with(RebuildScans { given_up: &["scan2".into()], ..Default::default() });
-    assert_eq!(network.check(&Model::of("y").of_sex(0)), "admitted");
+    // The edited scan could be repeated, and the men whom it lacks are nearly all the first site's.
+    assert_eq!(network.check(&Model::of("y").of_sex(0)), "remainder y");
+    assert_eq!(network.check(&Model::of("height").of_sex(0)), "admitted");
+    assert_eq!(network.approve(&Model::of("y").of_sex(0)), "admitted");
 }
 
 #[test]

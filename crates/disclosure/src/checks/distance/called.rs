@@ -87,7 +87,12 @@ impl Classes {
             let (column, own) = (&job.columns[at], variants_of(job, at)?);
             let is_exempt = match column.spec.role {
                 Role::Analysed => has_passed(job, pairs, at, own),
-                Role::Outcome => repeated_entries(job, pairs, at).next().is_some(),
+                Role::Covariate if column.spec.registered || column.spec.is_variant() => {
+                    return None;
+                }
+                Role::Outcome | Role::Covariate => {
+                    repeated_entries(job, pairs, at).next().is_some()
+                }
                 _ => return None,
             };
             Some((at, own, [is_exempt, column.summary.spread.has_three_values]))

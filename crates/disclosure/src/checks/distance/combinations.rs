@@ -158,7 +158,10 @@ async fn judge(
 }
 
 /// Says for each of the `remainders` whether only a few people of all sites stand out in it, and have much of it.
-async fn are_of_few_people(remainders: &[Remainder], sum: &mut impl SecureSum) -> Vec<bool> {
+pub(super) async fn are_of_few_people(
+    remainders: &[Remainder],
+    sum: &mut impl SecureSum,
+) -> Vec<bool> {
     let coarse = |left: &Remainder| SQUARES_RATIO.powf(left.squares.log(SQUARES_RATIO).round());
     let pooled = sum.sum_f64(remainders.iter().map(coarse).collect()).await;
     let mine = remainders.iter().zip(pooled).flat_map(|(left, pooled)| {

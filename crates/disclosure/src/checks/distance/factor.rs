@@ -4,6 +4,7 @@
 //! The columns are read a batch at a time, so memory does not grow with the history beyond the
 //! factor itself. Nothing computed here leaves the site, so it need not be reproducible bit for bit.
 
+use std::borrow::Borrow;
 use std::ops::Range;
 
 use ndarray::linalg::general_mat_mul;
@@ -181,12 +182,30 @@ fn read_all(positions: &[usize], read: &impl Reader) -> Result<Vec<Vector>, Hist
 
 /// Returns the inner product of each of `left` with each of `right`.
 fn cross_products(left: &[Vector], right: &[Vector], people: usize) -> Array2<f64> {
-    let [left_sets, right_sets] = [left, right]
-        .map(|vectors| vectors.iter().map(Vector::as_bits).collect::<Option<Vec<_>>>());
-    if let Some((left, right)) = left_sets.zip(right_sets) {
-        let common = |(row, column): (usize, usize)| common_people(left[row], right[column]).into();
-        return Array2::from_shape_fn((left.len(), right.len()), common);
+    // Counting bits is far cheaper, so only the products with other values are multiplied out.
+    let mut products = Array2::from_shape_fn((left.len(), right.len()), |(row, column)| {
+        let both = left[row].as_bits().zip(right[column].as_bits());
+        both.map_or(0.0, |(left, right)| common_people(left, right).into())
+    });
+    let split =
+        |all: &[Vector]| (0..all.len()).partition::<Vec<_>, _>(|&at| all[at].as_bits().is_some());
+    let ((left_sets, left_reals), (_, right_reals)) = (split(left), split(right));
+    for (rows, columns) in [(left_sets, right_reals), (left_reals, Vec::from_iter(0..right.len()))]
+    {
+        if !rows.is_empty() && !columns.is_empty() {
+            let [some_left, some_right] = [(left, &rows), (right, &columns)]
+                .map(|(all, chosen)| Vec::from_iter(chosen.iter().map(|&at| &all[at])));
+            let block = multiply(&some_left, &some_right, people);
+            block
+                .indexed_iter()
+                .for_each(|((row, column), &x)| products[(rows[row], columns[column])] = x);
+        }
     }
+    products
+}
+
+/// Does the same by multiplying matrices.
+fn multiply(left: &[&Vector], right: &[&Vector], people: usize) -> Array2<f64> {
     let zeros = || Array2::zeros((left.len(), right.len()));
     let of_stripe = |stripe: Range<usize>| {
         ranges(stripe, BLOCK_PEOPLE).fold(zeros(), |mut products, block| {
@@ -215,12 +234,12 @@ pub(crate) fn common_people(left: &[u8], right: &[u8]) -> u32 {
 }
 
 /// Returns the values of `people`, with one row for each vector.
-fn expand(vectors: &[Vector], people: &Range<usize>) -> Array2<f64> {
+fn expand(vectors: &[impl Borrow<Vector>], people: &Range<usize>) -> Array2<f64> {
     let mut values = vec![0.0; vectors.len() * people.len()];
     vectors
         .iter()
         .zip(values.chunks_mut(people.len()))
-        .for_each(|(v, row)| v.expand(people.clone(), row));
+        .for_each(|(v, row)| v.borrow().expand(people.clone(), row));
     Array2::from_shape_vec((vectors.len(), people.len()), values).expect("the shape matches")
 }
 

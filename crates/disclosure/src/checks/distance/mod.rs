@@ -21,6 +21,7 @@ mod remainder;
 mod risk_sets;
 mod same_people;
 mod span;
+pub(crate) mod subtraction;
 pub(crate) mod unlisted;
 mod widened;
 

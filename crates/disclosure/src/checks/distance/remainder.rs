@@ -10,11 +10,11 @@ use crate::checks::history::{HistoryError, Vector, pack};
 
 /// A residual of under this many units is taken for rounding. Close powers of one column leave nearly as
 /// much at its extremes.
-const MAX_ROUNDING_UNITS: f64 = 0.02;
+pub(super) const MAX_ROUNDING_UNITS: f64 = 0.02;
 /// It counts all the same if leaving out a few people reduces it to this share, which rounding does not do.
-const MAX_SHARE_IF_SMALL: f64 = 1e-3;
+pub(super) const MAX_SHARE_IF_SMALL: f64 = 1e-3;
 /// A residual of under this many units is taken for the error of the fit's arithmetic.
-const MAX_ERROR_UNITS: f64 = 1e-5;
+pub(super) const MAX_ERROR_UNITS: f64 = 1e-5;
 /// The pursuit is tried only if a few people have this share of the residual's squares. It saves work:
 /// a fit with a term for every second person still leaves them half on average.
 const MIN_SHARE_OF_FEW: f64 = 0.25;
@@ -38,6 +38,13 @@ impl Remainder {
     /// That of a site which has lost a term. It counts as one person, so the column fails if the other sites cancel.
     pub(super) const UNKNOWN: Self =
         Self { people: 1, cancels: false, squares: 1.0, largest_square: 1.0, share_left: None };
+
+    /// Converts the squares from this `unit` to the column's own values, in which the sites can compare them.
+    pub(super) fn in_units_of(self, unit: f64) -> Self {
+        let [squares, largest_square] =
+            [self.squares, self.largest_square].map(|it| it * unit * unit);
+        Self { squares, largest_square, ..self }
+    }
 }
 
 /// Does what [`remainders_of`] does for the last of `length` columns, which have no factor yet.

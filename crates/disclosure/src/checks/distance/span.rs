@@ -70,7 +70,13 @@ pub(super) fn read_among(
         (Vector::Bits(set), Some(among)) => {
             Vector::Bits(set.iter().zip(&among[..]).map(|(a, b)| a & b).collect())
         }
-        (whole, _) => whole,
+        (Vector::Reals(mut all), Some(among)) => {
+            let left_out =
+                all.iter_mut().enumerate().filter(|(at, _)| among[at / 8] >> (at % 8) & 1 == 0);
+            left_out.for_each(|(_, value)| *value = 0.0);
+            Vector::Reals(all)
+        }
+        (whole, None) => whole,
     })
 }
 
@@ -85,6 +91,10 @@ pub(super) enum FactorKey {
     Span(Scope, Among),
     /// The columns of this set of people: the site covariates if the flag is set, and otherwise the rest.
     Values(ColumnDigest, bool),
+    /// The newest [volume](super::subtraction) of all shared columns, after the older one that has this number.
+    Volumes(Among, usize),
+    /// Those of a regression that the next job is unlikely to repeat.
+    Other,
 }
 
 /// The factor of some columns, of which the first `saved` are those of the factor on disk.

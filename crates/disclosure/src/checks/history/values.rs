@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 use std::{fs, io};
 
 use super::{HistoryError, io_error};
@@ -21,6 +21,11 @@ const FORMAT: u8 = 1;
 const PEOPLE_FILE: &str = "people";
 /// The extension of a column that lacks people who have since left the site's genotypes.
 const PARTIAL_EXTENSION: &str = "partial";
+
+/// The eight people's values in each byte of a [`Vector::Bits`].
+static BYTE_VALUES: LazyLock<[[f64; 8]; 256]> = LazyLock::new(|| {
+    std::array::from_fn(|byte| std::array::from_fn(|bit| (byte >> bit & 1) as f64))
+});
 
 /// One column's values for all of a site's people.
 #[derive(Clone)]
@@ -36,11 +41,14 @@ impl Vector {
         match self {
             Self::Reals(values) => into.copy_from_slice(&values[people]),
             Self::Bits(bytes) => {
-                for (eight, byte) in into.chunks_mut(8).zip(&bytes[people.start / 8..]) {
-                    eight
-                        .iter_mut()
-                        .enumerate()
-                        .for_each(|(bit, x)| *x = f64::from(byte >> bit & 1));
+                let (table, bytes) = (&*BYTE_VALUES, &bytes[people.start / 8..]);
+                let (whole, rest) = into.as_chunks_mut::<8>();
+                whole
+                    .iter_mut()
+                    .zip(bytes)
+                    .for_each(|(eight, &byte)| *eight = table[usize::from(byte)]);
+                if let Some(&byte) = bytes.get(whole.len()) {
+                    rest.copy_from_slice(&table[usize::from(byte)][..rest.len()]);
                 }
             }
         }
