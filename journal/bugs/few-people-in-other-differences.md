@@ -1,6 +1,6 @@
 # Under `standard`, some differences of scans still isolate a few people
 
-**Status.** Open.
+**Status.** Fixed. What remains is in [the threat model](../../docs/threat-model.md#what-the-rules-miss).
 
 **Found by.** Attacking [the fix for strata](strata-leave-one-person.md) on paper.
 
@@ -35,10 +35,5 @@ Coefficients that all sites share would avoid that, but opening them can give a 
 **Test.** `two_traits_may_not_differ_in_one_person_at_every_site`, `a_filter_does_not_leave_out_only_a_few_cases` and `a_difference_is_weighed_although_every_site_has_a_part_in_it` in `crates/disclosure`,
 and `test_ranks_on_nearly_equal_covariates_do_not_differ_in_a_few_people`. The regression has `crates/disclosure/tests/checks/combinations.rs` and `tests/disclosure/test_combinations.py`.
 
-## Known issue: One person's data, rank 60
-
-**Under `standard`, traits of unlike people are compared only in pairs.** A sum of two earlier traits can differ from them in a few people, if it also lacks ten for whom both are zero. No combination is compared at a site that has under two people for each column scanned on them.
-
-**Meanwhile.** Use `strict`, or allow one version of each column.
-
-**Shown by.** `a_sum_of_two_traits_is_compared_although_it_lacks_people_for_whom_both_are_zero` in `crates/disclosure`
+**Later.** [The subtraction check](../subtraction.md) takes the columns of all people as terms together, and a site that is too small to fit anything still subtracts the others' combinations.
+`a_sum_of_two_traits_is_compared_although_it_lacks_people_for_whom_both_are_zero` now passes.

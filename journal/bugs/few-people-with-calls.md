@@ -15,7 +15,7 @@ Each site also joins variants whose gaps overlap far more than chance explains. 
 A batch whose people are fewer than the scatter of the overlap by chance still goes unseen. So does one that lacks a single variant, since a pattern must recur.
 
 Holding scans for whole sites' gaps was built and undone, since it held 4 and 9 of ten plain scans. The later scan now withholds those rows instead: the sites count the differing people for each of the census's sets of holders, and the plan lists the sets that fail.
-That covers pairs of analysed sets, and [versions of a trait](values-among-people-with-calls.md). It has not been tried for controls or combinations.
+That covers pairs of analysed sets, and [versions of a trait](values-among-people-with-calls.md). Controls and combinations are counted by [the subtraction check](../subtraction.md), which `test_a_row_does_not_lack_three_controls_where_two_sites_lack_the_variant` shows.
 
 **Cost.** See [the measurements](../unknown-means-held.md#people-with-calls-and-rescaled-traits). A freeze compares each variant's gaps with up to 64 patterns instead of 32.
 If some site lacks a variant, an admission takes one more round, and three if it nearly repeats a set at three sites. The rule for holders holds no scan. How many rows it withholds in a real consortium was not measured.
@@ -26,8 +26,8 @@ The refusal to condition on a variant that is withheld for this reason used to n
 
 ## Known issue: One person's data, rank 40
 
-**Two scans can still differ in a few people at variants that others lack.** A batch goes unseen if it lacks only one variant, or is much smaller than the gaps of chance. Where whole sites lack a variant, neither controls nor combinations of scans are compared.
+**Two scans can still differ in a few people at variants that others lack.** A batch goes unseen if it lacks only one variant, or is much smaller than the gaps of chance. 
 
 **Meanwhile.** Have each site `exclude` the variants that many of its people lack.
 
-**Shown by.** `test_chance_does_not_hide_a_batch_of_four_at_each_site`, `test_a_batch_that_lacks_a_single_variant_is_found`, `test_a_row_does_not_lack_three_controls_where_two_sites_lack_the_variant`
+**Shown by.** `test_chance_does_not_hide_a_batch_of_four_at_each_site`, `test_a_batch_that_lacks_a_single_variant_is_found`

@@ -1,6 +1,6 @@
 # Everyone less two strata left a difference that the last scan's sites could not see
 
-**Status.** Open. Fixed only for a trait and its version in one of two parts, if the site that differs has nobody in the other part, or has unrelated values.
+**Status.** Fixed.
 
 **Found by.** An outside test of the history of scans.
 
@@ -27,10 +27,4 @@ No further scan was held in [the runs for people with calls](values-among-people
 
 **Test.** `shared_people.rs` in `crates/disclosure`. Three of its tests, for a covariate, five men and three strata, are expected to fail.
 
-## Known issue: One person's data, rank 20
-
-**Under `standard`, everyone less all strata can leave the one person in whom two versions of a column differ,** if the last scan has few or none of that site's people. It takes three strata, a few such people, a covariate or another unit.
-
-**Meanwhile.** Use `strict`, or allow one version of each column.
-
-**Shown by.** `a_cohort_with_five_men_does_not_differ_in_one_woman`, `a_cohort_without_the_last_of_three_strata_does_not_differ_in_one_person` and `a_covariate_does_not_differ_in_one_person_of_a_cohort_of_women` in `crates/disclosure`
+**Later.** [The subtraction check](../subtraction.md) closed the cases that were left, since all sites subtract a combination that any of them finds. Those three tests now pass.

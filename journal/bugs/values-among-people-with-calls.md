@@ -1,6 +1,6 @@
 # Two versions of a trait can differ in one person at variants that others lack
 
-**Status.** Open for covariates, combinations, traits in other units and one site's share. Fixed for a few people in two traits on one scale.
+**Status.** Fixed.
 
 **Found by.** An outside test of [the rules for people with calls](few-people-with-calls.md).
 
@@ -35,18 +35,5 @@ The last had Y, two batches and twenty sets of holders, and withheld no further 
 The second test's batch used to lack a single variant, which [forms no class](few-people-with-calls.md). That case is now `test_a_batch_that_lacks_a_single_variant_is_found`.
 It is expected to fail, and so is `test_no_multiple_or_covariate_differs_from_a_trait_in_one_called_person`.
 
-## Known issue: One person's data, rank 30
-
-**A trait in other units, or a covariate, can differ from an earlier column in one person at variants that others lack,** as on Y if all women were measured again and one man was corrected. That gives his genotypes there, and `strict` admits it too.
-
-**Meanwhile.** Allow one version of each column.
-
-**Shown by.** `test_no_multiple_or_covariate_differs_from_a_trait_in_one_called_person`
-
-## Known issue: One site's data, rank 20
-
-**Two versions of a trait can differ nearly only at one site, at variants that others lack,** as on Y if one site's men were measured again and a few elsewhere differ in the last digit.
-
-**Meanwhile.** Allow one version of each trait.
-
-**Shown by.** `last_digits_elsewhere_do_not_hide_one_sites_called_people` in `crates/disclosure`
+**Later.** [The subtraction check](../subtraction.md) regresses each column in each class, and weighs a trait's remainder unless one site has nearly all the people with calls.
+The tests of a multiple, a covariate and the last digits now pass.

@@ -1,0 +1,52 @@
+# One subtraction check in place of the rules for each kind of near copy
+
+## The problem
+
+Release 0.4.0 had five rules on values: for versions of a trait, for those among the people who have calls, for the people whom two versions share, for cases and controls,
+and for multiples of one trait in other people. Each answered one attack. Thirteen fixed bugs and seven open ones had the same cause, a combination of columns that no rule examined.
+
+To see how far that went, we drew 400 attacks at random. Each plants one person's or one site's difference, and disguises it by strata, other units, a sum, a covariate, Y or a batch.
+139 of them passed. The rules also compared each new trait with every earlier one in full, which was most of an admission's time.
+
+## The rule
+
+Each site regresses a new column on all earlier ones. Its own coefficients leave it no more than any common ones can, so a column that passes with something left is safe from every exact subtraction.
+A site that finds the column explained proposes its combination, and all sites subtract that, because sites that each have nothing left may need different combinations.
+[The manual](../docs/disclosure.md#subtraction) has the test of what is left. The argument is for exact cancellation, and the thresholds for approximate cancellation are judgement.
+
+| decision | reason |
+|---|---|
+| A column is judged only if some site finds over half of it explained | Otherwise the remainder is about the column itself, which the outlier and share checks have judged. Unrelated traits then cost two rounds, and a lopsided batch holds nothing by itself |
+| Terms are cut into volumes of a quarter of a site's people | With as many terms as people, a site fits anything by chance |
+| A coefficient other than 1 or -1 is opened only if nobody's leverage exceeds a tenth | It could otherwise be a person's value |
+| Only a plain trait's remainder is weighed by its squares. Sets, covariates and hazards need three sites | By reasoning, a square of age or a hazard has nearly all its remainder at the site with the widest range |
+| A remainder that lies within an approved difference of the analysed people passes | It would otherwise need a second approval for the same people |
+| A failing class of variants holds the scan | Only sets of holders can withhold rows. The shares are not weighed if one site has nearly all the people with calls, since the rules for rows judge that |
+| A site that has lost a term counts one person | That is what the earlier rules did. Digests still show a copy of a column that a rebuild has erased |
+| A hold that needs consent names the remainder by a pair of columns | Approvals and consents then keep their stored form, and those of earlier releases still apply |
+| Conditioning variants are no terms | They have rules of their own, which count carriers. We did not measure what including them would do to stepwise searches |
+| The scans of some privacy groups are compared among those groups' people too | The last scan may run without the sites that differ |
+
+## Covariates
+
+Thirteen unregistered covariates, each cut to every scan's people, give a site thirteen terms for the people by whom two scans differ, which cancel a dozen of them by chance.
+In a prototype that took an ordinary week from 8 holds to 14. The plan was to enter each covariate whole at its first use, as a registered one is.
+
+We did not, for two reasons. A whole covariate hides the case in which it and a trait are both scanned in men only. And new entries would have met the cut ones of earlier releases in the pair check.
+Instead a use is a term only if it shares under 60% of its people with each earlier use, so everyone, men and women are all terms, and the same people less a few are not.
+Our first rule dropped any use whose people were mostly among an earlier one's. That dropped the strata too, and left `a_covariate_does_not_differ_in_one_person_of_a_cohort_of_women` failing.
+The regression on the columns of the same people stays, since it alone has every use, and each registered covariate within a stratum.
+
+## What went wrong on the way
+
+A site's exact combination can hide the plain one. Two scans differed by one site, and by one case at each other site. Those sites each proposed the trait less their one person, written as a difference of two sets.
+At the exposed site that left all its controls, which other sites' controls then hid. The older rule's test caught this when that rule was deleted.
+Each proposal is now also tried without its sets, and the nearest column by itself.
+
+## What it leaves
+
+[The threat model](../docs/threat-model.md#what-the-rules-miss) lists it. The figures for noise and for long histories are the prototype's.
+A column that is exactly a combination of earlier ones does not inherit the rows that they withheld for their sets of holders.
+
+Leverage in the pooled span of all columns is the only complete rule that we know, but it opens their exact products, whose small cells are records.
+Leaving a few secret people out of each scan needs no history, but nobody could reproduce a row, and in a model the allele counts of many scans gave those people's rare variants.
