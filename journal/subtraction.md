@@ -43,6 +43,10 @@ A site's exact combination can hide the plain one. Two scans differed by one sit
 At the exposed site that left all its controls, which other sites' controls then hid. The older rule's test caught this when that rule was deleted.
 Each proposal is now also tried without its sets, and the nearest column by itself.
 
+Three holds protected nobody, and tests of the programs found them.
+A trait that lacked two people at each of five sites was held, because each site's own shift cancelled one of its two. A site now counts that person if a proposal leaves exactly one more than its own fit does.
+A Cox model's residuals asked for a second approval of the one case by whom its events differed. And a scan whose own columns leave each other to one site was held, only to be refused after its approval.
+
 ## What it leaves
 
 [The threat model](../docs/threat-model.md#what-the-rules-miss) lists it. The figures for noise and for long histories are the prototype's.

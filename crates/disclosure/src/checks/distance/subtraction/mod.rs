@@ -124,10 +124,14 @@ pub(crate) async fn subtract(
             let left = site.remainder(test, &proposal);
             (proposal, left)
         };
-        let proposals =
+        let proposals: Vec<_> =
             proposal::candidates(inputs.job, &offers).into_iter().map(measure).collect();
         let has_lost = offers.iter().any(|it| it.has_lost);
-        Explained { test, nearest: offers[0].nearest, has_lost, own: own[index], proposals }
+        // A shift that a site fits to a few people always cancels one of them, though no common shift would.
+        let mut own = own[index];
+        own.people +=
+            usize::from(own.people > 0 && proposals.iter().any(|it| it.1.people == own.people + 1));
+        Explained { test, nearest: offers[0].nearest, has_lost, own, proposals }
     };
     let explained: Vec<_> = Vec::from_iter(offers).into_par_iter().map(explain).collect();
     let totals = verdict::Totals::sum(&site, &explained, sum).await;

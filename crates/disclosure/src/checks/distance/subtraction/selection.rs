@@ -184,10 +184,14 @@ fn judged_beside(Inputs { job, pairs, columns, .. }: Inputs, column: usize) -> V
     let spec = &job.columns[column].spec;
     let is_approved =
         job.scan_of(column).is_some_and(|it| it.is_exempt_from(Check::Distance, Some(spec)));
-    let near = pairs.notable_targets(column).filter(|&target| {
-        pairs.pair(column, target).is_near()
-            && (job.is_admitted(target)
-                || matches!(target, Target::Column(at) if columns.contains(&at)))
+    // A Cox model's residuals and hazards show the difference of its events again.
+    let events = spec.is_from_times().then(|| job.people_of(column) + 1);
+    let near = [column].into_iter().chain(events).flat_map(|own| {
+        pairs.notable_targets(own).filter(move |&target| {
+            pairs.pair(own, target).is_near()
+                && (job.is_admitted(target)
+                    || matches!(target, Target::Column(at) if columns.contains(&at)))
+        })
     });
     near.chain((is_approved && spec.role == Role::Analysed).then_some(Target::Column(column)))
         .collect()

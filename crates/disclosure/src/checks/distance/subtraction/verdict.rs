@@ -10,7 +10,7 @@ use cofit_core::{SecureSum, side_by_side};
 use super::proposal::{Proposal, columns_among, is_only_value, unshared_people};
 use super::regression::Site;
 use super::selection::People;
-use super::{Explained, FewPeople, Subtractions, Test};
+use super::{Explained, FewPeople, Inputs, Subtractions, Test};
 use crate::MIN_SITES;
 use crate::checks::column::Role;
 use crate::checks::distance::MIN_DIFFERING_PEOPLE;
@@ -162,7 +162,7 @@ pub(super) async fn judge(
         // A combination that leaves nothing anywhere shows that the column reveals nothing new.
         let exact = it.proposals.iter().zip(&judged[1..]).filter(|it| it.1.whose == Whose::Nobody);
         let exact = exact.map(|((terms, _), _)| columns_among(terms.iter().map(|it| it.0))).min();
-        let failures = if exact.is_some() { Vec::new() } else { failures(job, it, judged) };
+        let failures = if exact.is_some() { Vec::new() } else { failures(site.inputs, it, judged) };
         let rests_on = results.rests_on.entry(column).or_default();
         rests_on.extend(exact.into_iter().flatten());
         if !failures.is_empty() {
@@ -215,11 +215,12 @@ pub(super) async fn judge(
 /// A set of people has been [compared with other sets](super::super::people) already, so only the combinations
 /// with a trait or a covariate count for it.
 fn failures<'a>(
-    job: &CheckJob,
+    inputs: Inputs,
     explained: &'a Explained<'a>,
     judged: &[Judged],
 ) -> Vec<Failure<'a>> {
-    let role = job.columns[explained.test.column].spec.role;
+    let (job, test) = (inputs.job, explained.test);
+    let role = job.columns[test.column].spec.role;
     let fails = |it: &Judged| matches!(it.whose, Whose::FewPeople | Whose::FewSites);
     let of_proposal = |(&(ref terms, left), &judged): (&(Proposal, Remainder), &Judged)| {
         let last_with = |is_wanted: &dyn Fn(Role) -> bool| {
@@ -237,13 +238,30 @@ fn failures<'a>(
             && (last_with(&|it| it == Role::Outcome).is_none() || is_only_value(job, terms));
         Some(Failure { explained, judged, left, earlier, is_plain })
     };
-    let mut all =
-        Vec::from_iter(explained.proposals.iter().zip(&judged[1..]).filter_map(of_proposal));
-    if all.is_empty() && role != Role::Analysed && fails(&judged[0]) {
+    // The null fit refuses a scan whose own columns leave each other to one or two sites.
+    let is_refused = |((terms, _), judged): &(&(Proposal, Remainder), &Judged)| {
+        judged.whose == Whose::FewSites
+            && test.selection.people == People::Everyone
+            && terms.iter().all(|it| is_in_scan(inputs, test.column, it.0))
+    };
+    let (refused, others): (Vec<_>, Vec<_>) =
+        explained.proposals.iter().zip(&judged[1..]).partition(is_refused);
+    let mut all = Vec::from_iter(others.into_iter().filter_map(of_proposal));
+    let is_own_refused = !refused.is_empty() && judged[0].whose == Whose::FewSites;
+    if all.is_empty() && !is_own_refused && role != Role::Analysed && fails(&judged[0]) {
         let (left, earlier, is_plain) = (explained.own, explained.nearest, explained.has_lost);
         all.push(Failure { explained, judged: judged[0], left, earlier, is_plain });
     }
     all
+}
+
+/// Returns whether the scan of `column` has `term`, or a column that equals it at every site.
+fn is_in_scan(Inputs { job, pairs, .. }: Inputs, column: usize, term: Target) -> bool {
+    let is_term = |own| {
+        term == Target::Column(own)
+            || term < Target::Column(own) && pairs.pair(own, term).differs == 0
+    };
+    job.scan_of(column).is_some_and(|scan| scan.columns.clone().any(is_term))
 }
 
 /// Says for each of the `failing` tests whether some proposal leaves only what a difference of a few people, or of one
