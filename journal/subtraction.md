@@ -1,4 +1,4 @@
-# One subtraction check in place of the rules for each kind of near copy
+# One subtraction check for every kind of near copy
 
 ## The problem
 
@@ -10,7 +10,7 @@ To see how far that went, we drew 400 attacks at random. Each plants one person'
 
 ## The rule
 
-Each site regresses a new column on all earlier ones. Its own coefficients leave it no more than any common ones can, so a column that passes with something left is safe from every exact subtraction.
+Each site regresses a new column on all earlier ones. Its own coefficients leave it no more than any common ones can, so a column that passes with something left at three sites is safe from every exact subtraction of the columns that were fitted together.
 A site that finds the column explained proposes its combination, and all sites subtract that, because sites that each have nothing left may need different combinations.
 [The manual](../docs/disclosure.md#subtraction) has the test of what is left. The argument is for exact cancellation, and the thresholds for approximate cancellation are judgement.
 
@@ -18,7 +18,7 @@ A site that finds the column explained proposes its combination, and all sites s
 |---|---|
 | A column is judged only if some site finds over half of it explained | Otherwise the remainder is about the column itself, which the outlier and share checks have judged. Unrelated traits then cost two rounds, and a lopsided batch holds nothing by itself |
 | Terms are cut into volumes of a quarter of a site's people | With as many terms as people, a site fits anything by chance |
-| A coefficient other than 1 or -1 is opened only if nobody's leverage exceeds a tenth | It could otherwise be a person's value |
+| A coefficient other than 1 or -1 is opened only as a mean over three sites, and if nobody's leverage exceeds a tenth | It could otherwise be a person's value |
 | Only a plain trait's remainder is weighed by its squares. Sets, covariates and hazards need three sites | By reasoning, a square of age or a hazard has nearly all its remainder at the site with the widest range |
 | A remainder that lies within an approved difference of the analysed people passes | It would otherwise need a second approval for the same people |
 | A failing class of variants holds the scan | Only sets of holders can withhold rows. The shares are not weighed if one site has nearly all the people with calls, since the rules for rows judge that |
@@ -43,9 +43,28 @@ A site's exact combination can hide the plain one. Two scans differed by one sit
 At the exposed site that left all its controls, which other sites' controls then hid. The older rule's test caught this when that rule was deleted.
 Each proposal is now also tried without its sets, and the nearest column by itself.
 
-Three holds protected nobody, and tests of the programs found them.
-A trait that lacked two people at each of five sites was held, because each site's own shift cancelled one of its two. A site now counts that person if a proposal leaves exactly one more than its own fit does.
+Two holds protected nobody, and tests of the programs found them.
 A Cox model's residuals asked for a second approval of the one case by whom its events differed. And a scan whose own columns leave each other to one site was held, only to be refused after its approval.
+
+A trait that lacks just two people at each of five sites can now be held, because a shift cancels those whose values are close. We tried counting one more person at such a site, and the same scan was still held.
+
+## The attack, and why the older rules stay
+
+We deleted the five rules on a branch, on which the crate's tests passed, and a second model attacked those programs. Release 0.4.0 holds each of these, and the branch did not.
+
+| attack | cause | rule that holds it |
+|---|---|---|
+| Two earlier scans each equal the new column at some sites, and are noise at the others. It gave one person, or one site | Each site names only its copy, and has nothing left. "No more than any common combination" proves nothing about a remainder of nobody | versions, controls |
+| A sparse trait's multiple, where an earlier set differs in just the changed person | No coefficient is opened, and every site's own fit is exact | other people |
+| One person differs by 0.015 deviations, and twelve a site by 0.00003 | That passes for rounding | versions |
+| A class of variants in which 35 people a site have calls | No site is large enough to fit anything | versions among those with calls |
+| A disease, its controls and everyone lie in three volumes, at sites of 120 | Only two volumes are fitted at once | controls |
+
+So the check runs beside those rules. The first attack also defeats it where it alone applies, which is [an open bug](bugs/copies-hide-the-nearest-column.md).
+Holding every column of which each site has nothing left by another combination is no fix, since that describes a stratum of whole sites.
+
+The attacker also saw that a site's own coefficients, which we first opened under its name, are its exact mean and deviation if it has standardised a trait.
+They are now rounded, and opened only as a mean over three sites or more.
 
 ## What it leaves
 

@@ -37,3 +37,5 @@ and `test_ranks_on_nearly_equal_covariates_do_not_differ_in_a_few_people`. The r
 
 **Later.** [The subtraction check](../subtraction.md) takes the columns of all people as terms together, and a site that is too small to fit anything still subtracts the others' combinations.
 `a_sum_of_two_traits_is_compared_although_it_lacks_people_for_whom_both_are_zero` now passes.
+
+Scans that are made for the purpose can still [hide the difference from that check](copies-hide-the-nearest-column.md).

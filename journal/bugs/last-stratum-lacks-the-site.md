@@ -28,3 +28,5 @@ No further scan was held in [the runs for people with calls](values-among-people
 **Test.** `shared_people.rs` in `crates/disclosure`. Three of its tests, for a covariate, five men and three strata, are expected to fail.
 
 **Later.** [The subtraction check](../subtraction.md) closed the cases that were left, since all sites subtract a combination that any of them finds. Those three tests now pass.
+
+Scans that are made for the purpose can still [hide the difference from that check](copies-hide-the-nearest-column.md).

@@ -11,3 +11,5 @@
 **Fix.** [The subtraction check](../subtraction.md) treats every column alike.
 
 **Test.** `test_two_diseases_do_not_differ_in_one_person_outside_a_batch`, and `no_planted_difference_passes` in `crates/disclosure`.
+
+Scans that are made for the purpose can still [hide the difference from that check](copies-hide-the-nearest-column.md).

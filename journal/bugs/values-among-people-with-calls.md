@@ -37,3 +37,5 @@ It is expected to fail, and so is `test_no_multiple_or_covariate_differs_from_a_
 
 **Later.** [The subtraction check](../subtraction.md) regresses each column in each class, and weighs a trait's remainder unless one site has nearly all the people with calls.
 The tests of a multiple, a covariate and the last digits now pass.
+
+Scans that are made for the purpose can still [hide the difference from that check](copies-hide-the-nearest-column.md).

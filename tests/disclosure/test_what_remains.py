@@ -47,7 +47,7 @@ def test_scans_with_and_without_site_intercepts_show_each_sites_allele_counts(st
 
 
 def test_the_standard_policy_does_not_stop_a_difference_at_three_sites(standard):
-    found = standard.scan("level0").copies - standard.scan("level0_less_ten").copies
+    found = standard.scan("level0").copies - standard.scan("level9_less_ten").copies
     assert (found[COMMON] == GENOTYPES.loc[WORLD.among("abcde", [11, 12]), COMMON].sum()).all()
 
 

@@ -1,7 +1,7 @@
 //! Finds the people in whom two columns differ at one site.
 
 use super::column::Role;
-use super::distance::MIN_DIFFERING_PEOPLE;
+use super::distance::{MIN_DIFFERING_PEOPLE, common_people};
 use super::history::Vector;
 use super::outlier::Spread;
 
@@ -60,6 +60,9 @@ fn deviation(one: &[f64], other: &[f64]) -> f64 {
 
 /// Returns whether most of one column cancels when the other is subtracted, or all but a few people do.
 pub(crate) fn are_alike(one: &Vector, other: &Vector, people: usize) -> bool {
+    if let Some((one, other)) = one.as_bits().zip(other.as_bits()) {
+        return are_alike_sets(one, other);
+    }
     // Nearly all pairs are unrelated, which the first people show.
     let (mut blocks, mut sampled, mut close) = ([[0.0; BLOCK_PEOPLE]; 2], [0, 0], 0);
     for start in (0..people).step_by(BLOCK_PEOPLE) {
@@ -69,7 +72,7 @@ pub(crate) fn are_alike(one: &Vector, other: &Vector, people: usize) -> bool {
         other.expand(range, b);
         sampled = [sampled[0] + nonzero(a), sampled[1] + nonzero(b)];
         close += a.iter().zip(&*b).filter(|&(&a, &b)| a != 0.0 && !are_far_apart(a, b)).count();
-        if sampled[0].min(sampled[1]) >= MIN_SAMPLED_VALUES.max(3 * close / 2) {
+        if are_unrelated(sampled, close) {
             return false;
         }
     }
@@ -77,19 +80,47 @@ pub(crate) fn are_alike(one: &Vector, other: &Vector, people: usize) -> bool {
     let both = one.iter().zip(&other).filter(|&(&a, &b)| a != 0.0 && b != 0.0);
     let (shared, squares) = both.fold((0, 0.0), |(n, sum), (a, b)| (n + 1, sum + (a - b).powi(2)));
     let variation = shared as f64 * deviation(&one, &other).powi(2);
-    let is_most = |people: usize| {
-        people >= MIN_DIFFERING_PEOPLE
-            && people as f64 > MIN_UNCHANGED_SHARE * sampled[0].min(sampled[1]) as f64
-    };
-    if is_most(shared) && squares < MAX_VARIATION_LEFT * variation {
+    if is_most(shared, sampled) && squares < MAX_VARIATION_LEFT * variation {
         return true;
     }
     let differing = Vec::from_iter(differing_people(&one, &other));
     let unchanged = sampled[0] - differing.iter().filter(|&&at| one[at] != 0.0).count();
-    if differing.len() < MIN_DIFFERING_PEOPLE {
-        return unchanged >= differing.len().max(1);
+    leaves_little(differing.len(), unchanged, sampled)
+}
+
+/// Does what [`are_alike`] does for two columns of zeros and ones, by counting bits.
+fn are_alike_sets(one: &[u8], other: &[u8]) -> bool {
+    let mut counts = [0; 3];
+    for (a, b) in one.chunks(BLOCK_PEOPLE / 8).zip(other.chunks(BLOCK_PEOPLE / 8)) {
+        for (count, (a, b)) in counts.iter_mut().zip([(a, a), (b, b), (a, b)]) {
+            *count += common_people(a, b) as usize;
+        }
+        if are_unrelated([counts[0], counts[1]], counts[2]) {
+            return false;
+        }
     }
-    is_most(unchanged)
+    let [ours, theirs, both] = counts;
+    leaves_little(ours + theirs - 2 * both, both, [ours, theirs])
+}
+
+/// Returns whether two columns' first `sampled` values, of which so many are `close`, show them to be unrelated.
+fn are_unrelated(sampled: [usize; 2], close: usize) -> bool {
+    sampled[0].min(sampled[1]) >= MIN_SAMPLED_VALUES.max(3 * close / 2)
+}
+
+/// Returns whether these `people` are most of those for whom one of two columns is `nonzero`.
+fn is_most(people: usize, nonzero: [usize; 2]) -> bool {
+    people >= MIN_DIFFERING_PEOPLE
+        && people as f64 > MIN_UNCHANGED_SHARE * nonzero[0].min(nonzero[1]) as f64
+}
+
+/// Returns whether only a few people are `differing`, or most of one column is `unchanged`.
+fn leaves_little(differing: usize, unchanged: usize, nonzero: [usize; 2]) -> bool {
+    if differing < MIN_DIFFERING_PEOPLE {
+        unchanged >= differing.max(1)
+    } else {
+        is_most(unchanged, nonzero)
+    }
 }
 
 /// Returns whether two columns are alike among the people who are `called`, and few of those differ by more than
@@ -135,6 +166,28 @@ fn are_far_apart(a: f64, b: f64) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn counting_bits_finds_the_same_columns_alike() {
+        let people = 3 * BLOCK_PEOPLE + 5;
+        let column =
+            |step, end| Vec::from_iter((0..people).map(|at| f64::from(at % step == 0 && at < end)));
+        let all = [2, 3, 6, 50, 100, 400]
+            .into_iter()
+            .flat_map(|step| [600, 1500, people].map(|end| column(step, end)));
+        let bits = |values: &[f64]| {
+            Vector::Bits(super::super::history::pack(values.iter().map(|&x| x == 1.0)).into())
+        };
+        let mut alike = 0;
+        for (one, other) in
+            all.clone().flat_map(|one| all.clone().map(move |other| (one.clone(), other)))
+        {
+            let found = are_alike(&bits(&one), &bits(&other), people);
+            assert_eq!(found, are_alike(&Vector::Reals(one), &Vector::Reals(other), people));
+            alike += usize::from(found);
+        }
+        assert!((19..300).contains(&alike), "{alike}");
+    }
 
     #[test]
     fn small_changes_count_only_where_nobody_has_a_large_one() {

@@ -293,3 +293,32 @@ fn a_sum_of_two_traits_is_compared_although_it_lacks_people_for_whom_both_are_ze
     let verdicts = network.check_all(&["beer", "wine", "both"].map(Model::of));
     assert_ne!(verdicts[2], "admitted", "the three traits differ in six people");
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the covariate differs in one called person")]
+fn copies_at_some_sites_do_not_hide_the_nearest_column() {
+    let mut network = with_lipids();
+    network.sites.iter_mut().for_each(|site| site.files.drop_calls(0..2, |person| person >= 500));
+    let totals = Vec::from_iter((0..6).map(|site| network.column(site, "total").clone()));
+    network.add("again", |r, site, person| match person {
+        500.. => 5.0 + r.normal(),
+        _ => totals[site][person] + f64::from(site == 2 && person == 0),
+    });
+    let again = Vec::from_iter((0..6).map(|site| network.column(site, "again").clone()));
+    for (name, sites) in [("first", 0..3), ("second", 3..6)] {
+        network.add(name, |r, site, person| {
+            if sites.contains(&site) { again[site][person] } else { 5.0 + r.normal() }
+        });
+    }
+    let with = |name| Model::of("y").and(name);
+    assert_eq!(
+        network.check_all(&[Model::of("total"), with("first"), with("second")]),
+        ["admitted"; 3]
+    );
+    assert_ne!(
+        network.check(&with("again")),
+        "admitted",
+        "the covariate differs in one called person"
+    );
+}

@@ -95,7 +95,7 @@ struct Explained<'a> {
     proposals: Vec<(Proposal, Remainder)>,
 }
 
-/// Applies the check. It takes two rounds if no site finds a column explained, usually five more if one does, and
+/// Applies the check. It takes two rounds if no site finds a column explained, usually five or six more if one does, and
 /// two more if a column fails.
 pub(crate) async fn subtract(
     inputs: Inputs<'_>,
@@ -108,8 +108,9 @@ pub(crate) async fn subtract(
         return Ok(Subtractions { rests_on: plan.rests_on, ..Subtractions::default() });
     }
     let site = Site::new(inputs, &plan.terms, values);
-    let (own, offers): (Vec<_>, Vec<_>) = site.fit_all(&tests)?.into_iter().unzip();
-    let mine = Vec::from_iter(offers.into_iter().enumerate().filter_map(|it| Some((it.0, it.1?))));
+    let (own, own_offers): (Vec<_>, Vec<_>) = site.fit_all(&tests)?.into_iter().unzip();
+    let mine =
+        Vec::from_iter(own_offers.iter().cloned().enumerate().filter_map(|it| Some((it.0, it.1?))));
     let usual_bytes = OFFER_BYTES_PER_COLUMN * (1 + inputs.columns.len()) + tests.len();
     let mut offers = BTreeMap::<usize, Vec<Offer>>::new();
     for (index, offer) in gather_within(mine, usual_bytes, sum).await?.into_iter().flatten() {
@@ -118,20 +119,23 @@ pub(crate) async fn subtract(
         }
         offers.entry(index).or_default().push(offer);
     }
+    let pooled = proposal::pool_coefficients(&offers, &own_offers, sum).await;
     let explain = |(index, offers): (usize, Vec<Offer>)| {
         let test = &tests[index];
         let measure = |proposal: Proposal| {
             let left = site.remainder(test, &proposal);
             (proposal, left)
         };
-        let proposals: Vec<_> =
-            proposal::candidates(inputs.job, &offers).into_iter().map(measure).collect();
+        let proposals = proposal::candidates(
+            inputs.job,
+            &offers,
+            pooled.get(&index).map_or(&[], Vec::as_slice),
+        )
+        .into_iter()
+        .map(measure)
+        .collect();
         let has_lost = offers.iter().any(|it| it.has_lost);
-        // A shift that a site fits to a few people always cancels one of them, though no common shift would.
-        let mut own = own[index];
-        own.people +=
-            usize::from(own.people > 0 && proposals.iter().any(|it| it.1.people == own.people + 1));
-        Explained { test, nearest: offers[0].nearest, has_lost, own, proposals }
+        Explained { test, nearest: offers[0].nearest, has_lost, own: own[index], proposals }
     };
     let explained: Vec<_> = Vec::from_iter(offers).into_par_iter().map(explain).collect();
     let totals = verdict::Totals::sum(&site, &explained, sum).await;

@@ -1,14 +1,17 @@
 //! The combinations that sites name to each other, and what they leave.
 //!
-//! A coefficient that was fitted to a few people could be one of their values. So a site opens a coefficient other
-//! than 1 or -1 only if nobody's leverage on the terms exceeds a tenth.
+//! A site's own coefficients could be its mean, its slopes or even a person's value. So it names only those that
+//! are 1 or -1. Others are rounded and opened as a mean over three sites or more, and only if nobody's leverage on the
+//! terms exceeds a tenth.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use cofit_core::SecureSum;
 use ndarray::Array1;
 use serde::{Deserialize, Serialize};
 
 use super::regression::Site;
+use crate::MIN_SITES;
 use crate::checks::column::Role;
 use crate::checks::column_difference::MIN_SHARE_OF_LARGEST;
 use crate::checks::distance::MIN_DIFFERING_PEOPLE;
@@ -26,6 +29,12 @@ const COEFFICIENT_TOLERANCE: f64 = 1e-7;
 /// The most leverage that a person may have on opened coefficients. It lets exactly ten people pass.
 const MAX_LEVERAGE: f64 = 1.01 / MIN_DIFFERING_PEOPLE as f64;
 
+/// A coefficient is rounded in steps that change its term by about this many of the column's units at most.
+const MAX_STEP_UNITS: f64 = 0.004;
+
+/// The largest coefficient that is added up. It keeps the total within the range of a secure sum.
+const MAX_COEFFICIENT: f64 = 1e20;
+
 /// Earlier columns in order, with their coefficients.
 pub(super) type Proposal = Vec<(Target, f64)>;
 
@@ -37,13 +46,35 @@ type Terms = Vec<(usize, f64)>;
 pub(super) struct Offer {
     /// The earlier column that explains most, or the one that the site has lost.
     pub(super) nearest: Target,
+    /// The terms whose coefficients round to 1 or -1, if the fit is close.
     pub(super) proposal: Option<Proposal>,
+    /// The terms of an exact fit with other coefficients, if there is one.
+    pub(super) scaled_terms: Vec<Target>,
+    /// Those coefficients, which stay at the site.
+    #[serde(skip)]
+    pub(super) coefficients: Vec<f64>,
     pub(super) has_lost: bool,
 }
 
 impl Offer {
+    /// Returns an offer that names only the `nearest` column.
+    pub(super) fn of(nearest: Target) -> Self {
+        Self {
+            nearest,
+            proposal: None,
+            scaled_terms: Vec::new(),
+            coefficients: Vec::new(),
+            has_lost: false,
+        }
+    }
+
     pub(super) fn terms(&self) -> impl Iterator<Item = Target> {
-        self.proposal.iter().flatten().map(|it| it.0).chain([self.nearest])
+        self.proposal
+            .iter()
+            .flatten()
+            .map(|it| it.0)
+            .chain(self.scaled_terms.iter().copied())
+            .chain([self.nearest])
     }
 
     /// Returns whether another site's offer has only columns that come before `subject`, and usable coefficients.
@@ -58,17 +89,48 @@ impl Offer {
         };
         self.terms().all(|term| term < subject && exists(term))
             && self.proposal.as_ref().is_none_or(is_usable)
+            && self.scaled_terms.len() <= MAX_TERMS
     }
 }
 
-/// Returns the distinct combinations that all sites subtract for their `offers`.
+/// Returns, for each test, the scaled terms that three sites have offered, with the means of their coefficients.
+/// It takes one round if there are any. `mine` has this site's offer for each test.
+pub(super) async fn pool_coefficients(
+    offers: &BTreeMap<usize, Vec<Offer>>,
+    mine: &[Option<Offer>],
+    sum: &mut impl SecureSum,
+) -> BTreeMap<usize, Vec<Proposal>> {
+    let mut sites = BTreeMap::<_, usize>::new();
+    for (&test, offers) in offers {
+        for offer in offers.iter().filter(|it| !it.scaled_terms.is_empty()) {
+            *sites.entry((test, &offer.scaled_terms)).or_default() += 1;
+        }
+    }
+    sites.retain(|_, sites| *sites >= MIN_SITES);
+    let mut pooled = BTreeMap::<_, Vec<_>>::new();
+    if sites.is_empty() {
+        return pooled;
+    }
+    let own = sites.keys().flat_map(|&(test, terms)| {
+        let offer = mine[test].as_ref().filter(|it| it.scaled_terms == *terms);
+        offer.map_or_else(|| vec![0.0; terms.len()], |it| it.coefficients.clone())
+    });
+    let mut totals = sum.sum_f64(own.collect()).await.into_iter();
+    for ((test, terms), sites) in sites {
+        let means = totals.by_ref().map(|total| total / sites as f64);
+        pooled.entry(test).or_default().push(terms.iter().copied().zip(means).collect());
+    }
+    pooled
+}
+
+/// Returns the distinct combinations that all sites subtract for their `offers`, of which some have been `pooled`.
 ///
 /// Sets of people can cancel a small difference at the site that proposes them, and add many people elsewhere. So
 /// each proposal is also tried without its sets, and the nearest column by itself.
-pub(super) fn candidates(job: &CheckJob, offers: &[Offer]) -> Vec<Proposal> {
+pub(super) fn candidates(job: &CheckJob, offers: &[Offer], pooled: &[Proposal]) -> Vec<Proposal> {
     let has_values =
         |term: &(Target, f64)| job.spec_of(term.0).is_some_and(|it| it.role != Role::Analysed);
-    let proposed = || offers.iter().filter_map(|it| it.proposal.clone());
+    let proposed = || offers.iter().filter_map(|it| it.proposal.as_ref()).chain(pooled).cloned();
     let nearest = offers.iter().map(|it| vec![(it.nearest, 1.0)]);
     let simpler =
         proposed().chain(nearest).map(|it| Proposal::from_iter(it.into_iter().filter(has_values)));
@@ -104,23 +166,26 @@ pub(super) fn whole_terms(fit: &Terms) -> Option<Terms> {
     (1..=MAX_TERMS).contains(&whole.len()).then_some(whole)
 }
 
-/// Returns the combination that gives a column of which a `fit` leaves nothing, unless that would open a
-/// coefficient which rests on a few people.
-pub(super) fn exact_terms(
+/// Returns the rounded combination that gives a column of which a `fit` leaves nothing, unless its coefficients are
+/// all 1 or -1, or rest on a few people.
+pub(super) fn scaled_terms(
     fit: &Terms,
     (position, unit): (usize, f64),
     people: usize,
     read: &impl Reader,
 ) -> Result<Option<Terms>, HistoryError> {
     if fit.iter().all(|it| (it.1.abs() - 1.0).abs() < COEFFICIENT_TOLERANCE) {
-        return Ok(whole_terms(fit));
+        return Ok(None);
     }
     // The leverages come from an orthonormal basis of the terms, by modified Gram-Schmidt.
     let (mut kept, mut basis, mut leverages) =
         (Vec::new(), Vec::<Array1<f64>>::new(), Array1::<f64>::zeros(people));
+    let mut steps = Vec::new();
     for &(at, coefficient) in fit.iter().take(MAX_TERMS) {
         let mut term = Array1::from(read(at)?.to_vec(people));
         if term.iter().any(|x| (coefficient * x).abs() > MAX_ROUNDING_UNITS * unit) {
+            let mean_square = term.dot(&term) / term.iter().filter(|&&x| x != 0.0).count() as f64;
+            let step = (MAX_STEP_UNITS * unit / mean_square.sqrt()).log2().floor().exp2();
             for earlier in &basis {
                 let along = earlier.dot(&term);
                 term.scaled_add(-along, earlier);
@@ -130,6 +195,7 @@ pub(super) fn exact_terms(
             leverages += &term.pow2();
             basis.push(term);
             kept.push(at);
+            steps.push(step);
         }
     }
     if kept.is_empty() || !leverages.iter().all(|&it| it <= MAX_LEVERAGE) {
@@ -139,9 +205,10 @@ pub(super) fn exact_terms(
     refit.extend(kept.len() + 1, people, &|at: usize| {
         read(kept.get(at).copied().unwrap_or(position))
     })?;
-    Ok(Some(
-        refit.coefficients(kept.len()).map(|(at, coefficient)| (kept[at], coefficient)).collect(),
-    ))
+    let rounded =
+        |(at, coefficient): (usize, f64)| (kept[at], (coefficient / steps[at]).round() * steps[at]);
+    let terms = Terms::from_iter(refit.coefficients(kept.len()).map(rounded));
+    Ok(terms.iter().all(|it| it.1.abs() < MAX_COEFFICIENT).then_some(terms))
 }
 
 /// Measures what a `proposal` leaves of the `subject` here. Its `unit` is zero if it is zero at this site.

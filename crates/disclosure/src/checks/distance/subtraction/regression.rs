@@ -132,10 +132,10 @@ impl<'a> Site<'a> {
         let terms = || self.terms.iter().copied();
         if let Some(nearest) = terms().filter(is_erased_copy).find(is_comparable) {
             (*left, *offer) =
-                (Remainder::default(), Some(Offer { nearest, proposal: None, has_lost: true }));
+                (Remainder::default(), Some(Offer { has_lost: true, ..Offer::of(nearest) }));
         } else if let Some(nearest) = terms().filter(is_lost).rfind(is_comparable) {
             *left = Remainder::UNKNOWN.in_units_of(self.unit(test.column));
-            *offer = Some(Offer { nearest, proposal: None, has_lost: true });
+            *offer = Some(Offer { has_lost: true, ..Offer::of(nearest) });
         }
     }
 
@@ -165,8 +165,7 @@ impl<'a> Site<'a> {
             let Some(&position) = digest.and_then(|it| terms.positions.get(&it)) else { continue };
             let first = terms.firsts[position].0;
             if first < subject {
-                let offer =
-                    Offer { nearest: first, proposal: Some(vec![(first, 1.0)]), has_lost: false };
+                let offer = Offer { proposal: Some(vec![(first, 1.0)]), ..Offer::of(first) };
                 fits.insert(subject, (Remainder::default(), Some(offer)));
             } else if volume < MIN_VOLUME_TERMS {
                 let whole =
@@ -307,15 +306,17 @@ impl<'a> Site<'a> {
         let Some(&(nearest, _)) = fit.iter().find(|it| !is_set(it.0)).or(fit.first()) else {
             return Ok(None);
         };
-        let exact = match left.people {
-            0 => proposal::exact_terms(&fit, (position, unit), self.values.people, read)?,
+        let scaled = match left.people {
+            0 => proposal::scaled_terms(&fit, (position, unit), self.values.people, read)?,
             _ => None,
         };
-        let terms = exact.or_else(|| proposal::whole_terms(&fit).filter(|_| is_close));
-        let named = |mut terms: Vec<(usize, f64)>| {
+
+        let named = |mut terms: Vec<(usize, f64)>| -> Proposal {
             terms.sort_by_key(|it| it.0);
             terms.into_iter().map(|(at, coefficient)| (targets[at], coefficient)).collect()
         };
-        Ok(Some(Offer { nearest: targets[nearest], proposal: terms.map(named), has_lost: false }))
+        let (scaled_terms, coefficients) = scaled.map(named).into_iter().flatten().unzip();
+        let proposal = proposal::whole_terms(&fit).filter(|_| is_close).map(named);
+        Ok(Some(Offer { proposal, scaled_terms, coefficients, ..Offer::of(targets[nearest]) }))
     }
 }
