@@ -11,6 +11,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Some allowances of the error bound are measured and not proved](allowances-are-measured.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [The rules on conditioning ignore earlier lists](conditioning-rules-ignore-earlier-lists.md)
+- [Copies at some sites hide a column from the subtraction check](copies-hide-the-nearest-column.md)
 - [A standby's damaged database is not refilled before it takes over](damaged-standby-waits.md)
 - [A miswritten dictionary is ignored without a word](dictionary-bounds-ignored.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
@@ -18,12 +19,10 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A dry run admits a scan that is then refused](dry-run-admits-refused-scan.md)
 - [An earlier release's ledger with a damaged entry is not served](earlier-ledger-with-damaged-entry.md)
 - [A sound Cox scan can be held](early-leavers-hold-cox-scan.md)
-- [Under `standard`, some differences of scans still isolate a few people](few-people-in-other-differences.md)
 - [Two scans can still differ in a few people at variants that others lack](few-people-with-calls.md)
 - [Everyone less each privacy group can be one person](groups-leave-one-person.md)
 - [An import and an online verification need memory for every variant](import-and-verify-memory.md)
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
-- [Everyone less two strata left a difference that the last scan's sites could not see](last-stratum-lacks-the-site.md)
 - [LDSC finds no rows in a quantitative trait's TSV](ldsc-drops-quantitative-rows.md)
 - [A list of answers has a sound column with three decimals refused](list-of-answers-doubts-column.md)
 - [The ledger's log can take a site past its quota](log-exceeds-quota.md)
@@ -314,6 +313,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A file of females loses X](females-taken-for-halved-males.md)
 - [Up to 1% of the haploid people can stay halved](few-halved-people-pass.md)
 - [A few A/T and C/G SNPs on the other strand are used](few-palindromic-snps-flipped.md)
+- [Under `standard`, some differences of scans still isolate a few people](few-people-in-other-differences.md)
 - [A site's FIDs change without a new freeze](fids-change-without-freeze.md)
 - [A file that is cut in its last value is used](file-cut-in-last-value.md)
 - [A filter could leave out a group that one site dominates](filter-leaves-dominated-group.md)
@@ -419,6 +419,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Traits in large units lost estimates that float64 can give](large-units-lose-estimates.md)
 - [The largest site passes the rules on 90%](largest-site-passes-share-rules.md)
 - [The last digit of the fill for missing dosages moved huge estimates](last-digit-of-the-fill.md)
+- [Everyone less two strata left a difference that the last scan's sites could not see](last-stratum-lacks-the-site.md)
 - [One late answer a minute keeps a primary whose disk hangs](late-answer-keeps-hung-primary.md)
 - [After an upgrade, a shard that joins late supplies dosages that were misread](late-shard-supplies-misread-dosages.md)
 - [A scan group's leader can single out one site of another scan](leader-singles-out-site.md)
@@ -849,6 +850,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A true label that both files have is dropped as a code](true-label-dropped-as-code.md)
 - [After `--trust-earlier`, corrected ids are ignored](trusted-store-ignores-corrections.md)
 - [Two Cox scans whose times rank a few people differently show one person's genotypes](two-cox-times-show-one-person.md)
+- [Two diseases of the same people could differ in one person outside a batch](two-diseases-outside-a-batch.md)
 - [Two tests of input files checked too little](two-input-tests-too-weak.md)
 - [A scan of two sites was lost once a third had joined under 0.1.0](two-site-scan-dropped-after-join.md)
 - [A charter of two sites lost its disclosure checks unasked](two-sites-lose-checks-unasked.md)
@@ -883,6 +885,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [After an upgrade and a rebuild, a repeat gave one person's genotypes](upgrade-moves-one-person.md)
 - [A charter of 0.1.0 with two sites did not load](upgrade-of-two-sites.md)
 - [Consents that 0.2.0 had used stayed valid after the upgrade](used-consent-outlives-upgrade.md)
+- [Two versions of a trait can differ in one person at variants that others lack](values-among-people-with-calls.md)
 - [A variant's carrying sites were not counted for combinations of columns, or for offsets](variant-counts-miss-combinations.md)
 - [A scan in which 0.2.0 published a variant twice does not export](variant-published-twice-earlier.md)
 - [A vast value rounded a covariate's other values, and rows were wrong](vast-value-rounds-the-others.md)
