@@ -58,7 +58,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
 - [Two conditioned rows can show one person's genotype at the conditioning variant](two-conditioned-rows.md)
-- [Two versions of a trait can differ in one person at variants that others lack](values-among-people-with-calls.md)
 - [A coordinator that withholds the last freeze can obtain a site's sums at its reversed variants](withheld-freeze-shows-reversed-part.md)
 
 ## Limits
