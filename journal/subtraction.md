@@ -43,7 +43,8 @@ A site's exact combination can hide the plain one. Two scans differed by one sit
 At the exposed site that left all its controls, which other sites' controls then hid. The older rule's test caught this when that rule was deleted.
 Each proposal is now also tried without its sets, and the nearest column by itself.
 
-Two holds protected nobody, and tests of the programs found them.
+Three holds protected nobody, and tests of the programs found them.
+A power of age was held because what age left of it passed for rounding at all sites but two, which had hardly more. Such a remainder must now fail by its shares too.
 A Cox model's residuals asked for a second approval of the one case by whom its events differed. And a scan whose own columns leave each other to one site was held, only to be refused after its approval.
 
 A trait that lacks just two people at each of five sites can now be held, because a shift cancels those whose values are close. We tried counting one more person at such a site, and the same scan was still held.

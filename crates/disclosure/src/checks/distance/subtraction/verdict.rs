@@ -51,7 +51,7 @@ impl Explained<'_> {
         [self.own].into_iter().chain(self.proposals.iter().map(|it| it.1))
     }
 
-    /// Returns whether the sites' shares of the remainders are weighed. Otherwise three sites are enough.
+    /// Returns whether the sites' shares alone can fail a remainder. Otherwise it is enough if three sites have a part.
     ///
     /// A covariate's square or a hazard can have nearly all its remainder at the site with the widest range.
     fn is_weighed(&self, job: &CheckJob) -> bool {
@@ -81,9 +81,9 @@ impl Totals {
         let sites: &[[usize; 2]] = sites.as_chunks().0;
         let open = Vec::from_iter(all.iter().zip(sites).filter(|it| it.1[0] > 0).map(|it| *it.0));
         let parts = &Vec::from_iter(open.iter().map(|it| it.1));
-        let weighed = open.iter().filter(|it| it.0.is_weighed(job));
+
         let weights = &Vec::from_iter(
-            weighed.flat_map(|(it, left)| [left.squares, called_people(site, it.test)]),
+            open.iter().flat_map(|(it, left)| [left.squares, called_people(site, it.test)]),
         );
         let (few, dominated) = match open.is_empty() {
             true => Default::default(),
@@ -100,12 +100,13 @@ impl Totals {
             let has_part = left.people > 0;
             let by_count = (1..MIN_SITES).contains(&sites).then_some(has_part);
             let are_few = sites > 0 && few.next() == Some(true);
-            // Where one site has nearly all the people with calls, the rules for rows judge its share.
-            let dominated =
-                match (sites > 0 && it.is_weighed(job)).then(|| dominated.next()).flatten() {
-                    Some(&[by_share, None]) => by_share,
-                    _ => by_count,
-                };
+            let dominated = match (sites > 0).then(|| dominated.next()).flatten() {
+                // Where one site has nearly all the people with calls, the rules for rows judge its share.
+                Some(&[by_share, None]) if it.is_weighed(job) => by_share,
+                // Other sites may have about as much left, but so little that it passes for rounding.
+                Some(&[by_share, _]) => by_share.and(by_count),
+                _ => None,
+            };
             let (whose, exposes_me) = match dominated {
                 _ if sites == 0 => (Whose::Nobody, false),
                 _ if are_few => (Whose::FewPeople, has_part),
