@@ -67,6 +67,22 @@ Holding every column of which each site has nothing left by another combination 
 The attacker also saw that a site's own coefficients, which we first opened under its name, are its exact mean and deviation if it has standardised a trait.
 They are now rounded, and opened only as a mean over three sites or more.
 
+## What it costs
+
+These are single runs of the example `workload` under `standard`, with 14 sites, on a busy machine. "Before" is the same release without this check.
+
+| scans | people | held before | held now | rounds of the last job, before and now |
+|---|---|---|---|---|
+| 150 in weeks | 5,000 | 4 | 5 | 31, 43 |
+| 150 in weeks, `awkward` | 30,000 | 18 | 18 | 34, 44 |
+| 900 in studies, unapproved | 30,000 | 35 | 36 | 43, 55 |
+
+We have not found the cause of the two further holds. The last run took 212 CPU seconds before and 176 now, for all sites together, because two binary traits are now compared by counting bits.
+The "now" runs also have the comparison of correlated scans, which was added at the same time. 2,500 traits of 620,000 people have not been measured.
+
+In the paper's benchmark, with seed 7351 and in the plan's order, 30 of 78 scans were held. The subtraction check was named in three of those holds, and the share check held each of them too.
+In reverse order it alone was named for one scan, which the rule for controls holds in the plan's order.
+
 ## What it leaves
 
 [The threat model](../docs/threat-model.md#what-the-rules-miss) lists it. The figures for noise and for long histories are the prototype's.

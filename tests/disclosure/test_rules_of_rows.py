@@ -25,7 +25,7 @@ def test_each_withheld_row_names_its_own_rule(tmp_path):
     study = Study(tmp_path, variants := snps(400), sites=6, people=1000)
     row = study.table.index % 1000
     study.table["drug"] = np.where(study.at("abc"), study.normal(), 0)
-    study.table["kept"] = 1 * ~(study.at("a") & (row == 0) | study.at("bc") & (row < 15))
+    study.table["kept"] = 1 * ~(study.at("a") & (row < 5) | study.at("bc") & (row < 15))
     study.dosages[variants[0]][study.at("cdef")] = 0
     study.dosages[variants[1]][row > 1] = 0
     study.dosages[variants[2]][~study.at("d")] = (row[~study.at("d")] % 200 == 99) * 1
