@@ -21,6 +21,14 @@ Reading the code showed four more ways to forget an end, which are mended too.
 - **Earlier marks** were dropped if the database was set aside again, for a fork or for damage that left its structure sound. They are now passed on.
 - **A read that failed once,** as on a lost connection, counted as "nothing to remember". It is now an error, and the step is tried again.
 
+A second outside test showed three more ways on real processes, which are mended too. Each needs every site to be on an old disk, and each ended with a ledger that was served without a complete scan, and with no loss on record.
+
+- **A readable tail had no mark.** If the sites had only the beginning of a damaged database, the rest was remembered only by reading that database after it had been set aside. One failed read counted as "too damaged to tell". The newest published entry is now a mark then too.
+- **An unreadable watermark left no mark,** so a longer history passed for the database's own. Its last entry is now the mark. An unpublished tail that the sites have replaced therefore needs an approver if the watermark is lost too.
+- **A mark was dropped once the sites' log was long enough,** if the replacement was itself set aside. It is now dropped only if the replacement has that entry.
+
+That test also made one read of the damaged database fail, at each of the last 58 reads before it was set aside. The lost end was marked every time.
+
 **What remains.** Two histories that part within the entries that cannot be read cannot be told apart, since those hashes are gone.
 
-**Test.** `tests/faults/test_setting_aside.py` kills a coordinator at a pause point in both back ends, and after each of SQLite's five renames. `tests/faults/test_lost_end.py` has the accepted loss. The last two ways have no test of their own.
+**Test.** `tests/faults/test_setting_aside.py` kills a coordinator at a pause point in both back ends, and after each of SQLite's five renames. `tests/faults/test_lost_end.py` has the accepted loss. The three later ways are in the first of those files.

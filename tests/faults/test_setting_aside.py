@@ -13,9 +13,11 @@ from operating.support import names
 from .failing_disk import FailingDisk
 from .test_ledger_damage import (
     COORDINATOR,
+    flip_hash,
     ledger,
     new_study,
     stop_coordinator,
+    tables,
     wait_until_uploaded,
 )
 from .test_lost_end import (
@@ -83,25 +85,70 @@ def test_nor_does_a_kill_between_the_renames_of_an_embedded_database(tmp_path, r
         assert len(study.set_aside()) == 1
 
 
-def test_a_longer_history_does_not_pass_for_that_of_a_damaged_database(tmp_path):
+def damage_an_early_entry(study):
+    with tables(study.url) as db:
+        flip_hash(db, 5)
+
+
+def lose_watermark(study):
+    study.alter("DROP TABLE watermark")
+
+
+def let_the_sites_go_on_without(study, harm):
+    """Leaves a harmed database whose last scan the sites lack, although their log is longer."""
+    cluster = study.cluster
+    scan_beyond_old_disks(study)
+    whole = length(study.url)
+    harm(study)
+    shutil.copytree(study.url, damaged := study.folder / "damaged")
+    study.empty()
+    put_back(study, study.folder / "disks")
+    cluster.start(COORDINATOR)
+    for covariate in ("sex", "age,sex"):
+        cluster.wait(cluster.submit("--pheno", "disease", "--covar", covariate))
+    stop_coordinator(cluster)
+    assert length(study.url) > whole
+    study.empty()
+    damaged.rename(study.url)
+
+
+@pytest.mark.parametrize("harm", [lose_end, lose_watermark])
+def test_a_longer_history_does_not_pass_for_that_of_a_damaged_database(tmp_path, harm):
     with new_study(tmp_path, "embedded") as study:
         cluster = study.cluster
-        scan_beyond_old_disks(study)
-        whole = lose_end(study)
-        shutil.copytree(study.url, damaged := tmp_path / "damaged")
-        study.empty()
-        put_back(study, tmp_path / "disks")
-        cluster.start(COORDINATOR)
-        for covariate in ("sex", "age,sex"):
-            cluster.wait(cluster.submit("--pheno", "disease", "--covar", covariate))
-        stop_coordinator(cluster)
-        assert length(study.url) > whole
-        study.empty()
-        damaged.rename(study.url)
+        let_the_sites_go_on_without(study, harm)
         cluster.start(COORDINATOR)
         require_refusal(cluster, "remembers entry")
         cluster.as_approver("ledger", "accept-loss", "--reason", "the sites have gone on")
         cluster.run("scan", "list")
+
+
+def test_nor_does_it_once_the_replacement_is_damaged_too(tmp_path):
+    with new_study(tmp_path, "embedded") as study:
+        cluster = study.cluster
+        let_the_sites_go_on_without(study, lose_end)
+        cluster.start(COORDINATOR)
+        require_refusal(cluster, "remembers entry")
+        stop_coordinator(cluster)
+        damage_an_early_entry(study)
+        cluster.start(COORDINATOR)
+        until(lambda: len(study.set_aside()) == 2, "the replacement to be set aside")
+        require_refusal(cluster, "remembers entry")
+        cluster.as_approver("ledger", "accept-loss", "--reason", "the sites have gone on")
+        cluster.run("scan", "list")
+
+
+def test_a_failed_read_of_the_database_that_was_set_aside_forgets_no_published_entry(tmp_path):
+    with new_study(tmp_path, "embedded") as study:
+        cluster = study.cluster
+        scan_beyond_old_disks(study)
+        whole = length(study.url)
+        damage_an_early_entry(study)
+        put_back(study, tmp_path / "disks")
+        with (disk := FailingDisk(tmp_path)).fault("read", "/set-aside/", 0, 0):
+            disk.restart(cluster, COORDINATOR)
+            until(disk.calls, "the failed read")
+            require_refusal(cluster, f"remembers entry {whole},")
 
 
 def test_a_damaged_watermark_publishes_nothing_while_the_check_of_the_database_runs(tmp_path):

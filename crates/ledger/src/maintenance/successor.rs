@@ -6,7 +6,7 @@
 use cofit_core::LedgerPosition;
 
 use super::set_aside::newest_sound;
-use super::{LedgerCopy, RestoreMark};
+use super::{LedgerCopy, RestoreMark, lacks_hash};
 use crate::error::unless_damaged;
 use crate::{Ledger, LedgerError, Result};
 
@@ -19,15 +19,24 @@ async fn open(ledger: &dyn Ledger) -> Result<Option<LedgerCopy>> {
     }
 }
 
-/// Returns the marks of `ledger` that the sites' log, which ends at `best`, is too short to settle.
+/// Returns the marks of `ledger` that the sites' log, which ends at `best`, may not settle. It is too short
+/// for them, or they name an entry that `ledger` has not yet got.
 ///
 /// # Errors
 ///
 /// Fails if the database cannot be reached.
 pub async fn marks_beyond(ledger: &dyn Ledger, best: LedgerPosition) -> Result<Vec<RestoreMark>> {
     let Some(copy) = open(ledger).await? else { return Ok(Vec::new()) };
-    let mut marks = RestoreMark::all_in(&copy).await?;
-    marks.retain(|mark| mark.published().sequence > best.sequence);
+    let mut marks = Vec::new();
+    for mark in RestoreMark::all_in(&copy).await? {
+        let position = mark.published();
+        let is_settled = position.sequence <= best.sequence
+            && (lacks_hash(position)
+                || unless_damaged(copy.contains(position).await)? == Some(true));
+        if !is_settled {
+            marks.push(mark);
+        }
+    }
     Ok(marks)
 }
 
@@ -35,7 +44,8 @@ pub async fn marks_beyond(ledger: &dyn Ledger, best: LedgerPosition) -> Result<V
 ///
 /// Besides the [earlier ones](marks_beyond), they name the published end, if that can neither be read nor
 /// is in the sites' log, and the newest published entry that can be read. Without the latter, any other
-/// history that is long enough would pass for this one.
+/// history that is long enough would pass for this one, and a tail that the sites lack would be forgotten
+/// whenever a read of the old database fails.
 ///
 /// # Errors
 ///
@@ -46,12 +56,19 @@ pub async fn marks_for_successor(
 ) -> Result<Vec<RestoreMark>> {
     let mut marks = marks_beyond(ledger, best).await?;
     let Some(copy) = open(ledger).await? else { return Ok(marks) };
-    if !copy.agrees_with_sites(best).await {
+    let agrees = copy.agrees_with_sites(best).await;
+    if !agrees {
         let end = unless_damaged(copy.lost_end().await)?.flatten();
         marks.extend(end.filter(|end| end.sequence > best.sequence).map(RestoreMark::ending_at));
-        if let Some(watermark) = unless_damaged(copy.0.witnessed().await)? {
-            marks.extend(newest_readable(&copy, watermark).await?.map(RestoreMark::passing));
-        }
+    }
+    let published = match unless_damaged(copy.0.witnessed().await)? {
+        None => unless_damaged(copy.published_end().await)?.flatten().map(|end| end.sequence),
+        watermark => watermark,
+    };
+    if let Some(published) = published {
+        let newest = newest_readable(&copy, published).await?;
+        let newest = newest.filter(|newest| !agrees || newest.sequence > best.sequence);
+        marks.extend(newest.map(RestoreMark::passing));
     }
     Ok(marks)
 }
