@@ -28,7 +28,7 @@ def draw(folder):
         study.dosages[variant][at("hij")] = 0
     for variant in VARIANTS[LACKED]:
         study.dosages[variant][at("ij")] = np.nan
-    table["and_a_few"] = 1 * ~(at("a") | (row < 12))
+    table["and_a_few"] = 1 * ~(at("a") | (row < 23))
     table["and_others"] = 1 * ~at("aij")
     table["and_lackers"] = 1 * ~(at("a") & (row == 7) | at("ij") & (row < 10))
     table["at_random"] = 1 * (row % 5 > 0)
@@ -99,7 +99,7 @@ def assert_held(cluster, *scan):
 @pytest.mark.parametrize(
     "second, variants, least",
     [
-        (("y", "--keep-if", "and_a_few=1"), slice(None), 0.93),
+        (("y", "--keep-if", "and_a_few=1"), slice(None), 0.88),
         (("y", "--keep-if", "and_others=1"), SPECIFIC, 0.99),
         (("similar", "--keep-if", "and_others=1"), SPECIFIC, 0.85),
         (("disguised", "--covar", "age", "--keep-if", "and_others=1"), SPECIFIC, 0.99),
@@ -185,14 +185,14 @@ def test_a_plain_scan_less_one_groups_scan_of_a_similar_trait_is_not_one_site(tm
     assert np.isnan(found[SPECIFIC]).all() and not np.isnan(found[SPECIFIC.stop :]).any()
 
 
-def test_sound_scans_are_not_held(cluster):
+def test_sound_scans_are_not_held_and_lose_no_row(cluster):
     for scan in [
         ("y",),
         ("y", "--keep-if", "at_random=1"),
         ("similar", "--covar", "age"),
         ("at_seven",),
     ]:
-        rows(cluster, *scan)
+        assert set(rows(cluster, *scan).STATUS) == {"OK"}, scan
 
 
 def test_only_the_site_that_dominates_is_asked_and_only_once(study, cluster):
@@ -215,7 +215,7 @@ def test_only_the_site_that_dominates_is_asked_and_only_once(study, cluster):
     until_complete = lambda: cluster.scan_status(held["id"])["state"] == "complete"
     until(until_complete, "the scan to run")
     for scan in (second, ("y",), (*second, "--covar", "age")):
-        rows(cluster, *scan)
+        assert set(rows(cluster, *scan).STATUS) == {"OK"}
 
 
 def test_a_dosage_that_is_the_same_for_everybody_exposes_no_site(tmp_path):
@@ -226,3 +226,17 @@ def test_a_dosage_that_is_the_same_for_everybody_exposes_no_site(tmp_path):
     with Cluster(study.write(), tmp_path / "state") as cluster:
         rows(cluster, "y")
         rows(cluster, "y", "--keep-if", "kept=1")
+
+
+def test_people_without_a_call_hide_nobody(tmp_path):
+    study = draw(tmp_path)
+    row = study.table.groupby(study.home).cumcount()
+    study.table["kept"] = 1 * ~(study.at("ahi") & (row < 12))
+    for variant in VARIANTS[SPECIFIC]:
+        study.dosages[variant][study.at("a") & (row > 0) & (row < 300)] = np.nan
+    with Cluster(study.write(), tmp_path / "state") as cluster:
+        rows(cluster, "y")
+        status = outcome(cluster, "unrelated", "--keep-if", "kept=1")
+        if status["state"] != "held":
+            table = pd.read_csv(cluster.results(status["id"]), sep="\t")
+            assert set(table.STATUS[SPECIFIC]) == {"WITHHELD"}

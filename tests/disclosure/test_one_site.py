@@ -113,10 +113,15 @@ def test_a_variant_needs_carriers_at_three_of_the_sites_that_supply_a_column(clu
     assert_withheld(fitted(cluster, *words), NOT_IN_FIRST)
 
 
-@pytest.mark.parametrize("trait", ["in_first", "at_seven"])
-def test_two_traits_do_not_differ_by_the_one_other_site_that_has_a_variant(cluster, trait):
-    assert_withheld(fitted(cluster, trait, *OWN), NOT_HELD, NOT_CARRIED)
+def test_two_traits_do_not_differ_by_the_one_site_of_a_group_that_has_a_variant(cluster):
+    assert_withheld(fitted(cluster, "in_first", *OWN), NOT_HELD, NOT_CARRIED)
     assert len(fitted(cluster, "y", *OWN)) == len(VARIANTS)
+
+
+def test_a_trait_that_three_sites_lack_loses_no_row_to_another_traits_scan(cluster):
+    """The two scans show the allele counts of those sites, as the threat model says."""
+    assert len(fitted(cluster, "y", *OWN)) == len(VARIANTS)
+    assert fitted(cluster, "at_seven", *OWN) >= {variant_id(it) for it in NOT_HELD + NOT_CARRIED}
 
 
 def test_a_stratum_does_not_differ_by_one_site_from_its_scan_without_a_group(cluster):

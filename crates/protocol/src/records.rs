@@ -162,6 +162,9 @@ pub struct PlanDetails {
     /// The sorted numbers of the census's sets of holders among whom the scan differs from another in too few people.
     #[cbor(n(5), default)]
     pub withheld_holders: Vec<u16>,
+    /// The differences from earlier scans by which each row is judged.
+    #[cbor(n(6), default)]
+    pub close_differences: Vec<cofit_disclosure::checks::CloseDifference>,
 }
 
 /// The sites whose settings give up a protection for every scan.

@@ -37,9 +37,9 @@ impl ScanOptions {
 pub struct PartRules {
     /// The variants of the autosomes. At any other, some people may be haploid.
     pub autosomes: Range<VariantIndex>,
-    /// Whether this site is in each set of analysing sites that alone set the scan apart from an
-    /// earlier one.
-    pub differing_sets: Vec<bool>,
+    /// For how many sites this one counts, in each set of analysing sites that alone set the scan apart from an
+    /// earlier one. It is zero outside the set, and at most three.
+    pub differing_sets: Vec<u32>,
     /// The secret with which the site rounds its cases' alleles. It must be the same in every scan, or
     /// averaging them would undo the rounding.
     pub rounding_key: Digest,

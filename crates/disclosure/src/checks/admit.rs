@@ -10,8 +10,7 @@ use super::column::{ColumnSource, Role};
 use super::controls;
 use super::coverage::approved_distances;
 use super::decide::{CheckTotals, JobVerdicts, decide};
-use super::differences::add_voters;
-
+use super::differences::{CloseDifference, close_differences};
 use super::distance::{Classes, Distances, combinations, polygenic, subtraction, unlisted};
 use super::dominance::dominated_pairs;
 use super::dry_run::{decide_deferred, is_dry_run_of_study};
@@ -203,7 +202,7 @@ pub(super) async fn check_together(
         refitted: &polygenic::refitted(&job, &pairs, &columns, &evaluator, sum).await,
     };
     let mut outcome = decide(&job, evidence);
-    add_voters(&job, &pairs, &mut outcome, sum).await?;
+    let close = close_differences(&job, &pairs, &mut outcome, &evaluator, sum).await?;
     let mut withheld =
         withheld_holders(&job, &pairs, &outcome, source.holder_sets(), &evaluator, sum).await?;
     for (&column, sets) in &subtractions.withheld {
@@ -234,7 +233,7 @@ pub(super) async fn check_together(
     if reports.iter().any(|report| report.scans.len() != submissions.len()) {
         return Err(HistoryError::Peer);
     }
-    let decisions = decisions(&job, outcome, &withheld, &reports);
+    let decisions = decisions(&job, outcome, &withheld, &close, &reports);
     let parts = reports.into_iter().map(|report| report.part).collect();
     let record = has_record.then(|| history.commit(body, parts)).transpose()?;
     Ok(Admissions { decisions, record })
@@ -412,6 +411,7 @@ fn decisions(
     job: &CheckJob,
     JobVerdicts { verdicts, covered, .. }: JobVerdicts,
     withheld: &BTreeMap<usize, BTreeSet<u16>>,
+    close: &BTreeMap<usize, BTreeSet<CloseDifference>>,
     reports: &[ClosingStatement],
 ) -> Vec<CheckResult> {
     let decision = |(index, mut verdict): (usize, CheckVerdict)| {
@@ -430,6 +430,7 @@ fn decisions(
             verdict,
             dominant_sites,
             withheld_holders: withheld.get(&index).into_iter().flatten().copied().collect(),
+            close_differences: close.get(&index).into_iter().flatten().cloned().collect(),
             covered: covered[index].clone(),
             fingerprints: in_scan.map(|(site, (digest, _))| (site, digest)).collect(),
         }

@@ -42,6 +42,7 @@ mod versions_among_called;
 pub use admit::{Admissions, admit};
 pub use approval::{ApprovedHold, Check, Finding};
 pub use column::{Column, ColumnSource, Role, ScanDefinition, checked_columns};
+pub use differences::CloseDifference;
 pub use dominance::VariantSample;
 pub use dry_run::is_dry_run_of_study;
 pub use evaluate::MAX_SCANS_AT_ONCE;

@@ -27,6 +27,8 @@ pub struct CheckResult {
     pub dominant_sites: SiteSet,
     /// The sorted numbers of the [sets of holders](crate::HolderSet) whose variants an admitted scan withholds.
     pub withheld_holders: Vec<u16>,
+    /// The differences from earlier scans by which each row of an admitted scan is judged.
+    pub close_differences: Vec<super::CloseDifference>,
 }
 
 /// A column that needed no approval of its outliers, because an earlier scan's covers them. It is
@@ -70,8 +72,8 @@ pub enum CheckVerdict {
 }
 
 /// The sets of sites that hide a scan's differences from earlier ones: those at which a column differs
-/// from one that it equals elsewhere, and those at which it passed the distance check. The default
-/// allows every variant.
+/// from one that it equals elsewhere, and those at which it passed the distance check. Only the strict
+/// policy makes any. The default allows every variant.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Voters(pub(crate) Vec<SiteSet>);
 
@@ -79,7 +81,7 @@ impl Voters {
     /// Returns whether three sites of each set hold `variant` in their files. Otherwise the people
     /// who hide a difference from earlier scans add nothing to that variant's sums.
     ///
-    /// Under the standard policy a set has every site that differs, so it may also have no holder.
+    /// A set that release 0.4.0 made under the standard policy has every site that differs, so it may also have no holder.
     pub fn allow(
         &self,
         policy: Policy,

@@ -1,7 +1,7 @@
 //! No sum is one site's own: the share check, and the pair check across site sets and at each variant.
 
 use cofit_core::Policy::{self, Standard, Strict};
-use cofit_disclosure::checks::{CheckVerdict, Voters};
+use cofit_disclosure::checks::{CheckVerdict, CloseDifference};
 use cofit_disclosure::{Consortium, VariantCounts, take_census};
 
 use crate::cohort::Model;
@@ -32,12 +32,11 @@ impl Network {
         verdict
     }
 
-    fn voters(&mut self, model: &Model) -> Voters {
+    fn close_differences(&mut self, model: &Model) -> Vec<CloseDifference> {
         let submission = self.submission(model);
-        match self.decide(&[submission]).remove(0).verdict {
-            CheckVerdict::Admitted(voters) => voters,
-            verdict => panic!("{verdict:?}"),
-        }
+        let result = self.decide(&[submission]).remove(0);
+        assert!(matches!(result.verdict, CheckVerdict::Admitted(_)), "{:?}", result.verdict);
+        result.close_differences
     }
 }
 
@@ -305,7 +304,7 @@ fn a_repeat_notes_a_dominated_group_that_the_first_scan_did_not() {
 }
 
 #[test]
-fn a_variant_needs_three_holders_or_none_among_the_sites_at_which_two_scans_differ() {
+fn a_variant_needs_three_holders_or_none_among_the_sites_at_which_a_few_people_differ() {
     let mut network = Network::new(Standard, &[400; 8], 1);
     add_trait(&mut network, "height", |_| 400);
     add_trait(&mut network, "ldl", |site| if site < 5 { 400 } else { 0 });
@@ -316,14 +315,14 @@ fn a_variant_needs_three_holders_or_none_among_the_sites_at_which_two_scans_diff
         Ok(take_census(consortium, &[5, 6, 7, 8].map(counts), sum).await.eligibility)
     });
     let (census, all) = (census.unwrap(), network.present.clone());
-    let mut allowed = |policy: Policy, name| {
-        let voters = network.voters(&Model::of(name));
-        [0, 1, 2, 3].map(|variant| voters.allow(policy, &census, &all, variant))
+    let mut allowed = |name| {
+        let close = network.close_differences(&Model::of(name));
+        [0, 1, 2, 3].map(|variant| close.iter().all(|it| it.allows(&census, &all, variant)))
     };
     for _ in 0..2 {
-        assert_eq!(allowed(Standard, "ldl"), [true, false, false, true]);
-        assert_eq!(allowed(Standard, "height"), [true; 4]);
-        assert_eq!(allowed(Standard, "corrected"), [true, false, false, true]);
+        assert_eq!(allowed("ldl"), [true; 4]);
+        assert_eq!(allowed("height"), [true; 4]);
+        assert_eq!(allowed("corrected"), [true, false, false, true]);
     }
 }
 

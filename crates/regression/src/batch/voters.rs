@@ -28,16 +28,18 @@ pub struct PrivacyGroups {
 }
 
 impl SiteModel {
-    /// Lists the sets whose carrying sites are counted for `variant`. Each comes with its rule, and with whether
-    /// this site is in it.
+    /// Lists the sets whose carrying sites are counted for `variant`. Each comes with its rule, and with the number
+    /// of sites for which this one counts in it.
     pub(crate) fn counted_sets(
         &self,
         variant: VariantIndex,
-    ) -> impl Iterator<Item = (WithholdingRule, bool)> {
+    ) -> impl Iterator<Item = (WithholdingRule, u32)> {
         let groups = self.groups.iter().filter(move |groups| (groups.is_reducible)(variant));
-        let groups = groups.flat_map(|groups| &groups.is_member).map(|&is| (PrivacyGroup, is));
-        let differences = self.part_rules.differing_sets.iter().map(|&is| (EarlierScan, is));
-        groups.chain(differences).chain(self.votes.iter().map(|&is| (SharedCovariate, is)))
+        let groups =
+            groups.flat_map(|groups| &groups.is_member).map(|&is| (PrivacyGroup, is.into()));
+        let differences =
+            self.part_rules.differing_sets.iter().map(|&weight| (EarlierScan, weight));
+        groups.chain(differences).chain(self.votes.iter().map(|&is| (SharedCovariate, is.into())))
     }
 
     /// Returns the rule of the first of those sets that withholds `variant`, given each set's count in turn.
@@ -64,14 +66,24 @@ pub(super) async fn failed_rules(
     let (model, cap) = (context.model, thresholds.carriers_counted_per_site());
     let counts_at_cap = |variant| model.counted_sets(variant).any(|it| it.0 != SharedCovariate);
     let mine = counted.iter().flat_map(|&(variant, DosageCounts { counted_carriers, .. })| {
-        let in_sets = model.counted_sets(variant).map(move |it| it.1 && counted_carriers > 0);
-        in_sets.chain(counts_at_cap(variant).then_some(counted_carriers >= cap))
+        let in_sets = model.counted_sets(variant).map(move |it| it.1 * counted_carriers.min(1));
+        in_sets.chain(counts_at_cap(variant).then_some((counted_carriers >= cap).into()))
     });
-    let counts = &mut context.count_sites(mine.collect()).await?.into_iter();
+    let counts = &mut add_weights(context, mine.collect()).await?.into_iter();
     let failed = |&(variant, _): &(VariantIndex, _)| {
         let rule = model.first_failed_set(variant, counts);
         let is_rare = counts_at_cap(variant) && counts.next() < Some(MIN_VOTERS.into());
         rule.map(|rule| if is_rare && rule != SharedCovariate { FewCarriers } else { rule })
     };
     Ok(counted.iter().map(failed).collect())
+}
+
+/// Adds the sites' weights in some [`SiteModel::counted_sets`].
+pub(super) async fn add_weights(
+    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    mine: Vec<u32>,
+) -> Result<Vec<i64>, BatchError> {
+    let max_weight =
+        if context.model.part_rules.differing_sets.is_empty() { 1 } else { MIN_VOTERS };
+    context.add_counts(mine, u64::from(max_weight) * context.sum.site_count() as u64).await
 }

@@ -74,10 +74,10 @@ async fn keep_widely_carried<const N: usize>(
     for (column, parts) in variants.iter() {
         for part in parts {
             let sets = model.counted_sets(column.variant);
-            mine.extend(sets.map(|(_, is_member)| is_member && part.counted_carriers > 0));
+            mine.extend(sets.map(|(_, weight)| weight * part.counted_carriers.min(1)));
         }
     }
-    let mut totals = context.count_sites(mine).await?.into_iter();
+    let mut totals = super::voters::add_weights(context, mine).await?.into_iter();
     variants.retain(|(column, _)| {
         let mut passes = true;
         for _ in 0..N {

@@ -11,11 +11,11 @@ use cofit_core::defence::Defence;
 use cofit_core::sum::Forecast;
 use cofit_core::{CHUNK_VARIANTS, Coding, Columns, Genotype, SecureSum, SiteSet, VariantIndex};
 use cofit_disclosure::MIN_SITES;
-use cofit_disclosure::checks::Voters;
 use cofit_protocol::PlanDetails;
 use cofit_regression::{DosageCounts, PrivacyGroups, ShareRule};
 
 use super::columns::SiteData;
+use super::row_rules::{DifferingSites, EarlierScans};
 use super::{DeclineReason, GatewayState, VerifiedPlan, VerifiedScan, frozen_genotypes, gather};
 
 /// Returns the groups whose carrying sites a scan must count, among its analysed people.
@@ -41,13 +41,22 @@ fn privacy_groups(
     })
 }
 
-/// Returns whether this site is in each set of analysing sites that alone set the scan apart from an
-/// earlier one.
-pub(super) fn differing_sets(site: &GatewayState, plan: &VerifiedPlan) -> Vec<bool> {
-    let contributing = &plan.admitted.contributing;
-    let is_counted = |set: &&SiteSet| set.is_subset(contributing) && *set != contributing;
-    let sets = plan.admitted.voters.sets().iter().filter(is_counted).filter(|_| applies(site));
-    sets.map(|set| set.contains(&site.name)).collect()
+/// Returns this site's weight in each set of analysing sites that alone set the scan apart from an earlier one.
+pub(super) fn differing_sets(site: &GatewayState, plan: &VerifiedPlan) -> Vec<u32> {
+    let [analysing, _] = counted_sets(site, plan);
+    analysing.iter().map(|set| set.own_weight).collect()
+}
+
+/// Returns the plan's [`EarlierScans::counted_sets`], if the rules apply.
+fn counted_sets<'a>(site: &GatewayState, plan: &'a VerifiedPlan) -> [Vec<DifferingSites<'a>>; 2] {
+    let sets = || {
+        EarlierScans::of_plan(plan).counted_sets(
+            &site.name,
+            &plan.sites,
+            &plan.admitted.contributing,
+        )
+    };
+    applies(site).then(sets).unwrap_or_default()
 }
 
 /// Returns whether a scan analyses nobody of some privacy group.
@@ -56,8 +65,8 @@ pub(super) fn lacks_a_group(site: &GatewayState, plan: &VerifiedPlan) -> bool {
     applies(site) && groups.any(|group| group.is_disjoint(&plan.admitted.contributing))
 }
 
-/// Returns those of `variants` that just one or two sites carry, among sites that analyse nobody and
-/// alone set the scan apart from an earlier one. It takes rounds only if there are such sites.
+/// Returns those of `variants` that just one or two sites carry, among sites that set the scan apart from an
+/// earlier one and of which some analyse nobody. It takes rounds only if there are such sites.
 ///
 /// Each comes with the rule that its row names. For a rare variant the true one would show where its carriers are.
 ///
@@ -112,21 +121,22 @@ async fn rare_at_absent_sites(
     genotype: Option<Genotype>,
     sum: &mut impl SecureSum,
 ) -> Result<BTreeSet<VariantIndex>, DeclineReason> {
-    let is_absent =
-        |set: &&SiteSet| set.is_disjoint(&plan.admitted.contributing) && set.is_subset(&plan.sites);
-    let sets = Vec::from_iter(plan.admitted.voters.sets().iter().filter(is_absent));
-    if sets.is_empty() || variants.is_empty() || !applies(site) {
+    let [_, sets] = counted_sets(site, plan);
+    if sets.is_empty() || variants.is_empty() {
         return Ok(BTreeSet::new());
     }
-    let carried = match sets.iter().any(|set| set.contains(&site.name)) {
+    let carried = match sets.iter().any(|set| set.own_weight > 0) {
         true => carried_here(site, plan, variants, 1, genotype).await?,
         false => BTreeSet::new(),
     };
     let mine = variants.iter().flat_map(|variant| {
-        sets.iter().map(|set| i64::from(set.contains(&site.name) && carried.contains(variant)))
+        sets.iter().map(|set| i64::from(set.own_weight * u32::from(carried.contains(variant))))
     });
     let totals = sum
-        .sum_fields(mine.map(|flag| (flag, Forecast::AtMost(plan.sites.len() as u64))).collect())
+        .sum_fields(
+            mine.map(|flag| (flag, Forecast::AtMost((MIN_SITES * plan.sites.len()) as u64)))
+                .collect(),
+        )
         .await;
     let is_too_few = |&sites: &i64| 0 < sites && sites < MIN_SITES as i64;
     let counts = variants.iter().zip(totals.chunks(sets.len()));
@@ -139,18 +149,20 @@ pub(super) async fn first_withheld_conditioning(
     site: &GatewayState,
     scan: &VerifiedScan,
     (data, columns): (&SiteData, &Columns),
-    voters: &Voters,
+    earlier: EarlierScans<'_>,
     sites: &SiteSet,
     sum: &mut impl SecureSum,
 ) -> Result<Option<usize>, DeclineReason> {
     let (groups, conditioning) = (&site.charter().groups, &scan.request.analysis.conditioning);
-    let has_sets = groups.len() > 1 || voters.sets().iter().any(|set| set != sites);
+    let has_sets =
+        groups.len() > 1 || !earlier.counted_sets(&site.name, sites, sites)[0].is_empty();
     if conditioning.is_empty() || !has_sets || !applies(site) {
         return Ok(None);
     }
     let analyses = gather(columns.analysed_count() > 0, sum).await;
     let contributing: SiteSet =
         sites.iter().zip(analyses).filter(|it| it.1).map(|it| it.0.clone()).collect();
+    let [analysing, others] = earlier.counted_sets(&site.name, sites, &contributing);
     let (mut counts, mut mine) = (Vec::new(), Vec::new());
     for (place, named) in conditioning.iter().enumerate() {
         let is_reducible = scan.freeze.record.eligibility.reducible(named.variant);
@@ -165,14 +177,14 @@ pub(super) async fn first_withheld_conditioning(
                 && groups.len() > 1
                 && group.intersection(&contributing).count() >= MIN_SITES
         };
-        let is_apart = |set: &&SiteSet| {
-            set.is_subset(&contributing) && **set != contributing
-                || set.is_disjoint(&contributing) && set.is_subset(sites)
-        };
-        for set in groups.iter().filter(is_counted).chain(voters.sets().iter().filter(is_apart)) {
-            let carries = if set.is_disjoint(&contributing) { in_anyone } else { in_analysed };
+        let in_groups =
+            groups.iter().filter(is_counted).map(|it| u32::from(it.contains(&site.name)));
+        let of_analysed = in_groups.chain(analysing.iter().map(|set| set.own_weight));
+        let of_analysed = of_analysed.map(|weight| weight * u32::from(in_analysed));
+        for own in of_analysed.chain(others.iter().map(|set| set.own_weight * u32::from(in_anyone)))
+        {
             counts.push(place);
-            mine.push(i64::from(carries && set.contains(&site.name)));
+            mine.push(own.into());
         }
     }
     let totals = if mine.is_empty() { mine } else { sum.sum_i64(mine).await };

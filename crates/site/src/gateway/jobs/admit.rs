@@ -338,9 +338,10 @@ fn ruling(
     run: &HistoryRun,
     applicant: &VerifiedCandidate,
     mut checked: CheckedScan,
-    checks::CheckResult { verdict, fingerprints, covered, dominant_sites, withheld_holders }: checks::CheckResult,
+    result: checks::CheckResult,
     warnings: &str,
 ) -> Result<Ruling, DeclineReason> {
+    let checks::CheckResult { verdict, fingerprints, covered, .. } = result;
     if applicant.is_approved && fingerprints != checked.fingerprints {
         return Ok(Ruling::ApprovalLapsed);
     }
@@ -353,8 +354,9 @@ fn ruling(
                 run.sender.audit(&format!("scan {id}: {notice}"));
                 checked.approvals.extend((!checked.approvals.contains(&notice)).then_some(notice));
             }
-            checked.findings.0.dominant_sites = dominant_sites;
-            checked.findings.0.withheld_holders = withheld_holders;
+            checked.findings.0.dominant_sites = result.dominant_sites;
+            checked.findings.0.withheld_holders = result.withheld_holders;
+            checked.findings.0.close_differences = result.close_differences;
             Ruling::Admitted(Box::new(CheckedScan { voters, ..checked }))
         }
         CheckVerdict::Deferred => Ruling::Deferred,

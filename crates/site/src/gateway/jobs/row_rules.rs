@@ -5,11 +5,13 @@
 
 use cofit_core::WithholdingRule::{self, EarlierScan, FewSites, PrivacyGroup};
 use cofit_core::defence::Defence;
-use cofit_core::{Row, SecureSum, VariantIndex};
-use cofit_disclosure::checks::Voters;
+use cofit_core::{Policy, Row, SecureSum, SiteName, SiteSet, VariantIndex};
+use cofit_disclosure::checks::{CloseDifference, Voters};
+use cofit_protocol::Freeze;
+use cofit_protocol::history::CheckedScan;
 
 use super::absent_sites::{lacks_a_group, rarely_carried};
-use super::{DeclineReason, GatewayState, VerifiedPlan, VerifiedScan};
+use super::{DeclineReason, GatewayState, VerifiedPlan};
 
 /// Returns those of the ascending `variants` that may be counted, and a withheld row for each of the others.
 /// It takes rounds only if sites that analyse nobody set the scan apart from an earlier one.
@@ -19,8 +21,8 @@ pub(super) async fn screen(
     variants: impl Iterator<Item = VariantIndex>,
     sum: &mut impl SecureSum,
 ) -> Result<(Vec<VariantIndex>, Vec<Row>), DeclineReason> {
-    let (scan, admitted) = (&*plan.scan, &plan.admitted);
-    let (census, holders) = (&scan.freeze.record.eligibility, &admitted.details.0.withheld_holders);
+    let (freeze, earlier) = (&plan.scan.freeze.record, EarlierScans::of_plan(plan));
+    let census = &freeze.eligibility;
     let lacks_a_group = site.consortium(&plan.sites).is_reduced() || lacks_a_group(site, plan);
     let failed_rule = |variant| -> Option<WithholdingRule> {
         if !Defence::VariantEligibility.is_enabled() {
@@ -30,8 +32,7 @@ pub(super) async fn screen(
         } else if lacks_a_group && !census.reducible(variant) {
             Some(PrivacyGroup)
         } else {
-            is_near_earlier_scan(site, scan, (&admitted.voters, holders), variant)
-                .then_some(EarlierScan)
+            earlier.withhold(site.charter().rules.policy, freeze, variant).then_some(EarlierScan)
         }
     };
     let (mut allowed, mut rows) = (Vec::new(), Vec::new());
@@ -47,15 +48,61 @@ pub(super) async fn screen(
     Ok((allowed, rows))
 }
 
-/// Returns whether the admission found the scan too near an earlier one among the sites that hold `variant`.
-/// It recorded that in its `voters`, and in the sorted numbers of some sets of `holders`.
-pub(super) fn is_near_earlier_scan(
-    site: &GatewayState,
-    scan: &VerifiedScan,
-    (voters, holders): (&Voters, &[u16]),
-    variant: VariantIndex,
-) -> bool {
-    let (freeze, policy) = (&scan.freeze.record, site.charter().rules.policy);
-    holders.binary_search(&freeze.eligibility.holder_set(variant)).is_ok()
-        || !voters.allow(policy, &freeze.eligibility, &freeze.sites, variant)
+/// What a scan's admission has recorded about its differences from earlier scans.
+#[derive(Clone, Copy)]
+pub(super) struct EarlierScans<'a> {
+    voters: &'a Voters,
+    /// The sorted numbers of the sets of holders among whom too few people differ.
+    holders: &'a [u16],
+    close: &'a [CloseDifference],
+}
+
+/// Some sites of which three must carry a variant, or none.
+pub(super) struct DifferingSites<'a> {
+    pub sites: &'a SiteSet,
+    /// For how many of the three this site counts, if it carries the variant.
+    pub own_weight: u32,
+}
+
+impl<'a> EarlierScans<'a> {
+    pub(super) fn of_plan(plan: &'a VerifiedPlan) -> Self {
+        let (voters, details) = (&plan.admitted.voters, &plan.admitted.details.0);
+        Self { voters, holders: &details.withheld_holders, close: &details.close_differences }
+    }
+
+    pub(super) fn of_admission(checked: &'a CheckedScan) -> Self {
+        let (voters, findings) = (&checked.voters, &checked.findings.0);
+        Self { voters, holders: &findings.withheld_holders, close: &findings.close_differences }
+    }
+
+    /// Returns whether the scan is too near an earlier one among the sites whose files hold `variant`.
+    pub(super) fn withhold(self, policy: Policy, freeze: &Freeze, variant: VariantIndex) -> bool {
+        let (census, sites) = (&freeze.eligibility, &freeze.sites);
+        self.holders.binary_search(&census.holder_set(variant)).is_ok()
+            || !self.voters.allow(policy, census, sites, variant)
+            || !self.close.iter().all(|it| it.allows(census, sites, variant))
+    }
+
+    /// Lists the sets whose carrying sites are counted, in a scan on these `sites`. The first list has those in which
+    /// every site analyses people, and so counts carriers among them. In the second, each site counts everybody's.
+    pub(super) fn counted_sets(
+        self,
+        me: &SiteName,
+        sites: &SiteSet,
+        contributing: &SiteSet,
+    ) -> [Vec<DifferingSites<'a>>; 2] {
+        let is_apart =
+            |set: &&SiteSet| set.is_subset(contributing) || set.is_disjoint(contributing);
+        let of_votes = self.voters.sets().iter().filter(is_apart);
+        let of_votes =
+            of_votes.map(|sites| DifferingSites { sites, own_weight: sites.contains(me).into() });
+        let close = self
+            .close
+            .iter()
+            .map(|it| DifferingSites { sites: &it.sites, own_weight: it.weight_of(me) });
+        let all = of_votes
+            .chain(close)
+            .filter(|it| it.sites.is_subset(sites) && it.sites != contributing);
+        <(Vec<_>, Vec<_>)>::into(all.partition(|it| it.sites.is_subset(contributing)))
+    }
 }

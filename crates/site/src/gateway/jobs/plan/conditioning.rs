@@ -13,7 +13,8 @@ use super::{Planning, Stop};
 use crate::blocking::poll_with_permit;
 use crate::gateway::jobs::absent_sites::{self, first_withheld_conditioning};
 use crate::gateway::jobs::earlier_variants::{note_refusal, note_use};
-use crate::gateway::jobs::{DeclineReason, recipe, row_rules};
+use crate::gateway::jobs::row_rules::EarlierScans;
+use crate::gateway::jobs::{DeclineReason, recipe};
 
 impl Planning<'_> {
     /// Appends the conditioning variants to `columns`, and returns the pooled means that fill them, of which
@@ -26,9 +27,9 @@ impl Planning<'_> {
     ) -> Result<Vec<f64>, Stop> {
         let Self { site, scan, sites, data, .. } = *self;
         let (analysis, unconditioned) = (&scan.request.analysis, &*columns);
-        let voters = &self.checked.voters;
+        let earlier = EarlierScans::of_admission(&self.checked);
         let withheld =
-            first_withheld_conditioning(site, scan, (data, unconditioned), voters, sites, sum);
+            first_withheld_conditioning(site, scan, (data, unconditioned), earlier, sites, sum);
         if let Some(place) = withheld.await? {
             return Err(self.refuse_variant(place));
         }
@@ -82,8 +83,11 @@ impl Planning<'_> {
             let sum = &mut sum;
             let (halved, rules) = (analysis.is_hemizygous(named.variant), &site.charter().rules);
             let mut mean = None;
-            let admission = (&checked.voters, &checked.findings.0.withheld_holders[..]);
-            if !row_rules::is_near_earlier_scan(site, scan, admission, named.variant) {
+            if !EarlierScans::of_admission(checked).withhold(
+                site.charter().rules.policy,
+                &scan.freeze.record,
+                named.variant,
+            ) {
                 let dosages = (named.variant, data.dosages(named)?);
                 mean =
                     mean_if_enough_carriers(dosages, halved, share_rule, columns, rules, sum).await;

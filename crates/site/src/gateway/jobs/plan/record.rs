@@ -71,6 +71,7 @@ impl Planning<'_> {
                 cox,
                 dominant_sites: findings.0.dominant_sites,
                 withheld_holders: findings.0.withheld_holders,
+                close_differences: findings.0.close_differences,
                 withdrawals,
             }),
             planes: Tagged(planes),
