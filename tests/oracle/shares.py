@@ -91,7 +91,7 @@ class Shares:
         def is_shared(variances):
             return all(self.allows(parts(weights, variances)) for weights in weightings)
 
-        frequencies = (parts(weights, it) for it in alleles for weights in by_people)
+        frequencies = (parts(weights, it) for it in alleles for weights in by_people if self.groups)
         if not (all(map(self.allows, frequencies)) and is_shared(adjusted)):
             return "WITHHELD"
         if not conditioning or is_shared(left := self._variances(dosages, male, conditioning)):

@@ -1,9 +1,8 @@
 //! Applies [the rule on sites' shares](cofit_core::shares) to each variant, before any exact sum of it is
 //! opened.
 //!
-//! A site's part in an allele frequency is its number of alleles of either kind. Its
-//! *information* on the effect is its weight in the trait, as in the share check, times the variance that
-//! its site covariates leave. All must be shared. So must they within each privacy group that
+//! A site's *information* on the effect is its weight in the trait, as in the share check, times the variance that
+//! its site covariates leave. It must be shared. So must it within each privacy group that
 //! another scan could leave out, and so must what the conditioning variants leave of the information.
 //!
 //! A row is a sum over the null fit's residuals, and covariates or offsets may leave far less of the trait at some
@@ -12,8 +11,9 @@
 //! In a Cox model a site weighs only its number of events. At variants that a batch lacks, a binary trait is weighed
 //! among the others.
 //!
-//! A scan of everyone, less one of a stratum, is a scan of the rest. So their calls must be shared too. They are
-//! not read, but are taken to have the call rate of the stratum.
+//! With several groups, under the strict policy, and for each genotype of a coding, the sites' numbers of alleles of either kind must be shared too.
+//! The strict policy also asks that of the calls outside a stratum, since a scan of everyone, less the stratum's, is a
+//! scan of the rest. Those calls are not read, but are taken to have the call rate of the stratum.
 //!
 //! Only the rounded weights depend on the trait, so no verdict turns on one person's value. [`comparison`]
 //! has the rounds.
@@ -47,6 +47,8 @@ pub struct ShareRule {
     residual_weight: f64,
     /// Its rounded weight among the people who are outside the scan's stratum.
     outside_weight: f64,
+    /// Whether the sites' alleles must be shared, as well as their information.
+    tests_alleles: bool,
     batches: Option<Batches>,
 }
 
@@ -83,6 +85,7 @@ impl ShareRule {
         Self {
             consents,
             secret,
+            tests_alleles: groups.is_some(),
             groups,
             samples,
             weights,
@@ -119,9 +122,9 @@ impl ShareRule {
         Self { batches, ..self }
     }
 
-    /// Also weighs this many `people`, whom a stratum or a filter leaves out at this site.
-    pub fn with_people_outside(self, people: usize) -> Self {
-        Self { outside_weight: site_weight(people, 1.0), ..self }
+    /// Adds the strict policy's rules, for which it weighs the people whom a stratum or a filter leaves `outside` here.
+    pub fn strict(self, outside: usize) -> Self {
+        Self { outside_weight: site_weight(outside, 1.0), tests_alleles: true, ..self }
     }
 
     /// Finds upper bounds on the totals of the sites' weights, which only set the scale of each sum. It takes
@@ -185,15 +188,25 @@ pub(crate) struct ShareTest<'a> {
 }
 
 impl ShareTest<'_> {
-    /// Returns whether each variant's frequency and its information without conditioning are shared.
+    /// Returns whether each variant's information without conditioning is shared, and its frequency if that must be.
     pub(crate) async fn are_shared(
         &self,
         variants: &[(VariantIndex, DosageCounts)],
         sum: &mut impl SecureSum,
     ) -> Result<Vec<bool>, BatchError> {
+        self.are_shared_with(variants, self.rule.tests_alleles, sum).await
+    }
+
+    /// Does the same, and also tests the frequencies if `tests_alleles` is set.
+    pub(crate) async fn are_shared_with(
+        &self,
+        variants: &[(VariantIndex, DosageCounts)],
+        tests_alleles: bool,
+        sum: &mut impl SecureSum,
+    ) -> Result<Vec<bool>, BatchError> {
         let mut terms = Vec::new();
         for (row, &(variant, own)) in variants.iter().enumerate() {
-            let factors = self.factors(&self.by_people, variant);
+            let factors = self.factors(&self.by_people, variant).filter(|_| tests_alleles);
             terms.extend(factors.flat_map(|factor| Term::of_alleles(row, variant, &own, factor)));
             terms.extend(self.information(row, variant, own.variation.adjusted));
             let samples = self.rule.samples;

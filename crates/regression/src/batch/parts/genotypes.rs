@@ -45,7 +45,7 @@ pub(in crate::batch) async fn recode(
 
     if let Some(shares) = shares {
         let parts = kept.iter().flat_map(|(it, own)| own.map(|own| (it.variant, own)));
-        let are_shared = shares.are_shared(&Vec::from_iter(parts), context.sum).await?;
+        let are_shared = shares.are_shared_with(&Vec::from_iter(parts), true, context.sum).await?;
         let mut are_shared = are_shared.chunks(Genotype::ALL.len());
         let failed =
             kept.extract_if(.., |_| are_shared.next().is_none_or(|it| it.contains(&false)));

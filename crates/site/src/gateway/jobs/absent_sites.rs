@@ -9,7 +9,9 @@ use std::sync::Arc;
 use cofit_core::WithholdingRule::{self, EarlierScan, FewCarriers};
 use cofit_core::defence::Defence;
 use cofit_core::sum::Forecast;
-use cofit_core::{CHUNK_VARIANTS, Coding, Columns, Genotype, SecureSum, SiteSet, VariantIndex};
+use cofit_core::{
+    CHUNK_VARIANTS, Coding, Columns, Genotype, Policy, SecureSum, SiteSet, VariantIndex,
+};
 use cofit_disclosure::MIN_SITES;
 use cofit_protocol::PlanDetails;
 use cofit_regression::{DosageCounts, PrivacyGroups, ShareRule};
@@ -212,8 +214,8 @@ pub(super) fn share_rule(
     let selects_people = analysis.stratum.is_some() || !analysis.filters.is_empty();
     let outside =
         if selects_people { columns.analysed.len() - columns.analysed_count() } else { 0 };
-    applies(site)
-        .then(|| ShareRule::new(columns, consents, secret, groups).with_people_outside(outside))
+    let rule = applies(site).then(|| ShareRule::new(columns, consents, secret, groups))?;
+    Some(if site.charter().rules.policy == Policy::Strict { rule.strict(outside) } else { rule })
 }
 
 /// Returns whether this site allows results of a plan that are nearly its own. A standing consent counts only
