@@ -15,7 +15,21 @@ The second rule also stopped only accidents. A scan without one site and 5% of t
 1. **One privacy group by default.** `--groups most` was added so that the earlier behaviour has a name, and the tests use it. With several groups every scan keeps the groups' rules,
    since a lost group cannot vote on the scan that leaves it out.
 2. **Scans of correlated traits are compared on 1,024 variants** (`checks/dominance`). A site that dominates the difference at over 1% of them must consent.
-3. **Each row names its rule,** and `cofit scan withheld` lists them.
+3. **One rule for rows looks at the history, to protect people** (`checks/holders.rs` and `checks/differences.rs`).
+4. **Each row names its rule,** and `cofit scan withheld` lists them.
+
+These are single runs of `bench/paper` on seed 41, which was new, but was then used for each version below. None has the subtraction check. Shares are of the rows with 40 pooled carriers.
+
+| | withheld at MAF under 1%; 1-5%; above | rows that change with the order | scans held of 78 |
+|---|---|---|---|
+| release 0.4.0, with two groups | 36.9; 30.2; 1.9% | 2.46% | 30 |
+| one group, and the earlier rule only where some site differs in under ten people | 22.4; 5.0; 0.44% | 0.84% | 31 |
+| a site with ten differing people hides the others | 22.1; 5.0; 0.44% | 0.52% | 30 |
+| no rule for an approved difference of a few people, and the fixes after the attack | 21.5; 4.9; 0.44% | 0.007% | 32 |
+| the target | 22; 6; 0.7% | 0.2% | 20 |
+
+The two new holds are the men's and the women's scans of a trait that four sites lack. The other 30 are those of 0.4.0, and the study still takes eight rounds of approval.
+The worst error of 25 rows against the pooled fit was 7.5e-8.
 
 ## Comparing scans
 
@@ -40,6 +54,33 @@ A variant does not count if the scans would withhold its row anyway, or every fo
 
 **Sums of strata.** There are exponentially many. The sites complete a division greedily from each stratum, and test all its subsets up to six strata. Of larger divisions they test those that leave out at most two.
 
+## What an attack on the first version found
+
+A second model attacked the program without the earlier rule, and compared each result with 0.4.0. Each of these gave site a's scores, or a person's genotypes, at all 80 variants that 0.4.0 withheld.
+
+| attack | outcome |
+|---|---|
+| Unrelated traits without a's cases, and without its controls. `ALT_FREQ` gives a's table of alleles by status. | Fixed. Scans whose people are equal at some site are compared whatever their traits. A site that merely lacks a trait is exempt, or every complete trait that three sites lack would be held. |
+| `y + 5 g`, conditioned on `g`; a covariate of 80 levels; `y + 3 w` with a scan of `w` | The levels are now centred, however many. The others fall to the comparison above, unless the disguised trait is simply missing at the site. |
+| Ten people at a, of whom nine have no call | Fixed. A site hides others only if ten differ within each of its patterns of calls. |
+| A rare disease without most of a's 23 cases, who never have 20 carriers | Fixed. Four carriers are enough among up to 100 people who have most of a site's variation. |
+| Four scans that cancel all but one person at a; ten people of whom nine are of another ancestry | Open. 0.4.0 has the same holes once two more sites leave out such people. |
+
+It also found a sound scan held: a site with 78% of the people has over 90% of a random twelfth of them at many rare variants. The other sites must now fall 2.5 standard deviations short of their share in the whole scan.
+The tests found another. A variant with the same dosage for everybody has many carriers and no variance, and dominated wherever the noise was negative.
+
+## The rule for people
+
+The plan was to count the differing people among the sites whose files hold a variant. That misses a site that holds the variant and has no carrier, as after joint calling or imputation:
+one person and ten at two sites of another ancestry then give that person's genotypes, which 0.4.0 withheld. So carriers are counted too.
+
+The first version kept the whole earlier rule wherever some site differed in under ten people. The second lets one carrying site with ten differing people hide the others, which gained less than hoped.
+Nearly all that was left came from one pair, diabetes with and without BMI, which differs in nine cases and had been approved for just that. Such a pair now has no rule for rows, as in `holders.rs`.
+
+Scans with `--coding` or `--case-freq` keep the earlier rule, and codings keep the test of the alleles' shares. The tests showed that the sample of variants says nothing about one site's homozygotes.
+
+A scan does not yet get a row back because the earlier scan withheld it by this same rule. That needs each scan's withheld sets in the history, and recomputing them is unsound after a rebuild or a new freeze.
+
 ## Naming the rule
 
 Release 0.4.0 gave four rules one name on purpose. "A privacy group has one carrying site" tells a variant with one analysed carrier from one with none, which answers whether a known genome is in a stratum.
@@ -47,6 +88,5 @@ A row therefore names such a rule only if three sites each have their third of t
 
 ## What remains
 
-- A pair of scans that is designed for it gives a site's scores at up to 1% of the variants, and wherever under 20 of its carriers differ.
-- Two sites that dominate a difference together are not asked, although each could subtract its own part.
-- Traits are compared in pairs, so a sum of several, of which none correlates with the target by over 0.5, passes.
+[The threat model](../docs/threat-model.md#what-the-rules-miss) lists it. Comparing every pair of sets of people would close more, but 2,500 traits with gaps of their own make three million pairs, of about 7 ms and 4 kB each at a site of 210,000 (estimated).
+The same cost applies today to each pair of correlated traits. Testing the first 256 variants alone would end most comparisons, and has not been built.

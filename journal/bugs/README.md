@@ -20,7 +20,9 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [An earlier release's ledger with a damaged entry is not served](earlier-ledger-with-damaged-entry.md)
 - [A sound Cox scan can be held](early-leavers-hold-cox-scan.md)
 - [Two scans can still differ in a few people at variants that others lack](few-people-with-calls.md)
+- [Four scans leave one person at the sites that carry a variant](four-scans-leave-one-carrier.md)
 - [Everyone less each privacy group can be one person](groups-leave-one-person.md)
+- [People of another ancestry hide nobody](hidden-by-other-ancestry.md)
 - [An import and an online verification need memory for every variant](import-and-verify-memory.md)
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
 - [LDSC finds no rows in a quantitative trait's TSV](ldsc-drops-quantitative-rows.md)
@@ -57,6 +59,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
+- [A trait is disguised in a sum of two](trait-disguised-in-sum.md)
 - [Two conditioned rows can show one person's genotype at the conditioning variant](two-conditioned-rows.md)
 - [A coordinator that withholds the last freeze can obtain a site's sums at its reversed variants](withheld-freeze-shows-reversed-part.md)
 

@@ -21,15 +21,16 @@ publish it, and differ by those men's alleles. Nothing says at which site they a
 Any two traits differ by their missing values, and allele counts do not depend on the trait. So these losses would add up over all earlier scans, until few rare variants had a row.
 A withheld row would also say that the difference has a carrier. The rule is cheap only for the sexes, where chance gave no such row.
 
-One part is fixed. If a column differs from an earlier one at only some of the analysing sites, three of those or none must carry the variant, where holding it was enough.
+Since 0.5.0 [the sites count the carriers of a sample of variants](../rules-for-rows.md) in the difference, and a scan is held if one site dominates at over 1% of them. That replaced a rule of 0.4.0, by which three
+of the sites at which a column differs had to carry each variant. That rule stays only where some site differs in under ten people.
 
-**Cost.** Such scans lose the rare variants that one or two of those sites carry.
+**Cost.** Few scans are held, and no row is lost.
 
-**Test.** `test_a_stratum_does_not_show_the_other_carriers_at_one_site` in `tests/known_issues/test_disclosure.py`. `test_the_sites_at_which_a_trait_differs_must_carry_a_variant` shows the fixed part.
+**Test.** `test_a_stratum_does_not_show_the_other_carriers_at_one_site` in `tests/known_issues/test_disclosure.py`. `tests/disclosure/test_differences.py` shows the fixed part.
 
 ## Known issue: One site's data, rank 30
 
-**The carriers by whom two scans differ can all be at one site.** Nothing says at which.
+**The carriers by whom two scans differ can all be at one site.** Nothing says at which. Scans of correlated traits are held if that is so at over 1% of the variants.
 
 **Meanwhile.** None is known.
 

@@ -14,14 +14,14 @@ site's own `BETA`. In the same way, everyone less men gave rows that the scan of
 **Fix.** Groups are fixed. Sites are [weighed by their information](../weighing-information.md) within each privacy group that another scan could leave out, and only blurred totals of a group are opened.
 A group that one or two sites dominate whatever the variant is not weighed, or the scan of all sites would lose every row. The pair check holds the scan without that group instead.
 
-Strata are fixed where sites lack the variant. A scan with a stratum or a filter also weighs each site's other people, times the variant's call rate there.
+Under `strict`, strata are fixed where sites lack the variant. A scan with a stratum or a filter also weighs each site's other people, times the variant's call rate there.
 
 A founder variant among those people stays open, since no scan reads their dosages. The stratum's own variance cannot stand in for theirs if they are of another ancestry, and reading them would be worse than the bug:
 in `bench/difference_carriers.py`, one site dominated a fifth of other ancestries at 15% of the main ancestry's rows with 14 sites, and at 20% with six.
 
 Since 0.5.0 [a sample of variants is read](../rules-for-rows.md) among the people who differ, and a scan is held if one site dominates at over 1% of them. What is open is the rest.
 
-**Cost.** A variant that one site dominates within its group is withheld from the scan of all sites, even if nobody ever leaves that group out. Likewise a stratum loses a variant if one or two of its holders have nearly all
+**Cost.** A variant that one site dominates within its group is withheld from the scan of all sites, even if nobody ever leaves that group out. Under `strict` a stratum likewise loses a variant if one or two of its holders have nearly all
 their other people, even if everyone is never scanned. That is 1 of 30 rows in the test, and none where all sites hold a variant. The site can consent.
 
 **Test.** `test_a_dominated_row_is_not_the_difference_of_two_published_ones` in `tests/disclosure/test_shares.py`, and `test_a_row_that_a_large_site_lacks_is_not_everyone_less_one_stratum`. `test_a_dominated_row_is_not_everyone_less_one_stratum` is expected to fail.

@@ -41,6 +41,9 @@ def draw(folder):
     table["and_their_cases"] = 1 * ~(at("aij") & (table.case == 1))
     table["rare"] = 1 * (row % np.where(at("a"), 50, 25) == 0)
     table["and_rare_cases"] = 1 * ~(at("aij") & (table.rare == 1) & (row > 50))
+    table["level"] = row % 70
+    table["by_level"] = table.y + 10 * normal()[table.level]
+    table["at_most_sites"] = np.where(at("aij") & (row >= 40), np.nan, normal())
     table["at_seven"] = np.where(at("aij"), np.nan, normal())
     table["conditioned"] = table.y + 5 * study.dosages[VARIANTS[-1]]
     return study
@@ -104,6 +107,7 @@ def assert_held(cluster, *scan):
         (("similar", "--keep-if", "and_others=1"), SPECIFIC, 0.85),
         (("disguised", "--covar", "age", "--keep-if", "and_others=1"), SPECIFIC, 0.99),
         (("conditioned", *CONDITION, "--keep-if", "and_others=1"), SPECIFIC, 0.97),
+        (("by_level", "--cat-covar", "level", "--keep-if", "and_others=1"), SPECIFIC, 0.9),
         (("redrawn",), SPECIFIC, 0.55),
     ],
     ids=[
@@ -112,6 +116,7 @@ def assert_held(cluster, *scan):
         "a similar trait",
         "a disguise",
         "a variant",
+        "many levels",
         "new values",
     ],
 )
@@ -125,6 +130,11 @@ def test_two_scans_do_not_give_one_sites_scores(study, unchecked, cluster, secon
 def test_two_unrelated_traits_do_not_give_the_alleles_of_one_sites_cases(cluster):
     rows(cluster, "y")
     assert REASON in assert_held(cluster, "unrelated", "--keep-if", "and_their_cases=1")["reason"]
+
+
+def test_nor_does_a_trait_that_the_site_mostly_lacks(cluster):
+    rows(cluster, "y", "--keep-if", "case=1")
+    assert REASON in assert_held(cluster, "at_most_sites", "--keep-if", "case=1")["reason"]
 
 
 def test_two_scans_do_not_differ_by_one_sites_few_cases(cluster):

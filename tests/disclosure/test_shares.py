@@ -153,7 +153,7 @@ def test_the_verdicts_near_the_limits_do_not_depend_on_the_blur(tmp_path):
     study = Study(tmp_path, snps(300), sites=3, people=1500)
     for number, dosages in enumerate(study.dosages.values()):
         # Site a has about 88% of each odd variant, and site c about 0.6% of each even one.
-        sites, frequency = ("bc", 0.02) if number % 2 else ("c", 0.004)
+        sites, frequency = ("bc", 0.015) if number % 2 else ("c", 0.004)
         dosages[study.at(sites)] = study.random.binomial(2, frequency, 1500 * len(sites))
     with Cluster(study.write(), tmp_path / "state") as cluster:
         assert 20 < statuses(cluster).count("WITHHELD") < 280

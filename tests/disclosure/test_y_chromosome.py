@@ -61,8 +61,9 @@ def test_y_is_found_in_cohorts_of_mostly_men(tmp_path):
 
 def test_cohorts_of_one_sex_give_no_row_on_y_that_differs_in_a_few_men(tmp_path):
     data = with_men(tmp_path, lambda row: row < 2400, sites=7)
-    for trait in ("nearly_all", "not_a"):
+    # Four sites lack the second trait, so its rows may show the allele counts of one, as the threat model says.
+    for trait, on_y in (("nearly_all", "WITHHELD"), ("not_a", "OK")):
         with Cluster(data, tmp_path / trait, SMALL_GROUPS) as cluster:
             assert_held(cluster, "not_three")
             rows = pd.read_csv(cluster.scan("--pheno", trait), sep="\t")
-            assert list(rows.STATUS) == ["OK"] * 6 + ["WITHHELD"] * 6 + ["OK"] * 9
+            assert list(rows.STATUS) == ["OK"] * 6 + [on_y] * 6 + ["OK"] * 9
