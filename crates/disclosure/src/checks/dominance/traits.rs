@@ -238,8 +238,7 @@ mod tests {
     const PEOPLE: usize = 200_000;
 
     fn uniform(seed: u64) -> Vec<f64> {
-        let mut rng = fastrand::Rng::with_seed(seed);
-        (0..PEOPLE).map(|_| rng.f64()).collect()
+        crate::checks::dominance::secret_draws(&seed, PEOPLE)
     }
 
     fn sketch(value: impl Fn(usize) -> f64, regressors: &[&Regressor]) -> Sketch {
