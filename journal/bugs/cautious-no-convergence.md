@@ -1,6 +1,6 @@
 # Some rows get `NO_CONVERGENCE` although float64 can give them
 
-**Status.** Open for dosages that are stored as floats, for males' halved dosages, and for Firth's fits without `--condition`. It came with the fix for [the rounding of the fill](last-digit-of-the-fill.md).
+**Status.** Open only for dosages that are no multiples of a usual fraction, such as those with over twelve decimals. It came with the fix for [the rounding of the fill](last-digit-of-the-fill.md).
 
 **Found by.** That fix, and an outside test of this release's fixes.
 
@@ -33,17 +33,20 @@ Smaller margins had failed. On 600 rows of proxies and ordinary variants, they g
 | Rows without an estimate | 186 | 153 | 114 | 85 | 59 |
 | Wrong rows | 0 | 0 | 0 | 3 | 20 |
 
-**What remains.** A float does not say which decimal or fraction it was rounded from, so such variants keep the earlier rule. Halved dosages and Firth's fits of faint ones could take the new coding, but we did not try that.
+That left floats, males' halved dosages and Firth's fits of faint ones, which [have since got the same coding](../exact-codings.md).
+
+**What remains.** A float that is not the rounding of a usual fraction does not say what it was rounded from, so such variants keep the earlier rule. With site intercepts a conditioning variant is centred,
+and so rounded again, and then only nine decimals or 24 bits can be recognised.
 
 **Cost.** A batch with rows that the shared pass leaves to exact least squares takes up to two more short rounds. A close proxy takes one more read and round. Workers keep a copy of each conditioning variant.
 
 **Test.** `test_close_proxies_that_a_site_lacks_keep_their_estimates`, `test_faint_dosages_near_two_keep_their_estimates` and `test_firths_fit_of_a_proxy_is_right_where_a_site_lacks_it`
-in `tests/e2e/test_uncounted_rounding.py`. `test_close_proxies_with_six_decimals_keep_their_estimates` is expected to fail.
+in `tests/e2e/test_uncounted_rounding.py`. `tests/e2e/test_exact_codings.py` has the other kinds. `test_close_proxies_with_sixteen_digits_keep_their_estimates` is expected to fail.
 
 ## Known issue: Smaller broken promises, rank 40
 
-**Some rows get `NO_CONVERGENCE` although float64 can give them,** if a site's dosages are floats (over four decimals, or 16-bit BGEN) or males' are halved. They have an `SE` of several hundred or more, as close proxies of a conditioning variant do. So can Firth's fits of faint dosages.
+**Some rows get `NO_CONVERGENCE` although float64 can give them,** if dosages have over twelve decimals, or a conditioning variant's have over nine in a scan with site intercepts. The rows have missing dosages and an `SE` of several hundred or more, as close proxies of a conditioning variant do.
 
-**Meanwhile.** Rescale the trait, or pass `--site-intercepts`.
+**Meanwhile.** Rescale the trait, or write the dosages with fewer decimals.
 
-**Shown by.** `test_close_proxies_with_six_decimals_keep_their_estimates`
+**Shown by.** `test_close_proxies_with_sixteen_digits_keep_their_estimates`

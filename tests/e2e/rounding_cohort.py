@@ -52,9 +52,11 @@ class Model(NamedTuple):
         return ["--pheno", self.trait, "--covar", self.covariate, *options]
 
 
-def write_sites(folder: Path, sites, table, dosages):
+def write_sites(folder: Path, sites, table, dosages, on_x=False):
     """Writes each site's people. A site lacks a variant if it has no dosage for it."""
-    header = "##fileformat=VCFv4.2\n##contig=<ID=1>\n"
+    chromosome, first = ("X", 50_000_000) if on_x else ("1", 1)
+    starts = [f"{chromosome}\t{first + n}\tv{n}\tA\tG" for n in range(len(dosages))]
+    header = f"##fileformat=VCFv4.2\n##contig=<ID={chromosome}>\n"
     header += '##FORMAT=<ID=DS,Number=A,Type=Float,Description="Dosage">\n'
     header += "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\t"
     for site in np.unique(sites):
@@ -62,15 +64,18 @@ def write_sites(folder: Path, sites, table, dosages):
         ids = [f"p{person}" for person in here]
         write_phenotypes(path, table.iloc[here].assign(IID=ids))
         declare_true_minus_nines(path, table)
+        if on_x:
+            declared = 'sex = "phenotypes.tsv"\nhaploid_ds = "0-2"\n'
+            (path / "declarations.toml").write_text(declared)
         with gzip.open(path / "genotypes.vcf.gz", "wt", compresslevel=1) as out:
             out.write(header + "\t".join(ids) + "\n")
-            for number, row in enumerate(dosages):
+            for start, row in zip(starts, dosages):
                 values, places = np.unique(row[here].astype(float), return_inverse=True)
                 texts = np.array(["." if v != v else repr(v) for v in values.tolist()], object)
                 if list(texts) != ["."]:
                     cells = "\t".join(texts[places])
-                    out.write(f"1\t{number + 1}\tv{number}\tA\tG\t.\t.\t.\tDS\t{cells}\n")
-    listed = "".join(f"1\t{n + 1}\tv{n}\tA\tG\n" for n in range(len(dosages)))
+                    out.write(f"{start}\t.\t.\t.\tDS\t{cells}\n")
+    listed = "".join(f"{start}\n" for start in starts)
     (folder / "variants.tsv").write_text("CHROM\tPOS\tID\tREF\tALT\n" + listed)
     numbers = table.select_dtypes("number").fillna(0)
     declare_true_values(folder, [name for name in numbers if not numbers[name].isin([0, 1]).all()])

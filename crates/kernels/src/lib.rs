@@ -31,6 +31,7 @@
 //! ```
 
 mod carriers;
+mod code_sums;
 mod cox;
 mod dosage_rows;
 mod early_read;
@@ -255,6 +256,7 @@ fn run_as_stored(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Parti
         a.design.level() == b.design.level()
             && a.design.samples == b.design.samples
             && a.cox_points().is_some() == b.cox_points().is_some()
+            && a.sums_codes() == b.sums_codes()
     };
     for tasks in tasks.chunk_by(alike) {
         results.extend(answer_alike(tasks, scratch)?);
@@ -275,6 +277,8 @@ fn run_as_stored(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Parti
 fn answer_alike(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Partials>, KernelError> {
     if tasks[0].cox_points().is_some() {
         return tasks.iter().map(|task| cox::answer(task, &mut scratch.cox)).collect();
+    } else if tasks[0].sums_codes() {
+        return tasks.iter().map(code_sums::answer).collect();
     }
     let (mut replies, mut vectorised) = (Vec::new(), Vec::new());
     for &ChunkTask { chunk, design, task } in tasks {
@@ -291,12 +295,16 @@ fn answer_alike(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Partia
 }
 
 impl ChunkTask<'_> {
+    fn sums_codes(&self) -> bool {
+        matches!(self.task.work(), Work::SumCodes(_))
+    }
+
     /// Checks that the task fits its design and that the design fits the chunk.
     fn check(&self) -> Result<(), KernelError> {
         let PreparedDesign { family, samples, shape, halves_males, .. } = *self.design;
         let suits = match self.task.work() {
             Work::Count { group: SampleGroup::All, .. } | Work::CrossProducts(_) => true,
-            Work::Expand(_) | Work::ExpandAt(_) => true,
+            Work::Expand(_) | Work::ExpandAt(_) | Work::SumCodes(_) => true,
             Work::Count { .. } => halves_males,
             Work::CountParts { .. } => self.design.options != ScanOptions::default(),
             Work::Evaluate(_) => family == Family::Logistic,

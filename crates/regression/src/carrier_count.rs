@@ -48,6 +48,11 @@ struct Prefix {
 }
 
 impl CarrierLimit {
+    /// Says for each sample in the store whether it is in the set.
+    pub fn included(&self) -> &[bool] {
+        &self.included
+    }
+
     /// Prepares the regression over the samples that are `analysed`. Each of the `site_covariates`
     /// has one value for each of those, and they must not be nearly collinear with each other.
     pub fn new(analysed: &[bool], site_covariates: &[Vec<f64>]) -> Self {

@@ -78,9 +78,10 @@ pub use scan_options::{PartRules, ScanOptions, VariantPart};
 pub use shares::{PatternOf, ShareRule};
 pub use site_basis::{BasisSummary, SiteBasis};
 pub use task::{
-    CrossProducts, DosageCounts, Evaluation, ExactCentre, ExactCoding, Expansion, ExpansionVectors,
-    Expansions, GAMMA_TERMS, GammaEstimate, GenotypeCoding, NewtonPoint, NullPoint, PHI_TERMS,
-    PackedExpansions, Partials, SampleGroup, SeriesPoint, SeriesPoints, Task, Work, Workers,
+    CodeSum, CrossProducts, DosageCounts, Evaluation, ExactCentre, ExactCoding, Expansion,
+    ExpansionVectors, Expansions, GAMMA_TERMS, GammaEstimate, GenotypeCoding, NewtonPoint,
+    NullPoint, PHI_TERMS, PackedExpansions, Partials, SampleGroup, SeriesPoint, SeriesPoints, Task,
+    Work, Workers,
 };
 pub use unexplained::{FilledDosages, unexplained_people};
 pub use variation::{DosageRegression, Variation};

@@ -120,16 +120,21 @@ pub(crate) fn into_column<'a>(
         };
         let conditioning = Vec::from_iter(design.conditioning.iter().map(of_analysed));
         dosages.iter_mut().filter(|it| it.is_nan()).for_each(|it| *it = ExactCoding::MISSING);
+        for (dosage, male) in
+            dosages.iter_mut().zip(design.males.iter().flat_map(|it| &it.indicator))
+        {
+            *dosage *= 1.0 - 0.5 * male;
+        }
         exact.apply(&conditioning, 0, dosages, &mut vec![0.0; dosages.len()]);
     } else {
         for dosage in dosages.iter_mut() {
             *dosage = if dosage.is_nan() { 0.0 } else { *dosage - genotype.fill };
         }
-    }
-    if let Some(males) = &design.males {
-        // Halving moves the mean too, which is put back so that the column stays centred.
-        for (centred, male) in dosages.iter_mut().zip(&males.indicator) {
-            *centred -= 0.5 * (male * *centred + (male - males.share) * genotype.fill);
+        if let Some(males) = &design.males {
+            // Halving moves the mean too, which is put back so that the column stays centred.
+            for (centred, male) in dosages.iter_mut().zip(&males.indicator) {
+                *centred -= 0.5 * (male * *centred + (male - males.share) * genotype.fill);
+            }
         }
     }
     for (coefficient, column) in genotype.projection_coefficients.iter().zip(&design.columns) {

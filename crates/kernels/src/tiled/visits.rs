@@ -90,8 +90,9 @@ impl<'a> Genotype<'a> {
     /// of `coding`.
     pub(super) fn for_everybody(self, coding: &'a GenotypeCoding) -> (Self, TileCoding<'a>) {
         let centred = self.centred();
-        let mut tiles = TileCoding::of(centred, coding);
-        let Some(exact) = &coding.exact else { return (centred, tiles) };
+        let Some(exact) = &coding.exact else { return (centred, TileCoding::of(centred, coding)) };
+        // An exact coding centres the column itself.
+        let mut tiles = TileCoding::of(Self { mean: 0.0, level: 0.0, ..centred }, coding);
         tiles.exact = Some((exact, &self.rows.conditioning));
         (Self { mean: ExactCoding::MISSING, level: 0.0, ..centred }, tiles)
     }

@@ -43,6 +43,10 @@ const COMPENSATED_SUM_ROUNDINGS: f64 = 6.0;
 /// up to about one. Tuned to twice the most seen: see `journal/review-of-recipes.md`.
 const CANCELLED_ROUNDINGS: f64 = 5.0;
 
+/// A variant is *faint* if the design leaves less of its sum of squares than this, which is half a carrier's.
+/// Firth's fit of any other has an SE at which float64 has digits to spare.
+pub(super) const MAX_FAINT_SQUARES: f64 = 0.5;
+
 // These are the positions of the numbers that a site sends. The products with the shared columns
 // start at `WITH_COLUMNS`.
 const SQUARES: usize = 0;
@@ -60,6 +64,8 @@ pub(crate) struct Projected {
     with_outcome: f64,
     /// This site's coefficients for the design's columns.
     projection_coefficients: Vec<f64>,
+    /// The column's mean at this site, if the sites have their own intercepts.
+    own_mean: f64,
     /// The rounding errors of `unexplained` and of `with_outcome`.
     errors: [f64; 2],
     /// The relative error of β and SE from the sums.
@@ -76,7 +82,7 @@ pub(crate) async fn project(
     let mut collinear = |column: &GenotypeColumn| {
         rows.push(Row { variant: column.variant, outcome: Outcome::Collinear(column.calls) });
     };
-    let may_be_exact = null.male_share.is_none() && model.cox.is_none();
+    let may_be_exact = model.cox.is_none();
     let is_linear = null.family == Family::Linear;
     let wanted = columns.iter_mut().filter(|_| may_be_exact && is_linear).collect();
     let of_linear = exact_means::pool(context, wanted).await?;
@@ -92,10 +98,12 @@ pub(crate) async fn project(
     }
     // Of the logistic fits, only Firth's can have an SE at which the last digits matter.
     let is_for_firth = may_be_exact && !is_linear && null.firth != Firth::Off;
+    let is_conditioned = !model.conditioning_means.is_empty();
     let wanted =
-        doubtful.iter_mut().filter(|_| is_for_firth && !model.conditioning_means.is_empty());
+        doubtful.iter_mut().filter(|one| is_for_firth && (is_conditioned || one.is_faint()));
     let wanted = wanted.map(|one| &mut one.column).collect();
     let of_logistic = exact_means::pool(context, wanted).await?;
+    doubtful.iter_mut().for_each(|one| one.column.check_exactness(model, one.unexplained));
     let centres = if is_linear { of_linear } else { of_logistic }.unwrap_or_default();
     let variations = Vec::from_iter(doubtful.iter().map(|one| one.squares));
     let doubtful = subtract_conditioning(context, doubtful, &centres).await?;
@@ -115,7 +123,7 @@ pub(crate) async fn project(
             collinear(&one.column);
         } else {
             let column = GenotypeColumn { cancelled, is_exact, ..one.column };
-            // A dosage that is stored as a float has a rounding of its own. That matters if it differs
+            // A dosage without an exact coding has a rounding of its own. That matters if it differs
             // only faintly from the others, and such a row keeps the allowance of plain sums.
             let minor_total = column.minor_mean() * f64::from(null.sample_count());
             let in_dosages = column.rounded_mean().min(1.0) * minor_total / one.unexplained;
@@ -145,6 +153,10 @@ async fn subtract_conditioning(
         let factors = context.model.conditioning_factors(&one.projection_coefficients);
         // Dosages have a variance of at most one.
         one.column.length += root_samples * factors.iter().map(|it| it.abs()).sum::<f64>();
+        if context.model.null.male_share.is_some() {
+            // A halved conditioning variant is centred at each site, so no constant must be left of the difference.
+            exact.centre.level += one.own_mean;
+        }
         exact.conditioning = centres.iter().copied().zip(factors).collect();
         reduced.push(one.column);
     }
@@ -184,8 +196,8 @@ async fn round(
     let totals = context.add(&layouts, mine).await?;
 
     let mut projected = Vec::with_capacity(columns.len());
-    for (((mut column, own), layout), totals) in
-        columns.into_iter().zip(own_parts).zip(layouts).zip(totals)
+    for ((((mut column, own), layout), totals), products) in
+        columns.into_iter().zip(own_parts).zip(layouts).zip(totals).zip(&products)
     {
         let orthonormal = model.null.to_orthonormal.times(&totals[WITH_COLUMNS..]);
         let projection_coefficients = model.null.to_orthonormal.transposed_times(&orthonormal);
@@ -208,14 +220,14 @@ async fn round(
         // Columns made from nearly collinear covariates are orthonormal only up to this error.
         let from_basis = 2.0 * f64::EPSILON * terms * column.length;
         let unexplained = totals[SQUARES_WITHIN_SITES] - dot(&orthonormal, &orthonormal);
-        let subtracted = column.genotype.exact.as_ref().map(|exact| exact.conditioning.len());
-        column.is_exact = subtracted == Some(model.conditioning_means.len())
-            && !is_near_copy(unexplained, column.cancelled);
+        column.check_exactness(model, unexplained);
+        let own_total = if model.null.site_intercepts { products.with_columns[0] } else { 0.0 };
         projected.push(Projected {
             squares,
             unexplained,
             with_outcome: totals[WITH_OUTCOME],
             projection_coefficients: model.unweighted.solve(&own, &projection_coefficients),
+            own_mean: own_total / model.sample_count().max(1) as f64,
             errors: [
                 error(SQUARES_WITHIN_SITES)
                     + from_columns
@@ -245,7 +257,20 @@ fn is_near_copy(unexplained: f64, cancelled: f64) -> bool {
     unexplained < MIN_UNEXPLAINED_SHARE * cancelled.powi(2)
 }
 
+impl GenotypeColumn {
+    /// Sets [`Self::is_exact`], given the sum of squares that the design leaves.
+    fn check_exactness(&mut self, model: &SiteModel, unexplained: f64) {
+        let subtracted = self.genotype.exact.as_ref().map(|exact| exact.conditioning.len());
+        self.is_exact = subtracted == Some(model.conditioning_means.len())
+            && !is_near_copy(unexplained, self.cancelled);
+    }
+}
+
 impl Projected {
+    fn is_faint(&self) -> bool {
+        self.unexplained < MAX_FAINT_SQUARES
+    }
+
     /// Returns the column for a Newton-Raphson fit.
     pub(super) fn into_column(self, null: &NullModel) -> GenotypeColumn {
         GenotypeColumn { cancelled: self.cancelled_with_mean(null), ..self.column }
@@ -265,20 +290,22 @@ impl Projected {
         if self.unexplained < MIN_UNEXPLAINED_SHARE * self.squares + 1e6 * self.errors[0] {
             return false;
         }
-        null.family == Family::Logistic
-            || self.least_squares(null).is_some_and(|(estimate, sensitivity)| {
-                let relative = self.errors[0] / self.unexplained;
-                let absolute = null.trait_unit() * self.errors[1] / self.unexplained;
-                // The p-value does not depend on the trait's units. It needs the share of the trait
-                // that is left unexplained, which is a difference that can cancel.
-                let explained = self.with_outcome * self.with_outcome / self.unexplained;
-                let in_residual = relative + 2.0 * self.errors[1] / self.unexplained.sqrt();
-                (estimate.beta.abs() + estimate.se) * relative + absolute < MAX_ONE_WORD_ERROR
-                    && (estimate.beta.abs() + estimate.se) * self.sum_error < MAX_PLAIN_SUM_ERROR
-                    && in_residual < MAX_ONE_WORD_RESIDUAL_ERROR * (1.0 - explained)
-                    && Candidate::new(null, &self.column, estimate, sensitivity).is_accurate(model)
-                        == Some(true)
-            })
+        if null.family == Family::Logistic {
+            return null.firth == Firth::Off || model.cox.is_some() || !self.is_faint();
+        }
+        self.least_squares(null).is_some_and(|(estimate, sensitivity)| {
+            let relative = self.errors[0] / self.unexplained;
+            let absolute = null.trait_unit() * self.errors[1] / self.unexplained;
+            // The p-value does not depend on the trait's units. It needs the share of the trait
+            // that is left unexplained, which is a difference that can cancel.
+            let explained = self.with_outcome * self.with_outcome / self.unexplained;
+            let in_residual = relative + 2.0 * self.errors[1] / self.unexplained.sqrt();
+            (estimate.beta.abs() + estimate.se) * relative + absolute < MAX_ONE_WORD_ERROR
+                && (estimate.beta.abs() + estimate.se) * self.sum_error < MAX_PLAIN_SUM_ERROR
+                && in_residual < MAX_ONE_WORD_RESIDUAL_ERROR * (1.0 - explained)
+                && Candidate::new(null, &self.column, estimate, sensitivity).is_accurate(model)
+                    == Some(true)
+        })
     }
 
     /// Returns the least-squares estimate, and how much rounding matters to it.

@@ -5,7 +5,7 @@
 //! replaces missing dosages does not: it is multiplied by the sum of those people's residuals, which
 //! is large if they differ in the trait. The mean that fills a conditioning
 //! variant acts in the same way on that variant's close proxies. Neither mean is rounded in an
-//! [exact coding](crate::ExactCoding), which needs dosages that every site stores as whole codes.
+//! [exact coding](crate::ExactCoding), which needs dosages that are [whole codes](crate::CodeSum) at every site.
 //!
 //! That sum of residuals may be one site's own number, and a row's status is published. So the
 //! decision never looks at the sum, and takes it at its largest.

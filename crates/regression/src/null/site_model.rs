@@ -159,18 +159,28 @@ impl SiteModel {
         Self { share_rule, ..self }
     }
 
-    /// Says that the last `count` covariates of the model's `columns` are conditioning variants, each the
+    /// Says that the last covariates of the model's `columns` are conditioning variants, one for each flag that
+    /// says whether the males' dosages are `halved`. Each is the
     /// [`conditioning_column`](crate::conditioning_column) for its entry in `pooled_means`, if it has one.
     pub fn with_conditioning(
         mut self,
         columns: &Columns,
-        count: usize,
+        halved: &[bool],
         pooled_means: &[f64],
     ) -> Self {
-        self.design.conditioning = last_covariates(columns, count);
+        self.design.conditioning = last_covariates(columns, halved.len());
         let rounded = |(at, values): (usize, &Vec<f64>)| {
+            let values = columns.of_analysed(values);
+            let male = columns.male.as_ref().filter(|_| halved[at]);
+            let factors = male.map_or_else(
+                || vec![1.0; values.len()],
+                |male| columns.of_analysed(male).iter().map(|male| 1.0 - 0.5 * male).collect(),
+            );
+            // The share only centres the column, which matters where the scanned variants are halved too.
+            let male_share = male.map_or(0.0, |_| self.null.male_share.unwrap_or(0.5));
             RoundedMean::of_conditioning(
-                &columns.of_analysed(values),
+                &values,
+                (&factors, male_share),
                 pooled_means.get(at).copied(),
             )
         };

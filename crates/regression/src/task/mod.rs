@@ -2,6 +2,7 @@
 //!
 //! The replies are one site's unmasked sums, so they never leave the site.
 
+mod code_sum;
 mod exact;
 mod expansion;
 mod inputs;
@@ -14,6 +15,8 @@ use std::sync::Arc;
 use cofit_core::{CHUNK_VARIANTS, VariantIndex};
 use serde::{Deserialize, Serialize};
 
+pub use self::code_sum::CodeSum;
+pub(crate) use self::code_sum::MAX_ROUNDING_OF_DOSAGE;
 pub use self::exact::{ExactCentre, ExactCoding};
 pub use self::expansion::{
     Expansion, ExpansionVectors, Expansions, GAMMA_TERMS, GammaEstimate, NullPoint, PHI_TERMS,
@@ -73,6 +76,8 @@ pub enum Work {
     Expand(Vec<NullPoint>),
     /// Asks for the [`Expansions`] at the given points.
     ExpandAt(SeriesPoints),
+    /// Asks for the [`CodeSum`] of each variant, given the [fill](GenotypeCoding::fill) of its coding.
+    SumCodes(Vec<f64>),
 }
 
 /// Some of a design's analysed samples.
@@ -99,6 +104,8 @@ pub enum Partials {
     Expansions(Expansions),
     /// Answers the same, in the form that travels and is kept.
     Packed(PackedExpansions),
+    /// Answers [`Work::SumCodes`], with `None` for dosages that are not whole codes.
+    CodeSums(Vec<Option<CodeSum>>),
 }
 
 impl Task {
@@ -137,6 +144,7 @@ impl Task {
         match self.work() {
             Work::Count { .. } | Work::CountParts { .. } => true,
             Work::CrossProducts(genotypes) => self.has_one_each(genotypes, genotype_suits),
+            Work::SumCodes(fills) => self.has_one_each(fills, |_| true),
             Work::Evaluate(points) => self.has_one_each(points, point_suits),
             Work::Expand(points) => self.has_one_each(points, |_| design.basis_columns > 0),
             Work::ExpandAt(points) => {
@@ -166,6 +174,7 @@ impl Partials {
             Self::Expansions(all) => all.size_bytes(),
             Self::Packed(all) => all.size_bytes(),
             Self::Counts(counts) => size_of_val(&counts[..]),
+            Self::CodeSums(sums) => size_of_val(&sums[..]),
             Self::CrossProducts(all) => {
                 all.iter().map(|one| size_of_val(one) + 8 * one.with_columns.len()).sum()
             }
@@ -200,6 +209,9 @@ impl Partials {
             }),
             (Self::Expansions(all), Work::Expand(_) | Work::ExpandAt(_)) => {
                 all.has_shape(task.variants.len(), design.basis_columns)
+            }
+            (Self::CodeSums(all), Work::SumCodes(_)) => {
+                task.has_one_each(all, |one| one.is_none_or(|sum| sum.is_possible(design.samples)))
             }
             (Self::Packed(all), _) => all.answers(task, design),
             _ => false,

@@ -1,7 +1,7 @@
 //! Measures tasks in bytes, and divides those that are too large for one message.
 
 use super::expansion::VECTORS;
-use super::{DosageCounts, Expansion, Partials, Task, Work};
+use super::{CodeSum, DosageCounts, Expansion, Partials, Task, Work};
 use crate::DesignShape;
 
 /// The matrices that a fit keeps for each one that it exchanges with a worker. Firth's fit has the most:
@@ -27,6 +27,7 @@ impl Task {
         match self.work() {
             Work::Count { .. } => size_of::<DosageCounts>(),
             Work::CountParts { parts, .. } => parts.len() * size_of::<DosageCounts>(),
+            Work::SumCodes(_) => size_of::<CodeSum>(),
             Work::CrossProducts(_) => 2 * vector,
             Work::Expand(_) | Work::ExpandAt(_) => size_of::<Expansion>() + VECTORS * vector,
             Work::Evaluate(points) => {

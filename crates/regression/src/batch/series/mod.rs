@@ -21,7 +21,7 @@ mod scan;
 mod units;
 mod verdict;
 
-use cofit_core::{CHUNK_VARIANTS, Estimate, Outcome, Row, SecureSum};
+use cofit_core::{CHUNK_VARIANTS, Estimate, Firth, Outcome, Row, SecureSum};
 
 use self::fit::{FitBuffers, SeriesFit};
 use self::round::Finding;
@@ -30,6 +30,7 @@ use super::IterationBudget;
 use super::calls::GenotypeColumn;
 use super::context::{BatchContext, BatchError};
 use super::newton::NewtonFit;
+use super::projection::MAX_FAINT_SQUARES;
 use crate::linalg::vectorised;
 use crate::p_value::{normal_estimate, student_log10p};
 use crate::{NullPoint, Partials, SeriesPoint, Task, Work, Workers};
@@ -160,7 +161,10 @@ fn next_step(
         return approved.map(with_p).map_or(NextStep::Projection, NextStep::Publish);
     }
     let is_in_range = fit.beta.abs() < MAX_BETA_OR_SE && fit.se < MAX_BETA_OR_SE;
-    if finding.needs_projection {
+    // The projection gives Firth's fit of a faint variant its exact coding.
+    let mean_weight = scan.null.weight() / f64::from(scan.null.sample_count());
+    let is_faint = fit.se * fit.se * mean_weight * MAX_FAINT_SQUARES > 1.0;
+    if finding.needs_projection || !is_in_range && is_faint && scan.null.firth != Firth::Off {
         return NextStep::Projection;
     } else if finding.looks_separated || !is_in_range {
         return NextStep::FarNewton;

@@ -89,12 +89,14 @@ pub(super) async fn build(
             (missing.patterns().map(|it| |sample| it.is_called(sample)), missing.clone());
         rule.with_batches(&columns, patterns, Arc::new(move |variant| all.pattern_of(variant)))
     });
-    let conditioning = plan.scan.request.analysis.conditioning.len();
+    let analysis = &plan.scan.request.analysis;
+    let halved =
+        Vec::from_iter(analysis.conditioning.iter().map(|it| analysis.is_hemizygous(it.variant)));
     let model = SiteModel::with_ancestry(null, &columns, ancestry)
         .with_options(ScanOptions { coding, case_frequencies, diploid }, part_rules)
         .with_cox(cox)
         .with_dither_key(dither_key)
-        .with_conditioning(&columns, conditioning, &plan.admitted.conditioning_means)
+        .with_conditioning(&columns, &halved, &plan.admitted.conditioning_means)
         .with_share_rule(share_rule)
         .with_privacy_groups(counted_groups(site, plan));
 
