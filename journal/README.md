@@ -32,6 +32,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [site-fill](site-fill.md) | How does a site fill missing dosages with its own mean, and show that mean in no total? |
 | [site-crates](site-crates.md) | Where do the worker, the importer and the path for rows end? |
 | [exact-codings](exact-codings.md) | How do floats, halved dosages and faint ones get more digits than float64 has? |
+| [model-seam](model-seam.md) | Where does one model end and the shared stages begin? |
 | [hard-rows](hard-rows.md) | How can a slow or failing variant be kept from holding up other rows and scans? |
 | [studies](studies.md) | How does one signature cover many scans and no others, and what does a look-up trust? |
 | [proxy](proxy.md) | How does a site behind an HTTP proxy join? |

@@ -17,7 +17,7 @@ Those are tested estimates, and not proved.
   Only the rows that leave the shared pass pay for that read, and no store changes.
 - **Halved dosages.** They lie on a grid of half codes, and a missing one has half the fill. The kernels need no list of the males for that.
 - **A conditioning variant with site intercepts** is centred, so its codes are recognised within 1e-15, and only under denominators up to a billion. A dosage that is within 1e-15 of such a fraction, and is not that fraction, would be moved to it.
-  If it is also halved, its least dosage follows from the one shift that makes the fill the mean again. Before we added that, a lead without any dosage of zero lost 82 of 144 rows.
+  If it is also halved, its least dosage follows from the one shift that makes the fill the mean again. Before we added that, a lead without any dosage of zero lost 40 of 72 rows.
 - **Firth's fits.** A variant is faint if the design leaves it less than half a carrier's sum of squares. It then goes through the projection and gets the coding, before any fine total of its score is opened.
 
 ## Not chosen

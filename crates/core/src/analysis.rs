@@ -54,13 +54,14 @@ pub struct Analysis {
     pub options: ModelOptions,
 }
 
-/// The kind of regression model.
+/// The kind of a trait, named after the regression that fits its null model. [`ModelKind`](crate::ModelKind) says
+/// which regression gives the rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Family {
-    /// Logistic regression, for a case-control outcome.
+    /// A binary trait: case-control status, or the event of a Cox model.
     #[default]
     Logistic,
-    /// Linear regression, for a quantitative outcome.
+    /// A quantitative trait.
     Linear,
 }
 
@@ -262,11 +263,7 @@ impl Analysis {
 
     /// Returns the value of `--model` that describes the analysis, given its trait's `family`.
     pub fn model_name(&self, family: Family) -> &'static str {
-        match family {
-            Family::Logistic if self.is_cox() => "cox",
-            Family::Logistic => "logistic",
-            Family::Linear => "linear",
-        }
+        self.model_kind(family).name()
     }
 
     /// Returns whether each chromosome has an offset, from a file or from the sites' own fits.

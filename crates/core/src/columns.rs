@@ -103,7 +103,7 @@ impl Columns {
             outcomes().any(|it| *it.0 > 0.0)
                 && (self.has_times() || outcomes().any(|it| *it.0 < 1.0))
         };
-        if self.site_intercepts && self.family == Family::Logistic && !has_both() {
+        if self.site_intercepts && self.family.is_binary() && !has_both() {
             self.analysed.fill(false);
         }
         self.clear_unanalysed();

@@ -3,7 +3,7 @@
 //! The first read is asked for only after the counts have been pooled, because it needs the pooled mean
 //! dosage. But in a dense record without missing dosages, that mean enters only the last few operations.
 
-use cofit_core::{Family, VariantIndex};
+use cofit_core::VariantIndex;
 use cofit_regression::{Expansions, NullPoint, Partials, SampleGroup, Task, Work};
 
 use crate::first_read::{Centring, FirstReadColumns};
@@ -43,7 +43,7 @@ impl EarlyRead {
             variants: task.variants().into(),
             expansions,
             centring: columns(design)?.centring(),
-            is_exact: design.family == Family::Linear,
+            is_exact: design.family.is_quantitative(),
         })
     }
 

@@ -307,7 +307,8 @@ impl ChunkTask<'_> {
             Work::Expand(_) | Work::ExpandAt(_) | Work::SumCodes(_) => true,
             Work::Count { .. } => halves_males,
             Work::CountParts { .. } => self.design.options != ScanOptions::default(),
-            Work::Evaluate(_) => family == Family::Logistic,
+            Work::Evaluate(_) => family.is_binary() && self.design.cox.is_none(),
+            Work::EvaluateCox(_) => self.design.cox.is_some(),
         };
         let store = self.chunk.sample_count() as usize;
         if !(suits && self.task.suits(shape)) {

@@ -50,6 +50,7 @@ fn choose_copy<'a>(copies: &mut Vec<ChunkCopy<'a>>, one: &ChunkTask<'a>) -> Opti
         Work::Count { .. } | Work::CountParts { .. } => return None,
         Work::CrossProducts(all) => all.iter().map(|genotype| genotype.fill).collect(),
         Work::Evaluate(points) => points.iter().map(|point| point.genotype.fill).collect(),
+        Work::EvaluateCox(points) => points.iter().map(|point| point.genotype.fill).collect(),
         Work::SumCodes(fills) => fills.clone(),
         Work::Expand(points) => points.iter().map(|point| point.mean).collect(),
         Work::ExpandAt(points) => (0..points.rows()).map(|row| points.row(row).0.mean).collect(),

@@ -228,7 +228,7 @@ fn build(
     let is_not_binary = |(sample, &y): (usize, &f64)| {
         !y.is_nan() && y != 0.0 && y != 1.0 && withdrawn.get(sample) != Some(&true)
     };
-    if *family == Family::Logistic && outcome.iter().enumerate().any(is_not_binary) {
+    if family.is_binary() && outcome.iter().enumerate().any(is_not_binary) {
         return Err(table.error(TableErrorKind::NotBinary(analysis.phenotype.clone())));
     }
     let offsets = offsets::read(table, samples, analysis, has_values(&outcome))?.by_chromosome;

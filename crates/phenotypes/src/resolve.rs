@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::decode::decode_within;
 use cofit_core::defence::Defence;
-use cofit_core::{Analysis, Expression, Family, Firth, SecureSum, SiteName};
+use cofit_core::{Analysis, Expression, Firth, SecureSum, SiteName};
 
 use crate::column_report::{ColumnReport, PrivateCounts, excluded_labels};
 use crate::limits::{MAX_COLUMNS, MAX_LEVELS, MAX_MESSAGE_BYTES, MAX_SEGMENTS, MIN_SAMPLES};
@@ -121,16 +121,16 @@ async fn resolve(
     }
     let codings: Vec<_> = reports.iter().map(|(site, own)| (site.clone(), own.coding)).collect();
     let family = coding::family(analysis, &codings)?;
-    if family == Family::Logistic && analysis.options.rint_residuals {
+    if family.is_binary() && analysis.options.rint_residuals {
         let problem = "--rint-residuals is for quantitative traits: leave it out";
         return Err(ModelError::Unsupported(problem.into()));
     }
-    if family == Family::Linear && analysis.options.case_frequencies {
+    if family.is_quantitative() && analysis.options.case_frequencies {
         let problem = "--case-freq is for binary traits with a logistic model: leave it out";
         return Err(ModelError::Unsupported(problem.into()));
     }
     // Requests that were signed before 0.3.0 have `Fallback` for any trait.
-    if family == Family::Linear && !matches!(analysis.firth, Firth::Off | Firth::Fallback) {
+    if family.is_quantitative() && !matches!(analysis.firth, Firth::Off | Firth::Fallback) {
         return Err(ModelError::Unsupported("--firth is for binary traits: leave it out".into()));
     }
     let levels_of = |column: usize| {

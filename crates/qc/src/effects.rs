@@ -88,7 +88,7 @@ impl OwnEffect {
         let freedom = people.checked_sub(basis.len()).filter(|&left| left >= MIN_PEOPLE / 2)?;
         let variance = dot(&residual, &residual) / freedom as f64;
         // A site with very few cases has residuals that happen to be small.
-        let variance = if design.family == Family::Logistic { variance.max(1.0) } else { variance };
+        let variance = if design.family.is_binary() { variance.max(1.0) } else { variance };
         let information = dot(&score, &score);
         let slope = dot(&score, &residual) / information;
         Some(Self { slope, se: (variance / information).sqrt() })

@@ -63,7 +63,7 @@ pub async fn compare_trait_scales(
         let detail = format!("{:.1}% of its values are above zero", 100.0 * positive);
         warnings.push(wrong_sign(name, columns.family, detail));
     }
-    if columns.family == Family::Linear {
+    if columns.family.is_quantitative() {
         let own = spread(values).map(|own| libm::log2(own / null.outcome_spread()));
         warnings.extend(ratio_to_median(own, sum).await.map(|ratio| {
             let verdict = format!(

@@ -46,6 +46,7 @@ mod group;
 mod heterogeneity;
 pub mod linalg;
 pub mod logistic;
+mod model_fit;
 mod null;
 mod p_value;
 mod scan_options;
@@ -69,6 +70,7 @@ pub use group::{GroupError, GroupMember, GroupWorkers, fit_group};
 pub use heterogeneity::{
     HeterogeneityTest, MIN_HETEROGENEITY_SITES, PublishedEffect, SiteScoreTest, test_heterogeneity,
 };
+pub use model_fit::{ModelFit, ModelFitError};
 pub use null::{
     DesignChoices, NullFitError, NullModel, Separation, SiteModel, SiteResiduals, count_voters,
     fit_null, fit_null_if_shared, leave_out_separated, supplier_sets,
@@ -78,10 +80,10 @@ pub use scan_options::{PartRules, ScanOptions, VariantPart};
 pub use shares::{PatternOf, ShareRule};
 pub use site_basis::{BasisSummary, SiteBasis};
 pub use task::{
-    CodeSum, CrossProducts, DosageCounts, Evaluation, ExactCentre, ExactCoding, Expansion,
-    ExpansionVectors, Expansions, GAMMA_TERMS, GammaEstimate, GenotypeCoding, NewtonPoint,
-    NullPoint, PHI_TERMS, PackedExpansions, Partials, SampleGroup, SeriesPoint, SeriesPoints, Task,
-    Work, Workers,
+    CodeSum, CoxPoint, CrossProducts, DosageCounts, Evaluation, ExactCentre, ExactCoding,
+    Expansion, ExpansionVectors, Expansions, GAMMA_TERMS, GammaEstimate, GenotypeCoding,
+    NewtonPoint, NullPoint, PHI_TERMS, PackedExpansions, Partials, SampleGroup, SeriesPoint,
+    SeriesPoints, Task, Work, Workers,
 };
 pub use unexplained::{FilledDosages, unexplained_people};
 pub use variation::{DosageRegression, Variation};

@@ -16,7 +16,7 @@ use std::iter::zip;
 use bytemuck::{Pod, Zeroable, cast_slice_mut};
 use cofit_genotypes::{Dosages, MISSING};
 use cofit_regression::linalg::PackedTriangle;
-use cofit_regression::{CoxDesign, Evaluation, NewtonPoint};
+use cofit_regression::{CoxDesign, CoxPoint, Evaluation};
 
 use super::CoxRows;
 use super::tiles::{TILE, Tiles};
@@ -49,7 +49,7 @@ type Terms<W> = [[W; TILE]; 2];
 /// Computes the sums of one to [`LANES`] variants.
 pub(super) struct LightRound<'a> {
     pub rows: &'a CoxRows,
-    pub variants: &'a [(&'a NewtonPoint, &'a Dosages)],
+    pub variants: &'a [(&'a CoxPoint, &'a Dosages)],
     pub vectors: &'a mut LightBuffers,
 }
 
@@ -120,12 +120,12 @@ struct Points<'a, W, const N: usize> {
 impl<'a, W: Doubles, const N: usize> Points<'a, W, N> {
     #[inline(always)]
     fn new(
-        variants: &[(&NewtonPoint, &'a Dosages)],
+        variants: &[(&CoxPoint, &'a Dosages)],
         columns: usize,
         by_sample: &'a mut Vec<u16>,
     ) -> Self {
         let variant = |lane: usize| variants[lane.min(variants.len() - 1)];
-        let vector = |number: &dyn Fn(&NewtonPoint) -> f64| -> W {
+        let vector = |number: &dyn Fn(&CoxPoint) -> f64| -> W {
             from_lanes::<W, N>(from_fn(|lane| number(variant(lane).0)))
         };
         let (mut floats, mut units) = (Vec::new(), [0.0; N]);

@@ -7,7 +7,7 @@ mod tiles;
 
 use cofit_genotypes::{Dosages, SimdLevel};
 use cofit_regression::linalg::{PackedTriangle, add_scaled};
-use cofit_regression::{CoxDesign, Design, Evaluation, NewtonPoint, Partials, Work};
+use cofit_regression::{CoxDesign, CoxPoint, Design, Evaluation, Partials, Work};
 
 use self::light::{LANES, LightBuffers, LightRound};
 use self::tiles::Tiles;
@@ -65,7 +65,7 @@ impl CoxRows {
     fn full_round(
         &self,
         columns: &mut Vec<Vec<f64>>,
-        point: &NewtonPoint,
+        point: &CoxPoint,
         decoded: &Dosages,
     ) -> Evaluation {
         let (mut dosages, mean) = (Vec::new(), point.genotype.fill);
@@ -88,8 +88,8 @@ impl CoxRows {
 
 impl ChunkTask<'_> {
     /// Returns the design and the points, if the task is a round of Cox regression.
-    pub(crate) fn cox_points(&self) -> Option<(&CoxRows, &[NewtonPoint])> {
-        let Work::Evaluate(points) = self.task.work() else { return None };
+    pub(crate) fn cox_points(&self) -> Option<(&CoxRows, &[CoxPoint])> {
+        let Work::EvaluateCox(points) = self.task.work() else { return None };
         Some((self.design.cox.as_ref()?, points))
     }
 }
@@ -98,8 +98,7 @@ impl ChunkTask<'_> {
 pub(crate) fn answer(task: &ChunkTask, buffers: &mut CoxBuffers) -> Result<Partials, KernelError> {
     let (rows, points) = task.cox_points().ok_or(KernelError::Malformed)?;
     let (variants, CoxBuffers { decoded, vectors }) = (task.task.variants(), buffers);
-    let (light, full): (Vec<_>, Vec<_>) =
-        (0..points.len()).partition(|&at| points[at].series_radius > 0.0);
+    let (light, full): (Vec<_>, Vec<_>) = (0..points.len()).partition(|&at| !points[at].is_full);
     let mut replies = Vec::with_capacity(points.len());
     for places in light.chunks(LANES) {
         for (&at, decoded) in places.iter().zip(&mut *decoded) {

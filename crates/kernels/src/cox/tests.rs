@@ -25,7 +25,7 @@ fn rows(rng: &mut Rng) -> CoxRows {
 }
 
 /// Returns variants in each form of storage. The first three are at the null fit.
-fn variants(rng: &mut Rng) -> Vec<(NewtonPoint, Dosages)> {
+fn variants(rng: &mut Rng) -> Vec<(CoxPoint, Dosages)> {
     let variant = |lane: usize| {
         let codes = Vec::from_iter(
             (0..SAMPLES).map(|at| if at % 9 == 0 { MISSING } else { rng.u16(..=510) }),
@@ -48,16 +48,14 @@ fn variants(rng: &mut Rng) -> Vec<(NewtonPoint, Dosages)> {
             }
         };
         let mut draw = |count| Vec::from_iter((0..count).map(|_| f64::from(lane > 2) * rng.f64()));
-        let point = NewtonPoint {
+        let point = CoxPoint {
             genotype: GenotypeCoding {
                 fill: 0.9,
                 projection_coefficients: draw(COLUMNS),
                 exact: None,
             },
             coefficients: draw(COLUMNS + 1),
-            hat_root: None,
-            series_radius: 1.0,
-            may_drop_residues: false,
+            is_full: false,
         };
         (point, dosages)
     };
@@ -68,7 +66,7 @@ fn numbers(sums: &Evaluation) -> Vec<f64> {
     [&[sums.loss], &sums.score[..], sums.information.row(COLUMNS)].concat()
 }
 
-fn light(level: SimdLevel, rows: &CoxRows, variants: &[(NewtonPoint, Dosages)]) -> Vec<Vec<f64>> {
+fn light(level: SimdLevel, rows: &CoxRows, variants: &[(CoxPoint, Dosages)]) -> Vec<Vec<f64>> {
     let variants = &Vec::from_iter(variants.iter().map(|(point, dosages)| (point, dosages)));
     let round = LightRound { rows, variants, vectors: &mut LightBuffers::default() };
     dispatch(level, round).iter().map(numbers).collect()

@@ -77,7 +77,7 @@ fn expand(
     expansion.phi[1] += expansion.score + dot(tangent, &summary.null_score);
     add_scaled(gamma[0], 1.0, &summary.null_score);
     (expansion.phi_degree, expansion.gamma_degree) = (4, [2; 2]);
-    if family == Family::Linear {
+    if family.is_quantitative() {
         return;
     }
 
@@ -111,7 +111,7 @@ fn expand(
 /// Returns a sample's loss beyond its linear term, after its linear predictor has moved by `shift`
 /// from where the probabilities were `p` and `q`, and the first four derivatives of that.
 fn loss_terms(family: Family, p: f64, q: f64, shift: f64) -> [f64; 5] {
-    if family == Family::Linear {
+    if family.is_quantitative() {
         return [0.5 * shift * shift, shift, 1.0, 0.0, 0.0];
     }
     // This starts from the smaller probability, because 1 + grown could cancel otherwise.

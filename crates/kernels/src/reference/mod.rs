@@ -22,7 +22,9 @@ pub(crate) fn answer(
             let variation = regressions[*group as usize].variation_of(f64::NAN, listed);
             DosageCounts { variation, ..sums::count(design, *group, dosages) }
         })?),
-        Work::CountParts { .. } | Work::SumCodes(_) => unreachable!("all engines share this work"),
+        Work::CountParts { .. } | Work::SumCodes(_) | Work::EvaluateCox(_) => {
+            unreachable!("all engines share this work")
+        }
         Work::CrossProducts(genotypes) => Partials::CrossProducts(
             variants.map(|at, dosages| sums::cross_products(design, &genotypes[at], dosages))?,
         ),

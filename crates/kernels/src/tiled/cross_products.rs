@@ -103,7 +103,7 @@ impl<V: Doubles> Sums<V> for ProductSums<'_, V> {
                     self.with_itself.add(genotype * genotype);
                     self.with_outcome.add(genotype * outcome);
                 }
-                if is_exact && self.family == Family::Linear {
+                if is_exact && self.family.is_quantitative() {
                     for (&rest, &outcome) in
                         work.spare[0][..tile.steps].iter().zip(tile.null_fits())
                     {

@@ -11,15 +11,19 @@
 //! 4. [`newton`] finishes a binary trait by Newton-Raphson, with a penalty where that is needed.
 //!
 //! [`rounding`] checks that float64 was enough for the estimates of the last two, and [`exact_means`]
-//! gives them more digits where it can. A Cox model takes stages 1 and 3, and then those of [`cox`].
+//! gives them more digits where it can. After the first stage, the scan's [`Model`] chooses the others: see [`linear`],
+//! [`logistic`] and [`cox`].
 
 mod calls;
 mod context;
 mod cox;
 mod exact_means;
 mod gate;
+mod info;
+mod linear;
+mod logistic;
+mod model;
 mod newton;
-mod options;
 mod parts;
 mod projection;
 mod rounding;
@@ -27,18 +31,13 @@ mod series;
 mod settling;
 mod voters;
 
-use cofit_core::{
-    Coding, DisclosureThresholds, Family, Firth, Outcome, Row, SecureSum, VariantIndex,
-};
+use cofit_core::{Coding, DisclosureThresholds, Row, SecureSum, VariantIndex};
 
-use self::calls::GenotypeColumn;
 pub use self::context::BatchError;
 pub(crate) use self::context::{BatchContext, add_fields};
 pub(crate) use self::exact_means::RoundedMean;
-use self::newton::NewtonFit;
+use self::model::Model;
 pub use self::parts::cases::CaseFrequencies;
-use self::rounding::Candidate;
-use self::series::Unfinished;
 pub use self::voters::PrivacyGroups;
 use crate::{SiteModel, Workers};
 
@@ -107,7 +106,7 @@ pub(crate) async fn fit_with_columns(
     let shares = shares.as_ref();
     let mut called = gate::pass(&mut context, thresholds, shares, counted, &mut rows).await?;
     if null.info && null.male_share.is_none() {
-        options::add_info(&mut context, &mut called).await?;
+        info::add_info(&mut context, &mut called).await?;
     }
     let case_frequencies = match model.design().options.case_frequencies {
         true => {
@@ -124,72 +123,7 @@ pub(crate) async fn fit_with_columns(
     drop(of_parts);
     // The filters take more rounds for some scans, and all of a group must share their first read.
     context.sum.wait_for_others().await;
-    fit_called(&mut context, called, budget, &mut rows).await?;
+    model.fit.fit_columns(&mut context, called, budget, &mut rows).await?;
     rows.sort_by_key(|row| row.variant);
     Ok(FittedBatch { rows, case_frequencies })
-}
-
-/// Runs the stages after the first on variants in ascending order, and adds their rows in any order.
-async fn fit_called(
-    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
-    called: Vec<GenotypeColumn>,
-    budget: IterationBudget,
-    rows: &mut Vec<Row>,
-) -> Result<(), BatchError> {
-    if let Some(null) = &context.model.cox {
-        return cox::run(context, null, called, budget, rows).await;
-    }
-    let null = &context.model.null;
-    let is_logistic = null.family == Family::Logistic;
-    if is_logistic && null.firth == Firth::All {
-        return options::fit_by_firth(context, called, budget, rows).await;
-    }
-    let for_firth = (is_logistic && matches!(null.firth, Firth::Below(_))).then(|| called.clone());
-    let unfinished = match null.shortcuts {
-        true => series::run(context, called, budget, rows).await?,
-        false => Unfinished { columns: called, newton_fits: Vec::new() },
-    };
-    match null.family {
-        Family::Linear => fit_linear(context, unfinished.columns, rows).await?,
-        Family::Logistic => fit_logistic(context, unfinished, budget, rows).await?,
-    }
-    let Some(mut columns) = for_firth else { return Ok(()) };
-    options::choose_for_firth(null.firth, &mut columns, rows);
-    options::fit_by_firth(context, columns, budget, rows).await
-}
-
-/// Fits the variants by ordinary least squares.
-async fn fit_linear(
-    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
-    columns: Vec<GenotypeColumn>,
-    rows: &mut Vec<Row>,
-) -> Result<(), BatchError> {
-    let (null, mut candidates) = (&context.model.null, Vec::new());
-    for one in projection::project(context, columns, rows).await? {
-        let GenotypeColumn { variant, calls, .. } = one.column;
-        match one.least_squares(null) {
-            Some((estimate, sensitivity)) => {
-                candidates.push(Candidate::new(null, &one.column, estimate, sensitivity))
-            }
-            None => rows.push(Row { variant, outcome: Outcome::NoConvergence(calls) }),
-        }
-    }
-    rounding::publish(context, candidates, rows).await
-}
-
-/// Fits the variants by maximum likelihood, and with a penalty where that has no usable maximum.
-async fn fit_logistic(
-    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
-    Unfinished { columns, mut newton_fits }: Unfinished,
-    budget: IterationBudget,
-    rows: &mut Vec<Row>,
-) -> Result<(), BatchError> {
-    let model = context.model;
-    let projected = projection::project(context, columns, rows).await?;
-    newton_fits.extend(
-        projected.into_iter().map(|one| NewtonFit::from_null(model, one.into_column(&model.null))),
-    );
-    newton_fits.sort_by_key(|fit| fit.column.variant);
-    newton::run(context, newton_fits, budget, rows).await?;
-    Ok(())
 }

@@ -3,7 +3,7 @@
 //! This finds the collinear variants. For a quantitative trait it also gives β and its standard
 //! error, by the Frisch-Waugh-Lovell theorem. `journal/fit-numerics.md` explains the error control.
 
-use cofit_core::{Coding, Estimate, Family, Firth, Method, Outcome, Row, SecureSum};
+use cofit_core::{Coding, Estimate, Method, Outcome, Row, SecureSum};
 
 use super::calls::GenotypeColumn;
 use super::context::{BatchContext, BatchError};
@@ -54,6 +54,17 @@ const SQUARES_WITHIN_SITES: usize = 1;
 const WITH_OUTCOME: usize = 2;
 const WITH_COLUMNS: usize = 3;
 
+/// What a model does with the projected variants, which decides how many digits they need.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Purpose {
+    /// The projection itself gives the estimate.
+    LeastSquares,
+    /// Firth's fit may follow, whose SE can be so large that the last digits matter.
+    Firth,
+    /// A fit follows whose bounds or penalty keep its SE small.
+    BoundedFit,
+}
+
 /// The regression of one variant on the design.
 pub(crate) struct Projected {
     pub column: GenotypeColumn,
@@ -73,31 +84,30 @@ pub(crate) struct Projected {
 }
 
 /// Returns the variants that are not collinear, in order. The others get a row that says so.
-pub(crate) async fn project(
+pub(super) async fn project(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     mut columns: Vec<GenotypeColumn>,
+    purpose: Purpose,
     rows: &mut Vec<Row>,
 ) -> Result<Vec<Projected>, BatchError> {
     let (model, null) = (context.model, &context.model.null);
     let mut collinear = |column: &GenotypeColumn| {
         rows.push(Row { variant: column.variant, outcome: Outcome::Collinear(column.calls) });
     };
-    let may_be_exact = model.cox.is_none();
-    let is_linear = null.family == Family::Linear;
-    let wanted = columns.iter_mut().filter(|_| may_be_exact && is_linear).collect();
+    let is_linear = purpose == Purpose::LeastSquares;
+    let wanted = columns.iter_mut().filter(|_| is_linear).collect();
     let of_linear = exact_means::pool(context, wanted).await?;
     let (mut accepted, mut doubtful) = (Vec::new(), Vec::new());
     for one in round(context, columns, WordCount::One).await? {
         if one.squares <= 1e-20 * f64::from(null.sample_count()) {
             collinear(&one.column);
-        } else if one.is_exact_enough(model) {
+        } else if one.is_exact_enough(model, purpose) {
             accepted.push(one);
         } else {
             doubtful.push(one);
         }
     }
-    // Of the logistic fits, only Firth's can have an SE at which the last digits matter.
-    let is_for_firth = may_be_exact && !is_linear && null.firth != Firth::Off;
+    let is_for_firth = purpose == Purpose::Firth;
     let is_conditioned = !model.conditioning_means.is_empty();
     let wanted =
         doubtful.iter_mut().filter(|one| is_for_firth && (is_conditioned || one.is_faint()));
@@ -247,7 +257,7 @@ async fn round(
 fn contribution(model: &SiteModel, products: &CrossProducts) -> (Vec<f64>, Vec<f64>) {
     let (own, shared) = model.unweighted.split(&products.with_columns);
     let with_outcome =
-        if model.null.family == Family::Linear { products.with_outcome } else { 0.0 };
+        if model.null.family.is_quantitative() { products.with_outcome } else { 0.0 };
     let head = [products.with_itself, products.with_itself - dot(&own, &own), with_outcome];
     (own, [&head[..], &shared].concat())
 }
@@ -285,13 +295,15 @@ impl Projected {
         libm::hypot(cancelled, 0.5 * mean * copied.sqrt())
     }
 
-    fn is_exact_enough(&self, model: &SiteModel) -> bool {
+    fn is_exact_enough(&self, model: &SiteModel, purpose: Purpose) -> bool {
         let null = &model.null;
         if self.unexplained < MIN_UNEXPLAINED_SHARE * self.squares + 1e6 * self.errors[0] {
             return false;
         }
-        if null.family == Family::Logistic {
-            return null.firth == Firth::Off || model.cox.is_some() || !self.is_faint();
+        match purpose {
+            Purpose::BoundedFit => return true,
+            Purpose::Firth => return !self.is_faint(),
+            Purpose::LeastSquares => {}
         }
         self.least_squares(null).is_some_and(|(estimate, sensitivity)| {
             let relative = self.errors[0] / self.unexplained;

@@ -1,6 +1,6 @@
 //! Estimates how large a scan's rounds are, so that a coordinator can limit the work in flight.
 
-use cofit_core::{Family, Firth};
+use cofit_core::Firth;
 
 use crate::{IterationBudget, NullModel};
 
@@ -9,7 +9,7 @@ impl NullModel {
     /// or in one full Newton-Raphson round if the row needs those.
     pub fn expected_row_bytes(&self, budget: IterationBudget) -> usize {
         let columns = self.coefficients.len();
-        let needs_newton = self.family == Family::Logistic
+        let needs_newton = self.family.is_binary()
             && (budget != IterationBudget::FirstPass
                 || !self.shortcuts
                 || self.firth == Firth::All);

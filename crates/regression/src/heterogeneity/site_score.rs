@@ -50,7 +50,7 @@ impl SiteScoreTest {
                 design.columns.extend(orthogonal_part(column, &design.columns));
             }
         }
-        if design.family == Family::Linear {
+        if design.family.is_quantitative() {
             design.outcome.iter_mut().for_each(|residual| *residual *= null.residual_length());
             design.columns.iter().for_each(|column| project_out(&mut design.outcome, column));
         } else {

@@ -53,7 +53,7 @@ impl<'a> CountingShares<'a> {
         let outcome = null.outcome_scale.apply(&columns.of_analysed(&columns.outcome));
         let squares = squares_about_mean(&outcome);
         // An exact total for a binary trait could be solved for each site's number of cases.
-        let sent = if null.family == Family::Logistic { squares.round() } else { squares };
+        let sent = if null.family.is_binary() { squares.round() } else { squares };
         let all_squares = add(sum, vec![sent]).await[0];
         let of_people = outcome.len() as f64 / f64::from(null.samples);
         let of_trait =
@@ -119,7 +119,7 @@ impl<'a> CountingShares<'a> {
 fn share_with_trait(null: &NullModel, columns: &Columns) -> (PackedTriangle, Option<Vec<f64>>) {
     let NullColumns { outcome, predictor, weights, columns: mut all, own } =
         NullColumns::new(null, &AnalysedData::of(columns, null.offset));
-    if null.family == Family::Logistic {
+    if null.family.is_binary() {
         let share = PackedTriangle::from_fn(1, |_, _| total(&weights) / null.weight());
         let residuals = LogisticTerms::of_all(&predictor, &outcome).1;
         return (share, (!columns.has_times()).then_some(residuals));

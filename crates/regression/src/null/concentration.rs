@@ -5,7 +5,7 @@
 //! the admission has allowed stays allowed, as long as the model does not make it much worse.
 
 use cofit_core::shares::{MAX_ODDS, MAX_VARIANCE_SHARE, Share};
-use cofit_core::{Columns, Family, SecureSum};
+use cofit_core::{Columns, SecureSum};
 
 use super::combinations::squares_about_mean;
 use super::{NullFitError, NullModel, add};
@@ -59,7 +59,7 @@ pub(super) async fn test(
     let (before, now) = (squares_about_mean(&raw), dot(&residuals, &residuals));
     let others = within_sites - before;
     // Without an exact total, a logistic model's sites are left to the test of each variant's shares.
-    let shows_site = whole.family == Family::Linear
+    let shows_site = whole.family.is_quantitative()
         && Share::of(before, others) != Share::Dominant
         && now > MAX_ODDS.max(MAX_GROWTH * before / others) * (1.0 - now);
     drop((raw, residuals));

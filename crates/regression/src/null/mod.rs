@@ -102,7 +102,7 @@ impl NullModel {
     /// Returns the number of cases among the analysed samples, or `None` in a linear model.
     pub fn case_count(&self) -> Option<u32> {
         let cases = (self.outcome_scale.centre * f64::from(self.samples)).round() as u32;
-        (self.family == Family::Logistic).then_some(cases)
+        (self.family.is_binary()).then_some(cases)
     }
 
     /// Returns the mean absolute deviation of the pooled outcome.

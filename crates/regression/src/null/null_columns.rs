@@ -63,7 +63,7 @@ impl NullColumns {
         let males = columns.male.as_ref().zip(null.male_share);
         let samples = f64::from(null.sample_count());
         // A linear design's outcome has a variance of about one over the samples.
-        let information = null.weight() * if null.family == Family::Linear { samples } else { 1.0 };
+        let information = null.weight() * if null.family.is_quantitative() { samples } else { 1.0 };
         Design {
             family: null.family,
             site_intercepts: null.site_intercepts,

@@ -46,7 +46,7 @@ impl NullModel {
 
     /// Returns the trait's pooled squares, in its own unit, for each square of the design's residuals.
     pub(crate) fn trait_squares_per_residual(&self) -> f64 {
-        let (spread, is_linear) = (self.outcome_scale.spread, self.family == Family::Linear);
+        let (spread, is_linear) = (self.outcome_scale.spread, self.family.is_quantitative());
         spread * spread * self.standardised_squares() / if is_linear { 1.0 } else { self.weight() }
     }
 

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use cofit_core::sum::local_sums;
-use cofit_core::{Columns, Covariate, Family, SecureSum, SiteValues};
+use cofit_core::{Columns, Covariate, SecureSum, SiteValues};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
@@ -182,7 +182,7 @@ pub(super) async fn explain(
 /// In a Cox model, they are those whom an infinite coefficient leaves without any part in the likelihood.
 pub fn leave_out_separated(columns: &mut Columns) {
     columns.restore_invariants();
-    if columns.family != Family::Logistic || columns.site_covariates.is_empty() {
+    if !columns.family.is_binary() || columns.site_covariates.is_empty() {
         return;
     }
     loop {
@@ -275,6 +275,8 @@ fn remove(columns: &mut Columns, moves: &[f64]) {
 
 #[cfg(test)]
 mod tests {
+    use cofit_core::Family;
+
     use super::*;
 
     #[test]

@@ -155,7 +155,7 @@ pub async fn supplier_sets(
         let Some(scale) = scale else { continue };
         let mut left = scale.apply(&columns.of_analysed(values));
         regression.residualise(&mut left);
-        let is_case_status = place == 0 && columns.family == Family::Logistic;
+        let is_case_status = place == 0 && columns.family.is_binary();
         squares.push(if is_case_status { 0.0 } else { dot(&left, &left) });
         varying.push((&values[..], scale));
     }

@@ -15,7 +15,8 @@ use crate::elimination::Elimination;
 use crate::linalg::PackedTriangle;
 use crate::logistic::LogisticTerms;
 use crate::{
-    Ancestry, BasisSummary, CoxNull, PartRules, PrivacyGroups, ScanOptions, ShareRule, SiteBasis,
+    Ancestry, BasisSummary, CoxNull, ModelFit, PartRules, PrivacyGroups, ScanOptions, ShareRule,
+    SiteBasis,
 };
 
 /// The pooled [`NullModel`] together with the [`Design`] that it gives at this site.
@@ -48,8 +49,8 @@ pub struct SiteModel {
     pub(crate) own_cases: u32,
     /// The means that fill the conditioning variants.
     pub(crate) conditioning_means: Vec<RoundedMean>,
-    /// The null fit, if the variants are fitted by Cox regression.
-    pub(crate) cox: Option<CoxNull>,
+    /// The model that fits the variants.
+    pub(crate) fit: ModelFit,
 }
 
 impl SiteModel {
@@ -110,7 +111,7 @@ impl SiteModel {
             own_cases: 0,
             conditioning_means: Vec::new(),
             covariate_count: columns.covariates.len(),
-            cox: None,
+            fit: ModelFit::of_plan(null.family, None),
         }
     }
 
@@ -136,7 +137,7 @@ impl SiteModel {
         if cox.is_some() {
             self.design.basis_columns = 0;
         }
-        Self { cox, ..self }
+        Self { fit: ModelFit::of_plan(self.null.family, cox), ..self }
     }
 
     /// Makes the model's batches withhold a variant that a group's analysed people carry at only one
@@ -150,7 +151,7 @@ impl SiteModel {
     pub fn with_share_rule(self, share_rule: Option<ShareRule>) -> Self {
         let Design { family, outcome, predictor, .. } = &self.design;
         let share_rule = share_rule.map(|rule| match family {
-            _ if self.cox.is_some() => rule,
+            _ if self.fit.cox().is_some() => rule,
             Family::Linear => rule.with_residuals(&self.null, outcome),
             Family::Logistic => {
                 rule.with_residuals(&self.null, &LogisticTerms::of_all(predictor, outcome).1)
@@ -215,7 +216,7 @@ impl SiteModel {
             ancestry_key: ancestry.key,
             dither_key: *dither_key,
             options: self.design.options.clone(),
-            cox: self.cox.clone(),
+            cox: self.fit.cox().cloned(),
             conditioning: self.design.conditioning.len(),
         }
     }

@@ -23,7 +23,7 @@ mod comparison;
 use std::sync::Arc;
 
 use cofit_core::shares::{MAX_BLUR, blurred, site_weight};
-use cofit_core::{Columns, Digest, Family, SecureSum, VariantIndex};
+use cofit_core::{Columns, Digest, SecureSum, VariantIndex};
 
 pub(crate) use self::comparison::{Comparer, Term, vote};
 use crate::linalg::total;
@@ -117,7 +117,7 @@ impl ShareRule {
             let part = (trait_weight(columns, &outcome) / in_trait).min(1.0);
             part * self.samples as f64 / outcome.len().max(1) as f64
         });
-        let batches = (columns.family == Family::Logistic)
+        let batches = (columns.family.is_binary())
             .then(|| Batches { pattern_of, relative_weights: relative_weights.collect() });
         Self { batches, ..self }
     }

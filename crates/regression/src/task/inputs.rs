@@ -43,12 +43,21 @@ pub struct NewtonPoint {
     pub hat_root: Option<PackedTriangle>,
     /// The worker may take the non-carriers' sums from a Taylor series at the null fit, if no
     /// non-carrier's linear predictor has changed by more than this. Zero forbids the series.
-    ///
-    /// In a Cox model, any other value asks for the null fit's information on the design's columns.
     pub series_radius: f64,
     /// Whether the worker may treat the dosages within [`Self::MAX_RESIDUE`] of the major homozygote as
     /// that homozygote. It does so at all points of a variant, or at none.
     pub may_drop_residues: bool,
+}
+
+/// A point at which a round of Cox regression needs an [`Evaluation`](crate::Evaluation) of the partial likelihood.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CoxPoint {
+    /// The coding of the genotype column, which must not be exact.
+    pub genotype: GenotypeCoding,
+    /// The change of each coefficient from the null fit: the design's columns, then the genotype.
+    pub coefficients: Vec<f64>,
+    /// Whether the information on the design's columns is computed at this point. Otherwise it is the null fit's.
+    pub is_full: bool,
 }
 
 impl NewtonPoint {

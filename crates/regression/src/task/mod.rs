@@ -22,7 +22,7 @@ pub use self::expansion::{
     Expansion, ExpansionVectors, Expansions, GAMMA_TERMS, GammaEstimate, NullPoint, PHI_TERMS,
     SeriesPoint, SeriesPoints,
 };
-pub use self::inputs::{GenotypeCoding, NewtonPoint};
+pub use self::inputs::{CoxPoint, GenotypeCoding, NewtonPoint};
 pub use self::packed::PackedExpansions;
 pub(crate) use self::packed::{
     OWN_TANGENT_ERROR, PackedRow, SCALARS, cut, numbers_per_row, unpack_rows,
@@ -70,7 +70,7 @@ pub enum Work {
     },
     /// Asks for the unweighted [`CrossProducts`] of each coded genotype.
     CrossProducts(Vec<GenotypeCoding>),
-    /// Asks for the whole [`Evaluation`] at the given points. The trait must be binary.
+    /// Asks for the whole [`Evaluation`] at the given points. The model must be logistic.
     Evaluate(Vec<NewtonPoint>),
     /// Asks for the [`Expansions`] at the null fit. This is the first read of the shared pass.
     Expand(Vec<NullPoint>),
@@ -78,6 +78,8 @@ pub enum Work {
     ExpandAt(SeriesPoints),
     /// Asks for the [`CodeSum`] of each variant, given the [fill](GenotypeCoding::fill) of its coding.
     SumCodes(Vec<f64>),
+    /// Asks for the [`Evaluation`] of the partial likelihood at the given points. The model must be Cox's.
+    EvaluateCox(Vec<CoxPoint>),
 }
 
 /// Some of a design's analysed samples.
@@ -98,7 +100,7 @@ pub enum Partials {
     Counts(Vec<DosageCounts>),
     /// Answers [`Work::CrossProducts`].
     CrossProducts(Vec<CrossProducts>),
-    /// Answers [`Work::Evaluate`].
+    /// Answers [`Work::Evaluate`] and [`Work::EvaluateCox`].
     Evaluations(Vec<Evaluation>),
     /// Answers [`Work::Expand`] and [`Work::ExpandAt`].
     Expansions(Expansions),
@@ -146,6 +148,9 @@ impl Task {
             Work::CrossProducts(genotypes) => self.has_one_each(genotypes, genotype_suits),
             Work::SumCodes(fills) => self.has_one_each(fills, |_| true),
             Work::Evaluate(points) => self.has_one_each(points, point_suits),
+            Work::EvaluateCox(points) => self.has_one_each(points, |point| {
+                genotype_suits(&point.genotype) && point.coefficients.len() == columns + 1
+            }),
             Work::Expand(points) => self.has_one_each(points, |_| design.basis_columns > 0),
             Work::ExpandAt(points) => {
                 design.basis_columns > 0
@@ -204,9 +209,10 @@ impl Partials {
             (Self::CrossProducts(all), Work::CrossProducts(_)) => {
                 task.has_one_each(all, |one| one.with_columns.len() == columns)
             }
-            (Self::Evaluations(all), Work::Evaluate(_)) => task.has_one_each(all, |one| {
-                one.score.len() == columns + 1 && one.information.dimension() == columns + 1
-            }),
+            (Self::Evaluations(all), Work::Evaluate(_) | Work::EvaluateCox(_)) => task
+                .has_one_each(all, |one| {
+                    one.score.len() == columns + 1 && one.information.dimension() == columns + 1
+                }),
             (Self::Expansions(all), Work::Expand(_) | Work::ExpandAt(_)) => {
                 all.has_shape(task.variants.len(), design.basis_columns)
             }

@@ -12,7 +12,9 @@ impl Task {
     /// Returns roughly how much memory the fits take that wait for this task, until their next one.
     pub fn fit_bytes(&self, design: DesignShape) -> usize {
         match self.work() {
-            Work::Evaluate(_) => KEPT_PER_EXCHANGED_MATRIX * self.exchange_bytes(design),
+            Work::Evaluate(_) | Work::EvaluateCox(_) => {
+                KEPT_PER_EXCHANGED_MATRIX * self.exchange_bytes(design)
+            }
             _ => self.exchange_bytes(design),
         }
     }
@@ -30,6 +32,7 @@ impl Task {
             Work::SumCodes(_) => size_of::<CodeSum>(),
             Work::CrossProducts(_) => 2 * vector,
             Work::Expand(_) | Work::ExpandAt(_) => size_of::<Expansion>() + VECTORS * vector,
+            Work::EvaluateCox(_) => 3 * vector + design.matrix_bytes(),
             Work::Evaluate(points) => {
                 let has_hats = points.iter().any(|point| point.hat_root.is_some());
                 3 * vector + (1 + usize::from(has_hats)) * design.matrix_bytes()
@@ -42,12 +45,24 @@ impl Task {
     pub fn split(self, design: DesignShape, max_bytes: usize) -> Vec<Self> {
         let rows = (max_bytes / self.row_bytes(design).max(1)).max(1);
         match self.work() {
-            Work::Evaluate(points) if points.len() > rows => (self.variants.chunks(rows))
-                .zip(points.chunks(rows))
-                .map(|(variants, points)| Self::new(variants.into(), Work::Evaluate(points.into())))
-                .collect(),
+            Work::Evaluate(points) if points.len() > rows => {
+                self.pieces(points, rows, Work::Evaluate)
+            }
+            Work::EvaluateCox(points) if points.len() > rows => {
+                self.pieces(points, rows, Work::EvaluateCox)
+            }
             _ => vec![self],
         }
+    }
+
+    fn pieces<Point: Clone>(
+        &self,
+        points: &[Point],
+        rows: usize,
+        work: fn(Vec<Point>) -> Work,
+    ) -> Vec<Self> {
+        let pieces = self.variants.chunks(rows).zip(points.chunks(rows));
+        pieces.map(|(variants, points)| Self::new(variants.into(), work(points.into()))).collect()
     }
 }
 

@@ -12,7 +12,7 @@ mod projection;
 mod row;
 mod sparse;
 
-use cofit_core::{Family, VariantIndex};
+use cofit_core::VariantIndex;
 use cofit_genotypes::{Chunk, SimdLevel};
 use cofit_regression::linalg::dot;
 use cofit_regression::{Expansions, GAMMA_TERMS, NullPoint, PHI_TERMS, Task, Work};
@@ -96,7 +96,7 @@ impl<'a> Vectorised for Expander<'a, '_> {
         for (_, task, place) in self.places() {
             let row = self.row(task as usize, place as usize)?;
             let Genotype { rows, carrier_count, .. } = row.genotype;
-            if row.max_slack.is_some() && rows.family == Family::Logistic {
+            if row.max_slack.is_some() && rows.family.is_binary() {
                 let degree = choose_degree(&row);
                 if suits_singles(&row, degree) { &mut in_singles } else { &mut in_doubles }
                     .push((row, degree));
@@ -226,7 +226,7 @@ impl<'a> Expander<'a, '_> {
     /// Completes a linear row from its projection, or plans a logistic row's first expansion.
     fn accept(&mut self, mut row: Row<'a>, sums: &Projection) -> Option<Planned<'a>> {
         row.project(sums);
-        if row.genotype.rows.family == Family::Linear {
+        if row.genotype.rows.family.is_quantitative() {
             let (taylor, slack) = row.linear_loss(sums);
             row.write(&taylor, &slack, self.tasks[row.place.0].reply.row_mut(row.place.1));
             return None;

@@ -4,7 +4,6 @@
 //! constant. So their coefficients of z, `shift` and `slope`, differ from `base` and `tangent` in the
 //! first entry.
 
-use cofit_core::Family;
 use cofit_regression::linalg::{add_scaled, dot};
 use cofit_regression::{Expansion, ExpansionVectors, GammaEstimate, SeriesPoint};
 
@@ -86,7 +85,7 @@ impl<'a> Row<'a> {
         self.score = (sums.score, 0.0);
         if self.max_slack.is_none() {
             self.slope = sums.coordinates.iter().map(|part| -part).collect();
-            if self.genotype.rows.family == Family::Logistic {
+            if self.genotype.rows.family.is_binary() {
                 let slope = self.genotype.rows.sources.coefficients(&self.slope);
                 self.source_line = [self.shift.clone(), slope];
             }

@@ -9,7 +9,7 @@ use crate::batch::calls::GenotypeColumn;
 use crate::batch::newton::{LogFPenalty, MAX_ML_BETA_OR_SE};
 use crate::cox::MAX_LOSS_RISE;
 use crate::linalg::add_scaled;
-use crate::{NewtonPoint, SiteModel, normal_log10p};
+use crate::{CoxPoint, SiteModel, normal_log10p};
 
 /// A fit ends when its last step would change the SE by at most this. That step is added to β, whose error
 /// is then far smaller.
@@ -95,18 +95,11 @@ impl CoxFit {
     }
 
     /// Returns the point of the next round.
-    pub(super) fn point(&self) -> NewtonPoint {
+    pub(super) fn point(&self) -> CoxPoint {
         let (genotype, mut coefficients) =
             (self.column.genotype.clone(), self.coefficients.clone());
         add_scaled(&mut coefficients, self.beta(), &genotype.projection_coefficients);
-        let series_radius = if self.is_full { 0.0 } else { f64::INFINITY };
-        NewtonPoint {
-            genotype,
-            coefficients,
-            hat_root: None,
-            series_radius,
-            may_drop_residues: false,
-        }
+        CoxPoint { genotype, coefficients, is_full: self.is_full }
     }
 
     pub(super) fn penalty(&self) -> LogFPenalty {

@@ -64,7 +64,8 @@ pub(super) struct Unfinished {
     pub newton_fits: Vec<NewtonFit>,
 }
 
-/// Fits the `columns`, which must be in ascending order, and adds a row for each that it finishes.
+/// Fits the `columns`, which must be in ascending order, and adds a row for each that it finishes. That is
+/// none if the analysis forbids approximations.
 pub(super) async fn run(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     columns: Vec<GenotypeColumn>,
@@ -72,6 +73,9 @@ pub(super) async fn run(
     rows: &mut Vec<Row>,
 ) -> Result<Unfinished, BatchError> {
     let (model, mut unfinished) = (context.model, Unfinished::default());
+    if !model.null.shortcuts {
+        return Ok(Unfinished { columns, ..unfinished });
+    }
     let scan = &Scan::new(model, context.sum.site_count());
     let max_se =
         if scan.is_linear { MAX_LINEAR_SE / scan.null.trait_unit() } else { f64::INFINITY };

@@ -1,6 +1,6 @@
 //! The numbers that all rows of one scan have in common at one site.
 
-use cofit_core::{Family, Test};
+use cofit_core::Test;
 
 use crate::{BasisSummary, NullModel, SiteModel};
 
@@ -45,7 +45,7 @@ pub(super) struct Scan<'a> {
 
 impl<'a> Scan<'a> {
     pub(super) fn new(model: &'a SiteModel, site_count: usize) -> Self {
-        let (null, is_linear) = (&model.null, model.null.family == Family::Linear);
+        let (null, is_linear) = (&model.null, model.null.family.is_quantitative());
         let condition = null.basis.norm() * null.weight().sqrt();
         let cancelled = null.basis.terms_along(&null.coefficients) + 1.0;
         Self {

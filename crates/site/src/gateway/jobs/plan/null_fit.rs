@@ -2,7 +2,7 @@
 
 use cofit_core::{Analysis, Columns, SecureSum};
 use cofit_protocol::SeparatedFit;
-use cofit_regression::{CoxError, CoxNull, NullFitError, NullModel, fit_null, fit_null_if_shared};
+use cofit_regression::{ModelFit, NullFitError, NullModel, fit_null, fit_null_if_shared};
 
 use super::{Planning, Stop};
 use crate::blocking::poll_with_permit;
@@ -14,7 +14,7 @@ pub(super) struct FittedNull {
     pub conditioning_means: Vec<f64>,
     pub null_model: NullModel,
     pub segment_models: Vec<NullModel>,
-    pub cox: Option<CoxNull>,
+    pub model: ModelFit,
 }
 
 /// The result of one attempt at the null fit.
@@ -53,17 +53,15 @@ impl Planning<'_> {
             Err(error) if error.is_refusal() => return Err(Stop::refused(error)),
             Err(error) => return Err(Stop::failed(error)),
         };
-        let mut cox = None;
-        if request.analysis.is_cox() {
-            let has_checks = site.charter().rules.policy.has_checks();
-            let fit = CoxNull::fit(&null_model, columns, has_checks, sum);
-            match poll_with_permit(&site.planning_permits, fit).await {
-                Ok(null) => cox = Some(null),
-                Err(error @ CoxError::NotShared) => return Err(Stop::refused(error)),
-                Err(error @ CoxError::NoMaximum) => return Err(Stop::failed(error)),
-            }
-        }
-        let fitted = FittedNull { conditioning_means, null_model, segment_models, cox };
+        let kind = request.analysis.model_kind(columns.family);
+        let has_checks = site.charter().rules.policy.has_checks();
+        let fit = ModelFit::new(kind, (&null_model, columns), has_checks, sum);
+        let model = match poll_with_permit(&site.planning_permits, fit).await {
+            Ok(model) => model,
+            Err(error) if error.is_refusal() => return Err(Stop::refused(error)),
+            Err(error) => return Err(Stop::failed(error)),
+        };
+        let fitted = FittedNull { conditioning_means, null_model, segment_models, model };
         Ok(NullOutcome::Fitted(Box::new(fitted)))
     }
 }

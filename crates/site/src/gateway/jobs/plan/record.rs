@@ -17,7 +17,7 @@ impl Planning<'_> {
     pub(super) async fn record(
         self,
         PinnedColumns { columns, pin }: PinnedColumns,
-        FittedNull { conditioning_means, null_model, segment_models, cox }: FittedNull,
+        FittedNull { conditioning_means, null_model, segment_models, model }: FittedNull,
         CheckedInputs { mut notices, fit_inputs, .. }: CheckedInputs,
         sum: &mut impl SecureSum,
     ) -> Result<Admitted, DeclineReason> {
@@ -68,7 +68,7 @@ impl Planning<'_> {
             details: Tagged(PlanDetails {
                 founder_variants,
                 source_scan: None,
-                cox,
+                cox: model.cox().cloned(),
                 dominant_sites: findings.0.dominant_sites,
                 withheld_holders: findings.0.withheld_holders,
                 close_differences: findings.0.close_differences,
