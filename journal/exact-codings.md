@@ -28,4 +28,13 @@ Those are tested estimates, and not proved.
 
 ## Measured
 
-MEASURED
+All references are fits in extended precision. Publishing alone rounds by up to 5e-8.
+
+| run | rows | worst error | without an estimate |
+|---|---|---|---|
+| 16 random cohorts like those of `tests/e2e/test_exact_codings.py`, with eight denominators and traits in units up to 30,000, before the least dosage was found | 2,304 | 5.8e-8 | 82 with halving and no zero, and 3 with an `SE` over 7e7 |
+| ten such cohorts with halving, afterwards | 1,440 | 1.0e-7 | 62, all with twelve decimals and site intercepts |
+| the first cohort of `bench/rounding.py --seed 5 --share 0.3` | 2,220 | 9.9e-8 | 30, which we did not examine |
+
+The test of Firth's fits takes about 40 s on a busy machine, since a fit with an `SE` over 100 follows its climb for many rounds. It exchanged 85,000 packets, and 88,000 with the last release.
+Once, while the disk was saturated, it ran past the tests' limit of 300 s. Its gateways were still saving rounds at that moment.

@@ -12,7 +12,8 @@ and 31 tests of `Family` by `==` would have treated a new family as "not linear"
 - Each model's fit of a batch is one module behind `Model`. It tells the projection its `Purpose`.
 - Cox regression has its own task, `Work::EvaluateCox`. A worker refuses either kind of evaluation on the other's design.
 
-No stored or signed byte changed. COMPARED
+No stored or signed byte changed. Sixteen linear, logistic, Firth and Cox scans, with and without halving and conditioning, had the same rows before and after. They also had the last release's,
+except for Cox's rows with missing calls, which [the new fill](site-fill.md) changes. Such a comparison needs copies of one stopped consortium, because the dithers follow from the sites' secrets.
 
 ## Not done
 

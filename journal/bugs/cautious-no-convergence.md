@@ -45,7 +45,7 @@ in `tests/e2e/test_uncounted_rounding.py`. `tests/e2e/test_exact_codings.py` has
 
 ## Known issue: Smaller broken promises, rank 40
 
-**Some rows get `NO_CONVERGENCE` although float64 can give them,** if dosages have over twelve decimals, or a conditioning variant's have over nine in a scan with site intercepts. The rows have missing dosages and an `SE` of several hundred or more, as close proxies of a conditioning variant do.
+**Some rows get `NO_CONVERGENCE` although float64 can give them,** if dosages have over twelve decimals, or a conditioning variant's have over nine in a scan with site intercepts. The rows have an `SE` of several hundred or more, as close proxies of a conditioning variant do.
 
 **Meanwhile.** Rescale the trait, or write the dosages with fewer decimals.
 
