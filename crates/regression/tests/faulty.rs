@@ -85,6 +85,7 @@ fn reply(work: &Work, columns: usize, with_itself: f64) -> Vec<Partials> {
         CrossProducts { with_columns: vec![0.0; columns], with_outcome: 0.5, with_itself };
     vec![match work {
         Work::Count { .. } => Partials::Counts(vec![counts]),
+        Work::SumCodes(_) => Partials::CodeSums(vec![None]),
         Work::Expand(_) => {
             let mut all = Expansions::zeros(1, columns);
             all.row_mut(0).0.phi[..3].copy_from_slice(&[0.0, 0.5, -0.5 * with_itself]);
