@@ -15,6 +15,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A standby's damaged database is not refilled before it takes over](damaged-standby-waits.md)
 - [A miswritten dictionary is ignored without a word](dictionary-bounds-ignored.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
+- [The vote on alleles misses many reversals in the array of a distant ancestry](distant-array-keeps-reversals.md)
 - [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)
 - [A dry run admits a scan that is then refused](dry-run-admits-refused-scan.md)
 - [An earlier release's ledger with a damaged entry is not served](earlier-ledger-with-damaged-entry.md)
@@ -38,6 +39,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Two strata could differ by one carrier among cases, or by one site's term of heterogeneity](options-in-overlapping-strata.md)
 - [A site with another label for women gives wrong rows](other-label-for-one-sex.md)
 - [Several coordinators serve nothing while too few sites count](outage-blocks-complete-scans.md)
+- [A sound variant that was once outvoted stays missing](outvoted-sound-variant-stays-missing.md)
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
 - [A queued scan gave up over hung work that it did not need](queued-scan-gives-up-untried.md)
@@ -61,6 +63,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
 - [A trait is disguised in a sum of two](trait-disguised-in-sum.md)
 - [Two conditioned rows can show one person's genotype at the conditioning variant](two-conditioned-rows.md)
+- [Linked variants that are reversed together vouch for each other](variants-reversed-together.md)
 - [A coordinator that withholds the last freeze can obtain a site's sums at its reversed variants](withheld-freeze-shows-reversed-part.md)
 
 ## Limits
