@@ -20,7 +20,7 @@ def share_caught(start, study, variants):
     for variant in variants:
         truth = study.dosages[variant]
         study.dosages[variant] = np.where(study.at("a"), 2 - truth, truth)
-    caught = listed(start(study.write().data), "a")
+    caught = listed(start(study.write()), "a")
     return np.mean([variant_id(variant) in caught for variant in variants])
 
 
