@@ -5,6 +5,7 @@
 use cofit_core::{Analysis, NamedVariant, Policy, SecureSum, SiteSet, VariantIndex};
 use cofit_disclosure::MIN_SITES;
 use cofit_phenotypes::{ModelError, ResolvedModel};
+use cofit_protocol::Freeze;
 use cofit_protocol::history::Recipe;
 
 use super::columns::{SiteData, is_registered};
@@ -54,6 +55,7 @@ pub(super) async fn for_scan(
     scan.request.check_heterogeneity(&scan.freeze.record).map_err(Rejection::Refused)?;
     let policy = site.charter().rules.policy;
     scan.request.check_polygenic(&scan.freeze.record, policy).map_err(Rejection::Refused)?;
+    check_not_reversed(&scan.freeze.record, analysis).map_err(Rejection::Refused)?;
     let mut conditioning = analysis.conditioning.iter();
     if let Some(withheld) = conditioning.find(|c| !is_eligible(site, scan, sites, c.variant)) {
         return Err(Rejection::Refused(unusable_for_conditioning(withheld)));
@@ -158,6 +160,23 @@ fn check_charter(site: &GatewayState, analysis: &Analysis) -> Result<(), String>
         )),
         _ => Ok(()),
     }
+}
+
+/// Refuses a conditioning variant that `freeze` withholds because a site was outvoted on its alleles.
+fn check_not_reversed(freeze: &Freeze, analysis: &Analysis) -> Result<(), String> {
+    for site in freeze.sites.iter() {
+        let withheld = &freeze.reversed_at(site).withheld;
+        if let Some(named) = analysis.conditioning.iter().find(|it| withheld.contains(&it.variant))
+        {
+            return Err(format!(
+                "variant {} is withheld, since site {site} seems to count its other allele; condition \
+                 on a linked one, or have that site correct or exclude it and import again before \
+                 the next freeze",
+                named.name
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// Returns whether the freeze lets sums of `variant` over `sites` be revealed.
