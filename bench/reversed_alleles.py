@@ -79,7 +79,9 @@ def set_aside(program: Path, cohort: Cohort, is_reversed: NDArray[np.bool]) -> N
     return lost
 
 
-def accuracy(program: Path, name: str, cohort: Cohort, share: float, seed: int) -> None:
+def accuracy(
+    program: Path, name: str, cohort: Cohort, share: float, seed: int, length: int
+) -> None:
     """Prints a row of the table. A small cohort is tried several times, with other variants reversed."""
     majors = [2 * (np.nanmean(site, axis=1, keepdims=True) > 1) for site in cohort]
     carried = [(np.abs(site - major) >= 0.5).any(axis=1) for site, major in zip(cohort, majors)]
@@ -87,7 +89,8 @@ def accuracy(program: Path, name: str, cohort: Cohort, share: float, seed: int) 
     trials = min(
         MAX_TRIALS, -(-MIN_REVERSALS // max(1, int(share * has_row.sum()))) if share else 1
     )
-    is_reversed = np.random.default_rng(seed).random((trials, len(has_row))) < share
+    runs = np.random.default_rng(seed).random((trials, -(-len(has_row) // length))) < share
+    is_reversed = runs.repeat(length, axis=1)[:, : len(has_row)]
     lost = np.array([set_aside(program, cohort, it) for it in is_reversed])
     reversals = (has_row & is_reversed).sum()
     print(
@@ -147,6 +150,7 @@ def main() -> None:
     parser.add_argument(
         "--shares", type=float, nargs="+", default=[0.02, 0.003, 0], help="reversed"
     )
+    parser.add_argument("--run", type=int, default=1, help="neighbours that are reversed together")
     parser.add_argument("--seed", type=int, default=1, help="the weights were tuned on 0")
     parser.add_argument("--sites", type=int, default=14)
     parser.add_argument("--people", type=int, default=620_000)
@@ -161,7 +165,7 @@ def main() -> None:
     for name in options.cohorts or makers:
         cohort = makers[name]()
         for share in options.shares:
-            accuracy(options.cofit, name, cohort, share, options.seed)
+            accuracy(options.cofit, name, cohort, share, options.seed, options.run)
 
 
 if __name__ == "__main__":

@@ -136,6 +136,31 @@ def test_sound_sites_lose_no_variant(start, tmp_path):
     assert [listed(cluster, site) for site in study.sites] == [[]] * 5
 
 
+def test_neighbours_that_are_reversed_together_are_set_aside(start, tmp_path):
+    study = linked_study(tmp_path)
+    runs = {20: 2, 50: 3, 80: 5, 140: 8, 180: 12, 220: 20, 290: 40}
+    wrong = [it for first, length in runs.items() for it in VARIANTS[first : first + length]]
+    for variant in wrong:
+        truth = study.dosages[variant]
+        study.dosages[variant] = np.where(study.at("a"), 2 - truth, truth)
+    study.write()
+    cluster = start(study)
+    expected = [list(map(variant_id, wrong)), [], [], [], []]
+    assert [listed(cluster, site) for site in study.sites] == expected
+
+
+def test_a_whole_block_of_rare_alleles_that_is_reversed_is_set_aside(start, tmp_path):
+    study, block = linked_study(tmp_path), VARIANTS[200:212]
+    shape = (2, len(study.home))
+    haplotypes = study.random.random(shape) < 0.08
+    for variant in block:
+        is_own, own = study.random.random(shape) < 0.05, study.random.random(shape) < 0.08
+        truth = 1.0 * np.where(is_own, own, haplotypes).sum(axis=0)
+        study.dosages[variant] = np.where(study.at("a"), 2 - truth, truth)
+    study.write()
+    assert listed(start(study), "a") == list(map(variant_id, block))
+
+
 def test_every_analysis_equals_that_of_a_site_which_lacks_those_variants(start, tmp_path):
     variants = VARIANTS + snps(100, "2") + snps(100, "3")
     reversing = write_reversed(linked_study(tmp_path / "reversing", variants, sites=8, people=400))
@@ -207,6 +232,8 @@ def test_no_two_freezes_differ_by_an_unchanged_sites_part(start, tmp_path):
     withheld = [row["ID"] for row in rows if row["STATUS"] != "OK"]
     assert withheld == listed(cluster, "a") == list(map(variant_id, REVERSED))
     assert len(notices) == 1 and "they are withheld" in notices[0]
+    conditioned = cluster.submit(*MODEL.arguments(), "--condition", withheld[0])
+    assert "site a seems to count its other allele" in cluster.outcome(conditioned)["reason"]
 
     cluster.down()
     study.file("exclude.txt").write_text((tmp_path / "a-reversed.txt").read_text())

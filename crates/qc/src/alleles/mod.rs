@@ -12,6 +12,7 @@ mod ballot;
 mod frequency;
 mod linkage;
 mod reversals;
+mod runs;
 mod strand;
 #[cfg(test)]
 mod tests;

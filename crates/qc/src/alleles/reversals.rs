@@ -4,13 +4,14 @@
 //! A reversed variant has the opposite correlation with each neighbour, and the mirrored frequency. The site
 //! first looks for variants at which that is plain. A step that reverses one variant reverses others, so
 //! if there are enough of those, it also takes the ones that are only likely. A sound site so loses next
-//! to nothing.
+//! to nothing. Linked variants that are reversed together are judged before the others, as [`runs`].
 //!
 //! Evidence is weighed as log odds. The weights were tuned on real and simulated cohorts: see
 //! `journal/reversed-alleles.md`.
 
 use super::ballot::SecretLimits;
 use super::frequency::FrequencyVotes;
+use super::runs::{self, Neighbours};
 
 /// The log odds for each squared correlation that has the opposite of the others' sign.
 const CONTRADICTION_WEIGHT: f64 = 8.0;
@@ -25,6 +26,9 @@ const PLAIN_THRESHOLDS: [f64; 2] = [4.8, 5.2];
 const LIKELY_THRESHOLDS: [f64; 2] = [2.2, 2.6];
 /// The likely ones are taken if there are at most this many for each plain one. More are put down to ancestry.
 const MAX_LIKELY_PER_PLAIN: usize = 12;
+/// The plain runs are taken if, for each, at most this many others are opposed at a frequency up to 0.3.
+/// More show a distant ancestry, at which some sound runs look plain.
+const MAX_DOUBTFUL_RUNS_PER_PLAIN: usize = 4;
 /// Towards being plain, a contradiction counts in full at these log odds, and a weaker one in proportion.
 const STRONG_CONTRADICTION: f64 = 5.0;
 /// A frequency counts at most this much, since ancestry can now and then give any.
@@ -87,32 +91,53 @@ pub(super) fn find(
     }
     let classes = Vec::from_iter(block.iter().map(|votes| FrequencyClass::of(votes, limits)));
     let is_sound = |at: usize| neighbours[at].iter().map(|it| it.1).sum::<f64>() > MIN_SUPPORT;
-    let of_frequency = frequency_log_odds(&classes, is_sound);
     let is_above = |thresholds| {
         move |at: usize, odds| {
             !limits.is_below(odds, &("reversed", block[at].variant.index), thresholds)
         }
     };
-    let plain = worst_variants(
-        &plain_log_odds(&classes, &of_frequency),
+    let plain_variants = |log_odds: &[f64], neighbours: &Neighbours, known: &[bool]| {
+        let discount = |odds: f64| odds * (odds / STRONG_CONTRADICTION).min(1.0);
+        worst_variants(log_odds, neighbours, known, discount, is_above(PLAIN_THRESHOLDS))
+    };
+
+    // Ancestry also opposes whole runs, so a run is taken only if its reversal is plain.
+    let is_opposed = Vec::from_iter(classes.iter().map(|class| class.map(|it| it.is_opposed)));
+    let runs = runs::find(&is_opposed, &neighbours);
+    let log_odds = plain_log_odds(&classes, &frequency_log_odds(&classes, is_sound));
+    let (log_odds, merged) = runs::merge(&runs, log_odds, &neighbours);
+    let mut known = vec![false; block.len()];
+    let leaders = plain_variants(&log_odds, &merged, &known);
+    let (plain_runs, others): (Vec<_>, Vec<_>) =
+        runs.iter().partition(|run| leaders.binary_search(&run[0]).is_ok());
+    let is_far = |&at: &usize| classes[at].is_some_and(|it| it.is_opposed && it.band < 3);
+    let doubtful = others.iter().filter(|run| run.iter().any(is_far)).count();
+    if doubtful <= MAX_DOUBTFUL_RUNS_PER_PLAIN * plain_runs.len() {
+        plain_runs.into_iter().flatten().for_each(|&at| known[at] = true);
+    }
+
+    let of_frequency = frequency_log_odds(&classes, |at| is_sound(at) && !known[at]);
+    let plain = plain_variants(&plain_log_odds(&classes, &of_frequency), &neighbours, &known);
+    let likely = worst_variants(
+        &of_frequency,
         &neighbours,
-        |odds| odds * (odds / STRONG_CONTRADICTION).min(1.0),
-        is_above(PLAIN_THRESHOLDS),
+        &known,
+        |odds| odds,
+        is_above(LIKELY_THRESHOLDS),
     );
-    let likely =
-        worst_variants(&of_frequency, &neighbours, |odds| odds, is_above(LIKELY_THRESHOLDS));
     if likely.len() <= MAX_LIKELY_PER_PLAIN * plain.len() { likely } else { plain }
 }
 
-/// Returns the places of the variants whose log odds pass `is_above`. `neighbours` has each one's pairs,
-/// with the log odds that their sign is that of the other sites. `discount` applies to each contradiction.
+/// Returns the places of the variants that are `known` to be reversed, or whose log odds pass `is_above`.
+/// `discount` applies to each contradiction.
 fn worst_variants(
     of_frequency: &[f64],
-    neighbours: &[Vec<(usize, f64)>],
+    neighbours: &Neighbours,
+    known: &[bool],
     discount: impl Fn(f64) -> f64,
     is_above: impl Fn(usize, f64) -> bool,
 ) -> Vec<usize> {
-    let (places, mut is_reversed) = (0..neighbours.len(), vec![false; neighbours.len()]);
+    let (places, mut is_reversed) = (0..neighbours.len(), known.to_vec());
     // A reversed variant also contradicts its sound neighbours. So only the worst of any neighbours is
     // taken, and the rest are judged again with that one turned round.
     loop {

@@ -170,6 +170,21 @@ fn only_the_reversed_variants_are_set_aside_and_only_where_they_are_reversed() {
 }
 
 #[test]
+fn linked_variants_that_are_reversed_together_do_not_vouch_for_each_other() {
+    let mut sites = Vec::from_iter((0..5).map(Calls::new));
+    let is_below = |run: u32, limit| sites[0].describe(10 * run).frequency.unwrap().minor() < limit;
+    // A whole run has no linkage with any sound variant, so only a rare allele can show it.
+    let rare = (0..12).chain(13..25).chain(26..38).find(|&run| is_below(run, 0.06)).unwrap();
+    let parts = (0..40).filter(|&run| run != rare && run % 3 == 0 && is_below(run, 0.3));
+    let mut reversed = Vec::from_iter(parts.flat_map(|run| 10 * run + 1..10 * run + 7));
+    assert!(reversed.len() >= 18);
+    reversed.extend(10 * rare..10 * rare + 10);
+    reversed.sort_unstable();
+    sites[1] = sites[1].clone().reversing(reversed.clone());
+    assert_eq!(outcomes(&sites).1, [vec![], reversed, vec![], vec![], vec![]]);
+}
+
+#[test]
 fn a_long_stretch_of_reversed_dosages_names_its_site() {
     let verdict_if_reversed = |stretch: std::ops::Range<u32>| {
         let run = async |mut sum: cofit_core::sum::LocalSum| {
