@@ -68,6 +68,27 @@ The sites of `--preset borealis` lose none of 60,000.
 The bytes are all those on the loopback device: each site's upload, the totals, and its workers' answers. By count, the new votes upload at most 6 bytes for each variant.
 Projected to 9 million variants, the vote adds about one core-hour over all workers, and half a minute at each gateway. No freeze of that size was run.
 
+## Variants that are reversed together
+
+The trials above reversed variants independently, and so hid that [reversed neighbours vouched for each other](bugs/variants-reversed-together.md).
+A *run* is a set of variants that agreeing pairs connect, and none of which has the other sites' commoner allele. It is now judged first and as one variant, by the pairs that leave it and its most telling frequency. That needs no further vote.
+
+- Taking every plain run cost the sound African array 0.38% of its variants. In numpy, a least length or a lower weight for the frequency cut that loss, but caught fewer runs at a like ancestry.
+- So the plain runs are taken only if there are at most four other clearly opposed runs for each. In numpy, twelve caught more at a distant site, but lost 0.23% at the African one.
+
+The table is from `bench/reversed_alleles.py accuracy` with 2% reversed, singly and with `--run 10`. The rule was chosen on these same cohorts, except the mice. With none reversed, each lost 0.000%.
+The sites' secret limits differ from run to run, so the old rule's figures differ a little from those above.
+
+| the first site | singly, before | singly, now | runs of ten, before | runs of ten, now |
+|---|---|---|---|---|
+| 1000 Genomes, sequenced | 99.6%, 0.000% | 100.0%, 0.000% | 42.1%, 0.015% | 96.6%, 0.000% |
+| 1000 Genomes, a sparse array | 97.6%, 0.008% | 98.0%, 0.006% | 55.0%, 0.055% | 90.0%, 0.011% |
+| heterogeneous-stock mice | 98.9%, 0.000% | 100.0%, 0.000% | 10.4%, 0.034% | 97.5%, 0.007% |
+| European array | 99.1%, 0.000% | 100.0%, 0.000% | 15.8%, 0.042% | 100.0%, 0.000% |
+| East Asian array | 94.3%, 0.028% | 94.6%, 0.014% | 25.0%, 0.018% | 33.7%, 0.023% |
+| African | 95.3%, 0.093% | 94.9%, 0.081% | 49.3%, 0.141% | 51.2%, 0.130% |
+| African array | 75.9%, 0.222% | 75.0%, 0.166% | 14.2%, 0.055% | 13.2%, 0.032% |
+
 ## How a variant becomes missing
 
 The store stays as it is, so no fingerprint, history or consent changes. The signed freeze lists each site's variants, and the gateway sends a chunk's share of them with every request.
