@@ -24,7 +24,7 @@ TRAITS = ["height", "disease", "rare_disease", "common17", "quant01", "null_trai
 MODELS = {
     "joint PCs": ["--covar", "age,sex,PC1-PC9", "--site-intercepts"],
     "own PCs": ["--covar", "age,sex", "--site-covar", "sitePC1-sitePC5"],
-    "no covariates": [],
+    "no covariates": ["--no-site-intercepts"],
 }
 # Half of the people are cases of common17, and z_height is standardised at each site, so only the
 # effects at the hits can show their sign.

@@ -60,6 +60,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [rules-for-rows](rules-for-rows.md) | How can rows stop depending on earlier scans, and what then protects a site from subtraction? |
 | [admission](admission.md) | How did the first design recognise them? |
 | [heterogeneity](heterogeneity.md) | How can effects be compared between sites without showing any site's? |
+| [stops-for-unsound-models](stops-for-unsound-models.md) | Which scans stop for their dictionary, their PCs or their lack of site intercepts? |
 | [site-pcs](site-pcs.md) | How does a site compute its own PCs, and how do scans of families compare with BOLT-LMM? |
 | [cox](cox.md) | How can a scan fit times to an event, with no time leaving a site and at a small multiple of the cost? |
 | [polygenic](polygenic.md) | How can a site allow for relatives, and borrow power, without a new kind of total? |

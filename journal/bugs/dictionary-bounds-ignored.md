@@ -1,6 +1,6 @@
 # A miswritten dictionary is ignored without a word
 
-**Status.** Open for rarer slips: a name such as `bmi1-2` or `bmi1,bmi2`, a misspelt line beside a pattern that fits, or a misnamed file that also has a wrong heading.
+**Status.** Fixed.
 
 **Found by.** An outside test of the input files.
 
@@ -8,18 +8,10 @@
 
 **Cause.** Unknown headings, lines that fit no column, and other files were all passed over. Sites share one dictionary, so a line without a column is usual.
 
-**Fix.** A usual synonym of an absent `MIN`, `MAX` or `LEVELS` is an error, as is a heading whose first word names an absent bound. So is a valid dictionary with a spreadsheet's ending, if there is no `dictionary.tsv`. A column without an entry stops its scans if an unused line or pattern names it in another case, or within a range.
+**Fix.** A usual synonym of an absent `MIN`, `MAX` or `LEVELS` is an error, as is a heading whose first word names an absent bound. So is a valid dictionary with a spreadsheet's ending, if there is no `dictionary.tsv`. If any site has a dictionary, every shared column of a scan needs the same line at every site ([why](../stops-for-unsound-models.md)).
 
-Taking every heading that starts alike was built first, and refused a sound `LEVEL_OF_EVIDENCE`. Wider rules for names were not built, since they would refuse lines that are meant for other sites' columns.
+Taking every heading that starts alike was built first, and refused a sound `LEVEL_OF_EVIDENCE`. Looking for an unused line that names the column in another case or within a range came next, and missed `bim`, a line beside `*`, and a site without the file.
 
-**Cost.** A column whose name resembles an unrelated line's needs a line of its own.
+**Cost.** A partial dictionary needs more lines.
 
-**Test.** `a_dictionarys_bounds_are_not_lost_to_a_heading_or_a_name` in `crates/phenotypes`. `a_wider_pattern_does_not_hide_a_misspelt_line` is expected to fail.
-
-## Known issue: Wrong answers, rank 30
-
-**A misspelt line of the dictionary can be ignored, so that its bounds stop no value,** as `bmi1-2` is, or `BMI` beside a pattern that fits `bmi`.
-
-**Meanwhile.** Give each column's exact name, or a pattern with `*`.
-
-**Shown by.** `a_wider_pattern_does_not_hide_a_misspelt_line` in `crates/phenotypes`
+**Test.** `a_dictionarys_bounds_are_not_lost_to_a_heading_or_a_name` and `a_misspelt_line_leaves_its_column_without_one` in `crates/phenotypes`, and `tests/e2e/test_unsound_models.py`.

@@ -40,7 +40,24 @@ class Failed(AssertionError):
         return Failed, (self._done,)
 
 
-def cofit(*words, check=True, program=None, timeout=HANG_TIMEOUT_S, **options):
+@cache
+def can_decline_intercepts(program):
+    """Releases up to 0.4.0 lack the option, and run a model without site intercepts in any case."""
+    return "--no-site-intercepts" in cofit("help", "scan", "submit", program=program).stdout
+
+
+def with_intercepts_stated(words, program=None):
+    """The sites of most cohorts differ in their traits, and a test that submits a model without site
+    intercepts means that model. So this adds --no-site-intercepts to such a command."""
+    is_submission = tuple(words[:2]) in (("scan", "submit"), ("study", "submit"))
+    is_stated = {"--site-intercepts", "--no-site-intercepts"} & set(map(str, words))
+    if is_submission and not is_stated and can_decline_intercepts(program):
+        return (*words[:2], "--no-site-intercepts", *words[2:])
+    return words
+
+
+def cofit(*words, check=True, program=None, timeout=HANG_TIMEOUT_S, as_typed=False, **options):
+    words = words if as_typed else with_intercepts_stated(words, program)
     command = [str(word) for word in (program or COFIT, *words)]
     done = subprocess.run(
         command,

@@ -37,6 +37,23 @@ def declare_true_values(data: Path, names):
     """Writes a dictionary under which the named columns may hold any number, such as 9999."""
     entries = [f"{name}\tquantitative\t-1e60\t1e60\n" for name in names]
     (data / "dictionary.tsv").write_text("NAME\tTYPE\tMIN\tMAX\n" + "".join(entries))
+    complete_dictionary(data)
+
+
+def complete_dictionary(data: Path):
+    """Gives each column that has no line in the dictionary one that sets no bound."""
+    path = data / "dictionary.tsv"
+    listed = {line.split("\t")[0] for line in path.read_text().splitlines()} | {"FID", "IID"}
+    files = [*data.glob("sites/*/phenotypes.tsv"), *data.glob("sites/*/covariates.tsv")]
+    table = pd.concat(pd.read_csv(file, sep="\t") for file in sorted(files))
+
+    def kind(column):
+        if not pd.api.types.is_numeric_dtype(column):
+            return "categorical"
+        return "binary" if column.dropna().isin([0, 1]).all() else "quantitative"
+
+    with path.open("a") as file:
+        file.writelines(f"{name}\t{kind(table[name])}\n" for name in table if name not in listed)
 
 
 def declare_true_minus_nines(site: Path, table):

@@ -6,6 +6,7 @@ import pytest
 from known_issues.study import Study
 
 from .cluster import NO_ADMISSION, Cluster
+from .cohorts import complete_dictionary
 
 DICTIONARY = """NAME\tTYPE\tMIN\tMAX\tLEVELS\tUNIT\tFORMULA
 derived\tquantitative\tNA\tNA\tNA\tNA\tlast - first
@@ -22,6 +23,7 @@ def cluster(tmp_path_factory):
     table["written"] = list(map(repr, table["last"] - table["first"]))
     table["ill"] = 1 * (table.y > 0.5)
     (study.write() / "dictionary.tsv").write_text(DICTIONARY)
+    complete_dictionary(study.data)
     with Cluster(study.data, study.folder / "state", NO_ADMISSION) as cluster:
         yield cluster
 

@@ -9,7 +9,7 @@ import pytest
 from oracle import Data, Model, Scan, compare, read_results
 
 from .cluster import SMALL_GROUPS, Cluster, synth, until
-from .cohorts import edit_phenotypes, read_phenotypes, write_phenotypes
+from .cohorts import complete_dictionary, edit_phenotypes, read_phenotypes, write_phenotypes
 from .test_models import write_predictions
 
 REDUCE = ["--on-site-loss", "reduce", "--site-timeout", "10s"]
@@ -62,6 +62,7 @@ def test_an_edited_formula_does_not_reach_a_rerun(cluster, tmp_path):
     edit_phenotypes(original, lambda _, table: table.assign(derived=table.height + table.bmi))
     dictionary = cluster.data / "dictionary.tsv"
     dictionary.write_text("NAME\tTYPE\tFORMULA\nderived\tquantitative\theight + bmi\n")
+    complete_dictionary(cluster.data)
     scan = Scan("derived", ["age"], groups=[cluster.kept, cluster.lost])
     with planned_and_then_reduced(cluster, scan) as (id_,):
         dictionary.write_text(dictionary.read_text().replace("+", "-"))

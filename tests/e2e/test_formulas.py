@@ -21,6 +21,11 @@ secret\tquantitative\tNA\tNA\tNA\tNA\ty + private
 of_coded\tquantitative\tNA\tNA\tNA\tNA\tldl + coded
 mistyped\tquantitative\tNA\tNA\tNA\tNA\tldl + statn
 y\tquantitative\tNA\tNA\tNA\tNA\tNA
+statin\tbinary\tNA\tNA\tNA\tNA\tNA
+at_b\tbinary\tNA\tNA\tNA\tNA\tNA
+age\tquantitative\tNA\tNA\tNA\tNA\tNA
+private\tquantitative\tNA\tNA\tNA\tNA\tNA
+coded\tquantitative\tNA\tNA\tNA\tNA\tNA
 """
 DERIVED = ["ldl_adj", "untreated", "ratio", "too_high", "secret", "of_coded", "mistyped"]
 

@@ -21,7 +21,10 @@ from .consumers import programs
 from .test_analysing import blocks
 
 PYTHON = Path(__file__).parents[2] / "python"
-PRELUDE = "import json, cofit\nconsortium = cofit.connect()\n"
+PRELUDE = """import json, cofit
+consortium = cofit.connect()
+model = {"covar": ["age", "sex"], "no_site_intercepts": True}
+"""
 
 
 @pytest.fixture(scope="module")
@@ -214,12 +217,12 @@ def test_a_study_is_checked_approved_and_exported(cluster, tmp_path):
     (tmp_path / "sound.csv").write_text("name,pheno\nplain,height\n")
     (tmp_path / "plan.csv").write_text('name,pheno,covar\nplain,height,\nheld,height,"age,gappy"\n')
     script = f"""
-        study = consortium.submit_study("plan.csv", name="py", covar=["age", "sex"], info=True)
+        study = consortium.submit_study("plan.csv", name="py", **model, info=True)
         try:
             study.wait()
         except cofit.StudyNotComplete as error:
             held = [status.id for status in error.statuses.values()]
-        verdicts = consortium.check_study("plan.csv", name="py", covar=["age", "sex"], info=True)
+        verdicts = consortium.check_study("plan.csv", name="py", **model, info=True)
         assert [it.state for it in verdicts.values()] == ["complete", "held"], verdicts
         approver = cofit.connect({str(cluster.state / "approver.toml")!r})
         approver.study("py").scans()
@@ -235,7 +238,7 @@ def test_a_study_is_checked_approved_and_exported(cluster, tmp_path):
         found = consortium.lookup(rows.ID[:3], study="py")
         assert found[found.NAME == "plain"].BETA.equals(rows.BETA[:3]), found
         assert study.scans()["plain"].loci().LOG10P.max() == rows.LOG10P.max()
-        sound = consortium.submit_study("sound.csv", name="sound", covar=["age", "sex"])
+        sound = consortium.submit_study("sound.csv", name="sound", **model)
         sound.wait()
         signals = sound.loci(stepwise=True).query("NAME == 'plain'")
         best = signals.loc[signals.CHISQ.idxmax()]
@@ -268,7 +271,7 @@ def test_a_studys_loci_come_from_the_scans_that_it_exports(cluster, tmp_path):
         check = unittest.TestCase()
         studies = {}
         for name in "mixed", "none":
-            studies[name] = consortium.submit_study(f"{name}.csv", name=name, covar=["age", "sex"])
+            studies[name] = consortium.submit_study(f"{name}.csv", name=name, **model)
             check.assertRaisesRegex(cofit.StudyNotComplete, "scarce is refused", studies[name].wait)
         with check.assertWarnsRegex(cofit.CofitWarning, "scarce: it is refused"):
             loci = studies["mixed"].loci()
@@ -290,7 +293,7 @@ def test_a_dry_run_gives_its_notices_and_is_no_complete_study(analyst, tmp_path)
         check = unittest.TestCase()
         with check.assertWarnsRegex(cofit.CofitWarning, "mistyped"):
             consortium.check_study("failing.csv", name="failing", extract="names.txt")
-        consortium.check_study("sound.csv", name="tried", covar=["age", "sex"])
+        consortium.check_study("sound.csv", name="tried", **model)
         check.assertRaisesRegex(cofit.StudyNotComplete, "dry run", consortium.study("tried").wait)
         check.assertRaisesRegex(ValueError, "is empty", consortium.submit, "height", extract=[])
         check.assertRaisesRegex(ValueError, "is empty", consortium.submit, "height", region=[])
@@ -302,7 +305,7 @@ def test_a_scan_without_loci_leaves_a_studys_numbers_as_numbers(analyst, tmp_pat
     (tmp_path / "names.txt").write_text("syn1\n")
     (tmp_path / "plan.csv").write_text("name,pheno,extract\nall,height,\nnone,height,names.txt\n")
     found = analyst.python("""
-        study = consortium.submit_study("plan.csv", name="sparse", covar=["age", "sex"])
+        study = consortium.submit_study("plan.csv", name="sparse", **model)
         study.wait()
         loci = study.loci()
         print(json.dumps([sorted(set(loci.NAME)), str(loci.LOG10P.dtype)]))

@@ -254,7 +254,7 @@ def test_own_principal_components_adjust_only_as_site_covariates(tmp_path):
         site, people = tmp_path / "data/sites" / f"site{number}", [f"p{i}" for i in range(400)]
         table = pd.DataFrame({"IID": people, "age": random.normal(size=400)})
         table["trait"] = np.array([0, 1, -1])[ancestry] + random.normal(size=400)
-        table[["PC1", "PC2", "PC3"]] = components[:, :3]
+        table[["PC1", "PC2", "PC3"]] = table[["u", "v", "w"]] = components[:, :3]
         write_phenotypes(site, table)
         write_vcf(site, people, [(1 + at, "A", "C", row) for at, row in enumerate(dosages.T)])
 
@@ -264,8 +264,11 @@ def test_own_principal_components_adjust_only_as_site_covariates(tmp_path):
     with Cluster(tmp_path / "data", tmp_path / "state", NO_ADMISSION) as cluster:
         common = ["--pheno", "trait", "--site-intercepts", "--covar"]
         own, own_status = finish(cluster, *common, "age", "--site-covar", "PC1,PC2,PC3")
-        shared, shared_status = finish(cluster, *common, "age,PC1,PC2,PC3")
+        shared, shared_status = finish(cluster, *common, "age,u,v,w")
+        stopped = cluster.outcome(cluster.submit(*common, "age,PC1,PC2,PC3"))
     print(f"mean chi-square: {mean_chisq(own):.3f} own, {mean_chisq(shared):.3f} shared")
     assert mean_chisq(own) < 1.1 and mean_chisq(shared) > 3
     assert not notices_with(own_status, "--site-covar")
-    assert notices_with(shared_status, "the mean of PC1, PC2, PC3 is zero at every site")
+    assert notices_with(shared_status, "the mean of u, v, w is zero at every site")
+    assert (stopped["state"], stopped["published"]) == ("failed", 0)
+    assert "PC1, PC2, PC3 is zero" in stopped["reason"] and "--site-covar" in stopped["reason"]

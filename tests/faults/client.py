@@ -17,7 +17,7 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from e2e.cluster import COFIT, HANG_TIMEOUT_S
+from e2e.cluster import COFIT, HANG_TIMEOUT_S, with_intercepts_stated
 
 from .record import Call, Record
 
@@ -40,7 +40,8 @@ class Client:
         self._running, self._closed = set(), False
 
     def _call(self, words, timeout_s=None):
-        words, start = [*map(str, words), "--json"], time.time()
+        words = [*map(str, with_intercepts_stated(words, self.program)), "--json"]
+        start = time.time()
         process = subprocess.Popen(
             [self.program, *words],
             env={**os.environ, "COFIT_PROFILE": str(self.profile)},

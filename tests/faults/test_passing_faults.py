@@ -95,7 +95,7 @@ def test_a_rejected_retry_does_not_deny_the_first_try(small_data, disk, tmp_path
         disk.restart(cluster, COORDINATOR)
         folder = cluster.state / "ledger"
         command = [COFIT, "scan", "submit", *HEIGHT, "--name", "in-doubt"]
-        command += ["--profile", cluster.profile]
+        command += ["--no-site-intercepts", "--profile", cluster.profile]
         with disk.fault("hang", "in-doubt"):
             submit = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
             until(disk.calls, "the request to be written")

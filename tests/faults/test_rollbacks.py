@@ -285,7 +285,7 @@ def test_sites_that_are_being_removed_hand_back_what_only_they_have(tmp_path):
 def test_an_id_is_printed_once_it_is_published_and_a_repeated_command_runs_one_scan(start):
     cluster = start()
     cluster.stop(*GATEWAYS[1:])
-    words = [COFIT, "scan", "submit", *HEIGHT, "--profile", cluster.profile]
+    words = [COFIT, "scan", "submit", *HEIGHT, "--no-site-intercepts", "--profile", cluster.profile]
     with subprocess.Popen(words, stdout=PIPE, stderr=PIPE, text=True) as waiting:
         notice = waiting.stderr.readline()
         waiting.kill()

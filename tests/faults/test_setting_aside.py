@@ -162,6 +162,7 @@ def test_a_damaged_watermark_publishes_nothing_while_the_check_of_the_database_r
             for gateway in names(cluster, "gateway"):
                 cluster.kill(gateway)
             submit = [COFIT, "scan", "submit", "--pheno", "age", "--profile", cluster.profile]
+            submit.append("--no-site-intercepts")
             with suppress(subprocess.TimeoutExpired):
                 assert subprocess.run(submit, timeout=10).returncode, "no site has that scan"
             assert "missing" not in ledger(study.url, "check", check=False).stderr

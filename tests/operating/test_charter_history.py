@@ -286,7 +286,8 @@ def test_a_coordinator_is_replaced_without_a_restart_or_a_new_file(tmp_path):
         charter("remove", file, "--coordinator", COORDINATOR)
         sites = lambda: doctor(ada[1]).get("site", "")
         until(lambda: sites().count("is not connected") == 3, "the sites to leave it")
-        command, pipe = [COFIT, "scan", "submit", "--pheno", "disease", *ada], subprocess.PIPE
+        command = [COFIT, "scan", "submit", "--pheno", "disease", "--no-site-intercepts", *ada]
+        pipe = subprocess.PIPE
         with subprocess.Popen(command, stdout=pipe, stderr=pipe, text=True) as submission:
             with pytest.raises(subprocess.TimeoutExpired):
                 submission.wait(3)

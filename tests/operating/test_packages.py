@@ -74,7 +74,7 @@ def test_the_wheels_python_package_finds_its_own_program(wheel, tmp_path):
     code = """
 import importlib.resources, sys, cofit
 assert importlib.resources.files(cofit).joinpath("py.typed").is_file()
-scan = cofit.connect(sys.argv[1]).submit("height")
+scan = cofit.connect(sys.argv[1]).submit("height", site_intercepts=True)
 scan.wait()
 scan.export("height.tsv")
 try:

@@ -109,7 +109,7 @@ def test_its_study_and_request_keys_still_give_their_scans(cluster):
         before = cluster.run("scan", "list").stdout.count("\n")
         for key, scan in cluster.scans.items():
             assert cluster.submit(*scan["arguments"], "--request-key", key) == scan["id"]
-        cluster.run("study", "submit", cluster.fixture / "study.csv", *STUDY_OPTIONS)
+        cluster.run("study", "submit", cluster.fixture / "study.csv", *STUDY_OPTIONS, as_typed=True)
         assert cluster.run("scan", "list").stdout.count("\n") == before
         cluster.run("study", "export", "paper", "--out", cluster.state / "study")
     expected = sorted(cluster.fixture.glob("expected/study/*.tsv"))

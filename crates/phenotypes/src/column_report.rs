@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::coding::TraitCoding;
 use crate::definitions::{self, Definition};
+use crate::dictionary_lines::{DictionaryLines, ShortDigest};
 use crate::evaluate::{evaluate, meets};
 use crate::limits::{MAX_LEVELS, MAX_SITE_LEVEL_VALUES, MAX_SITE_LEVELS, MIN_SAMPLES};
 use crate::model::{has_values, indicator, values};
@@ -36,6 +37,8 @@ pub(crate) struct ColumnReport {
     pub lacking: Vec<(String, Vec<String>)>,
     /// The formula and the unit of each column that has either.
     pub definitions: Vec<Definition>,
+    /// A digest of the shared columns' lines in the dictionary, if the site has one.
+    pub dictionary: Option<ShortDigest>,
     pub coding: TraitCoding,
     /// The levels of each shared categorical covariate that several of the site's people have. A
     /// column of ids, dates or notes therefore never leaves the site.
@@ -166,7 +169,9 @@ impl ColumnReport {
         let coding = table.coding(&analysis.phenotype, &outcome);
         let lacking = lacking(table, analysis);
         let definitions = definitions::of(table, analysis);
-        Ok((Self { lacking, definitions, coding, levels, notices }, private))
+        let dictionary =
+            table.has_dictionary().then(|| DictionaryLines::of(table, analysis).digest());
+        Ok((Self { lacking, definitions, dictionary, coding, levels, notices }, private))
     }
 }
 

@@ -57,7 +57,6 @@ pub(crate) fn agree(sites: &[(&SiteName, &[Definition])]) -> Result<Vec<String>,
         let own = Vec::from_iter(own);
         let formulas = own.iter().map(|&(site, it)| (site, it.and_then(|it| it.formula.as_ref())));
         let formula = common(name, "formula", formulas)?;
-        // A site need not have a dictionary, unless the column is derived.
         let units = own.iter().filter_map(|&(site, it)| Some((site, it?)));
         let units = units.filter(|(_, it)| it.lacking_input.is_none());
         let unit = common(name, "unit", units.map(|(site, it)| (site, it.unit.as_ref())))?;

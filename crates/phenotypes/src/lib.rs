@@ -35,6 +35,7 @@
 mod coding;
 mod column_report;
 mod definitions;
+mod dictionary_lines;
 mod error;
 mod evaluate;
 mod files;

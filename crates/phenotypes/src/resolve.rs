@@ -8,6 +8,7 @@ use cofit_core::defence::Defence;
 use cofit_core::{Analysis, Expression, Firth, SecureSum, SiteName};
 
 use crate::column_report::{ColumnReport, PrivateCounts, excluded_labels};
+use crate::dictionary_lines::DictionaryLines;
 use crate::limits::{MAX_COLUMNS, MAX_LEVELS, MAX_MESSAGE_BYTES, MAX_SEGMENTS, MIN_SAMPLES};
 use crate::offsets::is_plain_name;
 use crate::table::differ_in_decimal_mark;
@@ -16,7 +17,7 @@ use crate::{ModelError, PhenotypeTable, ResolvedModel, coding, definitions, own_
 const TOO_LARGE: &str = "the model has too many columns. Use fewer covariates or categories";
 
 /// The length of a site's name and its report, unless that has notices, levels, formulas or many units.
-const USUAL_REPORT_BYTES: usize = 96;
+const USUAL_REPORT_BYTES: usize = 101;
 
 /// The end of the notice that a site lacks a column which the scan needs.
 pub(crate) const ANALYSES_NOBODY: &str = "it analyses nobody";
@@ -102,7 +103,7 @@ async fn resolve(
     let (all, on_components) = cofit_core::side_by_side(
         sum,
         |mut sum| async move { sum.all_gather_within(mine, USUAL_REPORT_BYTES).await },
-        |mut sum| async move { own_components::notice(table, samples, analysis, &mut sum).await },
+        |mut sum| async move { own_components::check(table, samples, analysis, &mut sum).await },
     )
     .await;
     let mut reports = Vec::new();
@@ -116,6 +117,8 @@ async fn resolve(
     let defined = Vec::from_iter(reports.iter().map(|(site, own)| (site, &own.definitions[..])));
     let mut notices = definitions::agree(&defined)?;
     notices.extend(notices_of_lacking_columns(analysis, &reports)?);
+    let dictionaries = Vec::from_iter(reports.iter().map(|(site, own)| (site, own.dictionary)));
+    DictionaryLines::of(table, analysis).agree(&dictionaries, sum).await?;
     for (site, report) in &reports {
         notices.extend(report.notices.iter().map(|notice| format!("site {site} {notice}")));
     }
@@ -150,7 +153,7 @@ async fn resolve(
     if levels.iter().map(BTreeSet::len).sum::<usize>() > MAX_COLUMNS {
         return Err(ModelError::Unsupported(TOO_LARGE.into()));
     }
-    notices.extend(on_components);
+    notices.extend(on_components?);
     let levels = levels.into_iter().map(Vec::from_iter).collect();
     let with_trait = codings.iter().filter(|(_, own)| *own != coding::TraitCoding::Empty).count();
     Ok((ResolvedModel { analysis: analysis.clone(), family, levels, notices }, with_trait))

@@ -375,23 +375,13 @@ fn a_dictionarys_bounds_are_not_lost_to_a_heading_or_a_name() {
         assert!(error("dictionary.tsv", text).contains("heading"), "{text}");
     }
     assert_eq!(error("dictionary.csv", "name,type\nx,integer\n"), "");
-    for (text, columns) in [
-        ("NAME TYPE MIN\nX quantitative 1\n", &["x"][..]),
-        ("NAME TYPE MIN\nx1-x2 quantitative 1\nX2 quantitative 0\n", &["x1", "x2"]),
-        ("NAME TYPE MIN\nX1* quantitative 1\n", &["x1"]),
-        ("NAME TYPE MIN\nX* quantitative 1\n", &[]),
-        ("NAME TYPE MIN\nX2 quantitative 1\nabsent binary\n", &[]),
-    ] {
-        let table = with("dictionary.tsv", text).unwrap();
-        let problems = table.value_problems(&samples(&table));
-        assert_eq!(Vec::from_iter(problems.iter().map(|it| it.column())), columns, "{text}");
-    }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "a bound was ignored")]
-fn a_wider_pattern_does_not_hide_a_misspelt_line() {
-    let dictionary = ("dictionary.tsv", "NAME TYPE MIN\n* quantitative NA\nX quantitative 1\n");
-    assert_ne!(problem(&column(&["0", "5"], &[dictionary])), "", "a bound was ignored");
+fn a_misspelt_line_leaves_its_column_without_one() {
+    for name in ["X", "x1-x2", "x,y", "X*", "xx"] {
+        let dictionary = format!("NAME TYPE MIN\n{name} quantitative 1\n");
+        let error = family(&column(&["0", "5"], &[("dictionary.tsv", &dictionary)]), "x");
+        assert!(error.unwrap_err().contains("has no line for x."), "{name}");
+    }
 }

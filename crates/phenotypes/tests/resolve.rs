@@ -177,8 +177,10 @@ fn count_under(
     let path = folder.path().join("p.tsv");
     std::fs::write(&path, format!("IID\ty\tc\n{lines}")).unwrap();
     std::fs::write(folder.path().join("recode.txt"), format!("{recode}\n")).unwrap();
-    let dictionary = format!("NAME TYPE MIN MAX LEVELS UNIT\n{entry}\n");
-    std::fs::write(folder.path().join("dictionary.tsv"), dictionary).unwrap();
+    if !entry.is_empty() {
+        let dictionary = format!("NAME TYPE MIN MAX LEVELS UNIT\n{entry}\ny* quantitative\n");
+        std::fs::write(folder.path().join("dictionary.tsv"), dictionary).unwrap();
+    }
     let table = cofit_phenotypes::PhenotypeFiles::parse(&path, &[]).unwrap();
     let (site, mut sum) = ("s".into(), local_sums(1).remove(0));
     let model = block_on(resolve_model(&table, &site, &samples, analysis, &mut sum));
@@ -251,7 +253,7 @@ fn a_value_outside_its_entry_fails_the_scan_without_being_named() {
     for (entry, odd, recode) in [
         ("c binary", "2", "c 2=NA"),
         ("c quantitative 0 120 NA years", "4711", "c 4711=NA"),
-        ("* quantitative NA NA NA NA", "secret", "c secret=NA"),
+        ("c* quantitative NA NA NA NA", "secret", "c secret=NA"),
         ("c categorical NA NA 0,1,other NA", "4711", "c 4711=NA"),
         ("c categorical NA NA 0,1,other NA", "top secret", "c \"top secret\"=NA"),
     ] {

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::SourceInputs;
 
-/// What an analyst and their client note about a scan. A new field takes the next number, and is an
-/// `Option`, so that earlier requests keep their bytes.
+/// What an analyst and their client note about a scan. A new field takes the next number, and is
+/// optional, so that earlier requests keep their bytes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode)]
 #[serde(from = "StoredLabels", into = "StoredLabels")]
 #[cbor(map)]
@@ -24,6 +24,9 @@ pub struct ScanLabels {
     /// The inputs that the sites must still have, or else the scan fails.
     #[n(3)]
     pub source: Option<SourceInputs>,
+    /// Whether a model without site intercepts runs although the sites differ in the trait.
+    #[cbor(n(4), with = "cofit_core::optional_field", has_nil)]
+    pub allows_site_differences: bool,
 }
 
 /// The encoding of [`ScanLabels`]. The first two variants have the bytes of the optional name and key

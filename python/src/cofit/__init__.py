@@ -3,7 +3,7 @@
 import cofit
 
 consortium = cofit.connect("analyst.toml")
-scan = consortium.submit("disease", covar=["age", "sex"], request_key="disease-1")
+scan = consortium.submit("disease", covar=["age"], site_intercepts=True, request_key="disease-1")
 scan.wait()
 results = scan.to_pandas()
 """

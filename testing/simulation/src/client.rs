@@ -7,7 +7,7 @@ use std::time::Duration;
 use cofit_client::{Analyst, Error, prove};
 use cofit_core::{Analysis, Digest, Family, Segment, SiteSet};
 use cofit_protocol::analyst::{ScanControl, ScanState};
-use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest, Selection, near_duplicate};
+use cofit_protocol::{OnSiteLoss, ScanId, ScanLabels, ScanRequest, Selection, near_duplicate};
 use cofit_report::{Results, Sidecar, VariantStatus};
 use fastrand::Rng;
 use tokio::time::{Instant, sleep, timeout};
@@ -151,7 +151,7 @@ pub(crate) fn draw_request(
         on_site_loss,
         site_timeout,
         dry_run: false,
-        labels: Default::default(),
+        labels: ScanLabels { allows_site_differences: true, ..Default::default() },
     };
     if let Some(given) = cluster.dataset.conditioning(nonce) {
         (request.analysis.covariates, request.analysis.conditioning) = (Vec::new(), vec![given]);

@@ -56,6 +56,10 @@ pub(crate) struct ModelArgs {
     /// Fit an intercept for each site. Most consortia need this
     #[arg(long)]
     site_intercepts: bool,
+    /// Run a model that has no site intercepts even if the sites differ in the trait, at the risk of
+    /// false associations. Options that imply --site-intercepts still do
+    #[arg(long, conflicts_with = "site_intercepts")]
+    pub(super) no_site_intercepts: bool,
     /// Scan the inverse-normal ranks of the trait's residuals on the covariates, within each site.
     /// Implies --site-intercepts
     #[arg(long)]

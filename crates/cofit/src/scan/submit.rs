@@ -350,6 +350,7 @@ async fn requests_on(
         labels: ScanLabels {
             name: args.name.clone(),
             selection_options: Some(options),
+            allows_site_differences: args.model.no_site_intercepts,
             ..ScanLabels::default()
         },
     };

@@ -107,15 +107,7 @@ impl PhenotypeTable {
             labels.iter().position(|label| label.as_deref().is_some_and(is_wanted))
         };
         let entry = self.entry(name);
-        let is_unused = |line: &String| match line.strip_suffix('*') {
-            Some(prefix) => !self.names().iter().any(|it| it.starts_with(prefix)),
-            None => !self.has(line),
-        };
-        if entry.is_none() && self.dictionary.names_like(name).any(is_unused) {
-            let mut samples = 0..matches.samples.len();
-            return samples
-                .find_map(|it| self.locate(name, matches, it, BrokenRule::MissedByEntry));
-        } else if let Some(entry) = entry {
+        if let Some(entry) = entry {
             let is_outside = |&value: &f64| !value.is_nan() && !entry.allows_number(value);
             let outside = numbers.unwrap_or_default().iter().position(is_outside);
             if let Some(sample) = outside.or_else(|| find_label(&|it| !entry.allows_label(it))) {

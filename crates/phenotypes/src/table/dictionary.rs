@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use cofit_core::expand_column_range;
+use serde::Serialize;
 
 use super::cell::{is_missing, label_of, lost_labels, number};
 use super::decimal_mark::with_point;
@@ -23,7 +23,7 @@ const OTHER_HEADINGS: [(&str, &str); 3] = [
 ];
 
 /// What the dictionary allows in one column.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub(crate) enum Entry {
     Binary,
     Quantitative { min: Option<f64>, max: Option<f64>, unit: Option<String> },
@@ -31,12 +31,13 @@ pub(crate) enum Entry {
 }
 
 /// The labels that a categorical column may have. It may have any if none is listed.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub(crate) struct Levels {
     pub labels: BTreeSet<String>,
     /// Those that keep their spelling, because they would otherwise be missing or merge.
     pub verbatim: BTreeSet<String>,
     /// All of them, as the dictionary spells them.
+    #[serde(skip)]
     pub spellings: BTreeSet<String>,
 }
 
@@ -187,6 +188,11 @@ impl Dictionary {
             let written = |name: &str| row.get(column(name)?).copied().filter(|it| !it.is_empty());
             let cell = |name: &str| written(name).filter(|it| !is_missing(it.as_bytes()));
             let name = written("NAME").ok_or_else(|| error(line, "NAME is empty"))?;
+            if name == "*" {
+                let problem = "a NAME of * alone would hide any misspelt line. Name the columns, or \
+                               their first letters as in PC*";
+                return Err(error(line, problem));
+            }
             if !names.insert(name) {
                 return Err(error(line, "an earlier line has the same NAME"));
             }
@@ -222,18 +228,6 @@ impl Dictionary {
     /// Returns whether a line has the column's own name, and not only a pattern for it.
     pub(super) fn names(&self, column: &str) -> bool {
         self.entries.iter().any(|(name, _)| name == column)
-    }
-
-    /// Iterates over the names of lines that may be meant for `column`, in another case or as a range.
-    pub(super) fn names_like(&self, column: &str) -> impl Iterator<Item = &String> {
-        let names = self.entries.iter().map(|(name, _)| name);
-        names.filter(move |&name| {
-            let range = expand_column_range(&name.replace([':', '–'], "-")).unwrap_or_default();
-            let start = name.strip_suffix('*').and_then(|it| Some((it, column.get(..it.len())?)));
-            !self.formulas.contains_key(name)
-                && (range.iter().chain([name]).any(|it| it.eq_ignore_ascii_case(column))
-                    || start.is_some_and(|(prefix, start)| prefix.eq_ignore_ascii_case(start)))
-        })
     }
 
     /// Returns a column's entry: that with its exact name, or else the longest pattern that fits.
@@ -286,6 +280,7 @@ mod tests {
             "y quantitative 2 1",
             "y quantitative low",
             "x binary",
+            "* quantitative",
             "y categorical 0 9",
         ] {
             let error = parse(&format!("x binary\n{line}")).err().unwrap().to_string();

@@ -146,6 +146,16 @@ impl PhenotypeTable {
         self.dictionary.entry(name).filter(|_| self.has(name))
     }
 
+    /// Returns the dictionary's entry for the named column, even if the site lacks that column.
+    pub(crate) fn dictionary_line(&self, name: &str) -> Option<&Entry> {
+        self.dictionary.entry(name)
+    }
+
+    /// Returns whether the site has a dictionary.
+    pub(crate) fn has_dictionary(&self) -> bool {
+        !self.dictionary.text.is_empty()
+    }
+
     /// Classifies the named trait, given its `values`.
     ///
     /// A pattern such as `PC*` also fits `PCOS`, so it does not make a trait quantitative that is coded

@@ -39,8 +39,6 @@ pub(super) enum BrokenRule {
     UnknownEncoding,
     /// A replacement that matches no cell may be meant for the value.
     MissedByCode,
-    /// A line of the dictionary that fits no column may be meant for this one.
-    MissedByEntry,
     /// The value's replacement has quotes or other marks that would become part of its label.
     QuotedLabel,
     /// The label has another decimal mark than the one that the scan asks for.
@@ -118,12 +116,6 @@ impl std::fmt::Display for ValueProblem {
                 "column {name} has a replacement in recode.txt that matches no cell, but may be meant \
                  for some, as a list, a range or another spelling. The site writes one for each value \
                  as the file spells it, like `{name} 6=NA 7=NA \"Not known\"=NA`, or removes it"
-            ),
-            BrokenRule::MissedByEntry => write!(
-                f,
-                "column {name} has no entry in dictionary.tsv, but a line that names it in another case \
-                 or within a range may be meant for it. The site renames the column, or the organiser \
-                 gives it a line with its exact name or a pattern like `PC*`"
             ),
             BrokenRule::QuotedLabel => write!(
                 f,

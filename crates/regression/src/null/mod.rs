@@ -3,7 +3,6 @@
 //! The fit also fixes the basis of the design and the bounds of all later fixed-point sums.
 
 mod basis;
-mod case_rates;
 mod checked_fit;
 mod codes;
 mod combinations;
@@ -21,6 +20,7 @@ mod search;
 mod segments;
 mod separation;
 mod sharing;
+mod site_differences;
 mod site_model;
 
 use cofit_core::{Analysis, Columns, Family, Firth, SecureSum, Test};
@@ -81,6 +81,7 @@ pub struct NullModel {
     pub(crate) offset: Option<ChromosomeOffset>,
     /// The share of males, where their dosages are halved.
     pub(crate) male_share: Option<f64>,
+    /// Whether the model has one intercept although the sites differ in the trait, binary or not.
     case_rates_differ: bool,
     /// Whether any site left people out because its own covariates separate them.
     has_separated_people: bool,
@@ -184,7 +185,7 @@ impl NullModel {
     }
 
     /// Returns warnings for the analyst: about dropped covariates, about people whom site
-    /// covariates separate, and about case rates that differ between the sites.
+    /// covariates separate, and about a trait that differs between the sites.
     pub fn notices(&self) -> Vec<String> {
         let intercept = if self.site_intercepts { "the site intercepts" } else { "the intercept" };
         let notice = |name| {
@@ -195,14 +196,25 @@ impl NullModel {
         let separated = "people were left out because their case status follows exactly from their \
                          site's own covariates, as in a level with no cases or no controls. They \
                          add nothing to the fit, and are not counted in N";
-        let confounded = "the sites differ in their case rates, so any variant whose frequency differs \
-                          between them may look associated: pass --site-intercepts";
         self.dropped
             .iter()
             .map(notice)
             .chain(self.has_separated_people.then(|| separated.into()))
-            .chain(self.case_rates_differ.then(|| confounded.into()))
+            .chain(self.confounding_by_site())
             .collect()
+    }
+
+    /// Returns the cause and the remedy if the model lacks site intercepts although the sites differ in the
+    /// trait.
+    pub fn confounding_by_site(&self) -> Option<String> {
+        let what =
+            if self.family == Family::Linear { "the trait's mean" } else { "their case rates" };
+        self.case_rates_differ.then(|| {
+            format!(
+                "the sites differ in {what}, so any variant whose frequency differs between them may look \
+                 associated: pass --site-intercepts"
+            )
+        })
     }
 
     /// Returns the number of coefficients in a variant's fit, counting the genotype and every
@@ -285,11 +297,17 @@ async fn fit_with(
         return Err(NullFitError::TooFewPeople { people: null.samples, terms: null.rank() });
     }
     let share = match columns.family {
-        Family::Linear => fit_linear(&mut null, &data, sum).await?,
+        Family::Linear => fit_linear(&mut null, &data, counts[1], sum).await?,
         Family::Logistic => {
             let share = checked_fit::fit_logistic(&mut null, &data, columns, sum).await?;
             null.case_rates_differ = !null.site_intercepts
-                && case_rates::differ(&data.outcome, outcome_scale.centre, counts[1], sum).await;
+                && site_differences::in_case_rates(
+                    &data.outcome,
+                    outcome_scale.centre,
+                    counts[1],
+                    sum,
+                )
+                .await;
             share
         }
     };
@@ -297,10 +315,11 @@ async fn fit_with(
 }
 
 /// Fits the linear null model by projecting the outcome on the orthonormal shared columns.
-/// Returns this site's part of their Gram matrix.
+/// Returns this site's part of their Gram matrix. `sites` is the number of sites that analyse anybody.
 async fn fit_linear(
     null: &mut NullModel,
     data: &AnalysedData<'_>,
+    sites: f64,
     sum: &mut impl SecureSum,
 ) -> Result<PackedTriangle, NullFitError> {
     // The residual must be orthogonal to the exact columns that the variants' fits will use, so
@@ -320,6 +339,9 @@ async fn fit_linear(
     drop(shared);
     null.loss = add(sum, vec![dot(&residual, &residual)]).await[0];
     if null.loss > 1e-20 * f64::from(null.samples) {
+        let variance = null.loss / f64::from(null.residual_freedom());
+        null.case_rates_differ = !null.site_intercepts
+            && site_differences::in_residuals(&residual, variance, sites, sum).await;
         Ok(share)
     } else {
         Err(NullFitError::TraitExplained)

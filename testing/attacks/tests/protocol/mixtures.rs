@@ -78,8 +78,9 @@ fn a_rerun_keeps_a_linear_model_where_the_trait_is_only_zero_or_one() {
         }
         // Only during the first plan does a dictionary make the trait a quantity at the other sites.
         let dictionaries = SITES.map(|site| attacker.testbed.path(site, "dictionary.tsv"));
+        let lines = "NAME TYPE\ndisease quantitative\nage quantitative\nweight quantitative\n";
         for path in &dictionaries {
-            std::fs::write(path, "NAME TYPE\ndisease quantitative\n").unwrap();
+            std::fs::write(path, lines).unwrap();
         }
         let request = attacker.testbed.request(freeze.digest, "disease");
         let scan = attacker.send_scan(freeze, signed(request));

@@ -53,6 +53,7 @@ impl Planning<'_> {
             Err(error) if error.is_refusal() => return Err(Stop::refused(error)),
             Err(error) => return Err(Stop::failed(error)),
         };
+        self.check_site_differences(&null_model)?;
         let kind = request.analysis.model_kind(columns.family);
         let has_checks = site.charter().rules.policy.has_checks();
         let fit = ModelFit::new(kind, (&null_model, columns), has_checks, sum);
@@ -63,6 +64,20 @@ impl Planning<'_> {
         };
         let fitted = FittedNull { conditioning_means, null_model, segment_models, model };
         Ok(NullOutcome::Fitted(Box::new(fitted)))
+    }
+
+    /// Stops a scan that lacks site intercepts although the sites differ in the trait, unless its analyst
+    /// has accepted that. A follow-up keeps the model of its source.
+    fn check_site_differences(&self, null_model: &NullModel) -> Result<(), Stop> {
+        let labels = &self.scan.request.labels;
+        match null_model.confounding_by_site() {
+            Some(cause) if !labels.allows_site_differences && labels.source.is_none() => {
+                Err(Stop::failed(format!(
+                    "{cause}. To run this model regardless, pass --no-site-intercepts"
+                )))
+            }
+            _ => Ok(()),
+        }
     }
 }
 
