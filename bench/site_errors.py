@@ -37,10 +37,12 @@ GENOTYPE_ERRORS = ["minor-as-alt", "missing-calls", "lost-heterozygotes"]
 
 
 def named_sites(cluster, trait, model):
-    """Runs a scan, and returns its notices that name a site, by site."""
+    """Runs a scan, and returns its failure or its notices that name a site, by site."""
     scan_id = cluster.submit("--pheno", trait, *MODELS[model])
-    cluster.wait(scan_id)
-    notices = cluster.scan_status(scan_id)["notices"]
+    status = cluster.outcome(scan_id)
+    if status["state"] == "failed":
+        return dict.fromkeys(re.findall(r"site\d+", status["reason"]), status["reason"])
+    notices = status["notices"]
     assert not any("could not be compared" in notice for notice in notices)
     return {
         found[1]: found[0] for notice in notices if (found := re.match(r"site (site\d+).*", notice))

@@ -115,6 +115,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [store-format](store-format.md) | How are dosages held, without loss, small and quick to decode? |
 | [import](import.md) | How are files in any order matched to the list in bounded memory? |
 | [allele-matching](allele-matching.md) | Which variant, dosage and person is a record, and who is told of a doubt? |
+| [comparing-columns](comparing-columns.md) | How does one site's other unit or coding stop a scan, and what does that open? |
 | [site-errors](site-errors.md) | How is one site's error found without showing its data, or blaming its ancestry? |
 | [reversed-alleles](reversed-alleles.md) | How do the sites find a variant at which one of them counts the other allele? |
 | [earlier-stores](earlier-stores.md) | What may a scan read of a store that an earlier release imported? |

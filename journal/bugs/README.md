@@ -13,7 +13,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [The rules on conditioning ignore earlier lists](conditioning-rules-ignore-earlier-lists.md)
 - [Copies at some sites hide a column from the subtraction check](copies-hide-the-nearest-column.md)
 - [A standby's damaged database is not refilled before it takes over](damaged-standby-waits.md)
-- [A miswritten dictionary is ignored without a word](dictionary-bounds-ignored.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
 - [The vote on alleles misses many reversals in the array of a distant ancestry](distant-array-keeps-reversals.md)
 - [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)
@@ -37,7 +36,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [One party's word was taken in three places](one-partys-word.md)
 - [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)
 - [Two strata could differ by one carrier among cases, or by one site's term of heterogeneity](options-in-overlapping-strata.md)
-- [A site with another label for women gives wrong rows](other-label-for-one-sex.md)
 - [Several coordinators serve nothing while too few sites count](outage-blocks-complete-scans.md)
 - [A sound variant that was once outvoted stays missing](outvoted-sound-variant-stays-missing.md)
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
@@ -159,6 +157,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A code for missing values can leave out people who are not separated](coded-people-left-out.md)
 - [Separated people with a code for missing values stayed in `N`](coded-people-stay-in-n.md)
 - [A column's name was taken for an expression](column-named-like-expression.md)
+- [One site's column has another unit, origin or coding](columns-differ-between-sites.md)
 - [Participants' values stay on a site's disk](columns-kept-after-scan.md)
 - [A command hung if its caller had locked the charter's folder](command-hangs-in-locked-folder.md)
 - [A common word for an unknown sex hid halved males](common-unknown-sex-hides-males.md)
@@ -237,6 +236,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A declining site's timeout stood still while the pass waited for admissions](decline-uncounted-while-pass-waits.md)
 - [Each scan that a site declined delayed every sound scan by a second](declined-scans-delay-sound-ones.md)
 - [A public deposit has the approver's name and reason](deposit-names-approver.md)
+- [A miswritten dictionary is ignored without a word](dictionary-bounds-ignored.md)
 - [Men who are diploid beside haploid ones are read as women](diploid-men-read-as-women.md)
 - [A scan that had lost its slot blamed a site that was back](displaced-scan-blames-sound-site.md)
 - [An approval of the distance check outlived its data](distance-approval-outlives-data.md)
@@ -544,6 +544,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [The only copy of a removed genotype file is still replaced in four ways](only-store-still-replaced.md)
 - [With `--polygenic`, options such as `--info` moved `BETA`](options-moved-polygenic-offsets.md)
 - [A person gets another family's line](other-familys-phenotype.md)
+- [A site with another label for women gives wrong rows](other-label-for-one-sex.md)
 - [After an outage, a sound site was accused of mismatched people](outage-accuses-sound-site.md)
 - [An outage withheld variants for good](outage-withholds-variants.md)
 - [A scan of an old freeze waited out its timeout](outdated-scan-waits-for-timeout.md)
@@ -883,6 +884,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [An unreadable entry at the sites stopped the ledger for good](unreadable-entry-stops-ledger.md)
 - [A position among several damaged entries cannot be checked](unreadable-position.md)
 - [A site that could not decrypt its withdrawals only warned](unreadable-withdrawals-only-warn.md)
+- [Two models give false associations, with only a notice](unsound-models-only-warned.md)
 - [Panel variants with a shared first base are never imputed](untrimmed-panel-variants-lost.md)
 - [A consortium whose members had changed under 0.1.0 could not scan after the upgrade](upgrade-after-members-changed.md)
 - [The upgrade confirms flipped A/T SNPs, and declines sound stores](upgrade-assumes-forward-strand.md)

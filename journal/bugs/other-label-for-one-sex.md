@@ -1,6 +1,6 @@
 # A site with another label for women gives wrong rows
 
-**Status.** Open for the rows. The site is now named.
+**Status.** Fixed.
 
 **Found by.** An outside test of the input files.
 
@@ -12,15 +12,8 @@ There was none either if exactly half of the sites had the codes reversed.
 **Fix.** From the same totals, a site now also sees which label each sex has elsewhere. It is named if another coding is at least as common as its own.
 An outside test found that the first fix accused a cohort of mostly women and one of mostly men, whose 0 for an unknown sex tied. A tie now counts only where the labels stand for both sexes, and never for a 0 beside a 2.
 
-**Cost.** Nothing more is opened. A tie names the sound sites too, and the notice comes even if the scan uses only the label on which all agree. As with every check between sites, the rows stay as they are.
-Stopping the scan would need the vote before its first row, and a way to run for a sound site that is named by a tie. That has not been tried.
+That named the site only after the rows, which stayed wrong. The vote now belongs to [the comparison of columns](../comparing-columns.md), and stops the scan.
 
-**Test.** `test_a_site_that_has_another_label_for_women_is_named` in `tests/e2e/test_sound_sites.py`, and the tests in `crates/qc/src/sex.rs`. `test_no_estimate_rests_on_another_label_for_women_at_one_site` is expected to fail.
+**Cost.** A tie names the sound sites too, which then confirm once.
 
-## Known issue: Wrong answers, rank 40
-
-**If one site codes sex differently, as 0 and 1 for 2 and 1, a scan that uses the column publishes wrong rows.** A notice names the site only once the scan has all its rows.
-
-**Meanwhile.** Read a scan's notices before you use it. Correct the column, and scan again.
-
-**Shown by.** `test_no_estimate_rests_on_another_label_for_women_at_one_site`
+**Test.** `tests/e2e/test_differing_columns.py`, and the tests in `crates/qc/src/sex.rs`.

@@ -247,6 +247,12 @@ class Cluster:
     def start(self, name):
         self.run("local", "start", "--state", self.state, name)
 
+    def confirm_columns(self):
+        """Has every site declare true the columns on which it has been outvoted."""
+        for gateway in self.nodes(role="gateway"):
+            settings = self.config(gateway["name"])
+            cofit("phenotypes", "confirm", "--gateway", settings, program=self.program)
+
     def submit(self, *arguments):
         return json.loads(self.run("scan", "submit", *arguments, "--json").stdout)["id"]
 
@@ -330,3 +336,19 @@ class Cluster:
         scan_id = self.submit(*arguments)
         self.wait(scan_id)
         return self.results(scan_id)
+
+
+class ConfirmingCluster(Cluster):
+    """A cluster whose sites' columns truly differ, so that their operators confirm them when asked."""
+
+    def submit(self, *arguments):
+        scan_id = super().submit(*arguments)
+
+        def decided():
+            status = self.scan_status(scan_id)
+            return (status["state"] not in ("queued", "running") or status["people"]) and status
+
+        if "cofit phenotypes confirm" not in (until(decided, "a verdict")["reason"] or ""):
+            return scan_id
+        self.confirm_columns()
+        return super().submit(*arguments)

@@ -28,7 +28,7 @@ def test_a_study_can_be_submitted_again_after_a_freeze_of_unchanged_files(cluste
 
 
 def test_a_scan_whose_id_could_not_be_printed_is_not_submitted_twice(cluster):
-    words = ("scan", "submit", *HEIGHT)
+    words = ("scan", "submit", *HEIGHT, "--no-site-intercepts")
     command = [COFIT, *words, "--profile", cluster.profile]
     with open("/dev/full", "w") as full:
         for _ in range(2):

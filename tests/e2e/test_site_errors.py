@@ -105,13 +105,8 @@ def test_real_genotypes_raise_no_alarm(cohort, tmp_path):
 @pytest.mark.parametrize(
     "error, trait, words",
     [
-        ("site03:trait-sign", "height", "wrong sign"),
-        ("site01:trait-sign", "height", "wrong sign"),
-        ("site06:trait-sign", "disease", "cases and controls exchanged"),
         # With half of the people cases, only the effects at the hits show it.
         ("site02:trait-sign", "common17", "cases and controls exchanged"),
-        ("site05:trait-unit", "height", "another unit"),
-        ("site01:trait-unit", "height", "another unit"),
         ("site02:shuffled-ids", "height", "different people"),
     ],
 )
@@ -121,6 +116,28 @@ def test_an_error_in_the_phenotypes_names_its_site(clean, tmp_path, error, trait
     found = verdicts(clean, "--pheno", trait, *MODEL)
     assert_only(found, {site: words})
     assert found[site][0] in clean.log(f"{site}-gateway")
+
+
+@pytest.mark.parametrize(
+    "error, trait, words",
+    [
+        ("site03:trait-sign", "height", "another range"),
+        ("site01:trait-sign", "height", "another range"),
+        ("site06:trait-sign", "disease", "cases and controls exchanged"),
+        ("site05:trait-unit", "height", "another unit"),
+        ("site01:trait-unit", "height", "another unit"),
+    ],
+)
+def test_an_error_that_the_values_show_stops_the_scan(clean, tmp_path, error, trait, words):
+    copy_phenotypes(diverse(tmp_path, error, options=["--no-genotypes"]), clean.data)
+    assert_stops(clean, ["--pheno", trait, *MODEL], error.split(":")[0], words)
+
+
+def assert_stops(cluster, arguments, site, words):
+    status = cluster.outcome(cluster.submit(*arguments))
+    assert (status["state"], status["published"]) == ("failed", 0), status
+    assert words in status["reason"] and f" at site {site}. " in status["reason"]
+    assert ";" not in status["reason"]
 
 
 def test_a_trait_with_minus_nine_fails_and_names_its_site(clean, tmp_path):
@@ -133,7 +150,7 @@ def test_a_trait_with_minus_nine_fails_and_names_its_site(clean, tmp_path):
 def test_a_unit_a_thousand_times_too_small_blames_no_other_site(clean):
     site = clean.data / "sites/site06"
     write_phenotypes(site, read_phenotypes(site).eval("height = height * 1000"))
-    assert_only(verdicts(clean, "--pheno", "height", *MODEL), {"site06": "another unit"})
+    assert_stops(clean, ["--pheno", "height", *MODEL], "site06", "another unit")
     assert verdicts(clean, "--pheno", "rint(height)", *MODEL) == {}
 
 
@@ -259,6 +276,5 @@ def test_sex_is_checked_against_x(tmp_path):
     with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
         expected = {"shuffled": "different people"}
         assert_only(verdicts(cluster, "--pheno", "y"), expected)
-        found = verdicts(cluster, "--pheno", "y", "--stratum", "sex=1", "--chr", "1")
-        assert_only(found, expected | {"reversed": "other way round", "women": "analyses nobody"})
+        assert_stops(cluster, ["--pheno", "y", "--stratum", "sex=1"], "reversed", "other way round")
         assert "Male by X" in own_report(cluster, "reversed")[1]

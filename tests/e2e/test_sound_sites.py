@@ -1,7 +1,5 @@
 """Quality control names the sites whose files are wrong, and no others."""
 
-import re
-
 import numpy as np
 import pytest
 from known_issues.study import Study, snps
@@ -38,13 +36,6 @@ def test_an_unused_column_with_sex_in_its_name_accuses_no_site(tmp_path):
     assert "sex" not in said, said
 
 
-def test_the_column_that_names_the_males_is_checked_whatever_its_name(tmp_path):
-    study, is_male = with_chromosome_x(tmp_path)
-    study.table["p31"] = np.where(study.at("c"), 1 - is_male, is_male)
-    words = ("--x-males", "0/1", "--males", "p31=1", "--build", "b38")
-    assert "p31" in notices(study, *words)
-
-
 @pytest.mark.parametrize("pseudoautosomal", [0, 900])
 def test_a_scan_fails_if_its_label_for_males_names_the_females(tmp_path, pseudoautosomal):
     study, is_male = with_chromosome_x(tmp_path, pseudoautosomal)
@@ -54,21 +45,6 @@ def test_a_scan_fails_if_its_label_for_males_names_the_females(tmp_path, pseudoa
         status = cluster.outcome(cluster.submit(*words, "sex=1"))
         assert status["state"] == "failed" and "names the females" in status["reason"]
         finish(cluster, *words, "sex=0")
-
-
-def test_a_covariate_that_only_mentions_sex_is_compared_between_sites(tmp_path):
-    study, is_male = with_chromosome_x(tmp_path)
-    study.table["sex_visit1"] = np.where(study.at("c"), 1 - is_male, is_male)
-    assert "sex_visit1" in notices(study, "--covar", "sex_visit1")
-
-
-def test_a_site_that_has_another_label_for_women_is_named(tmp_path):
-    study, is_male = with_chromosome_x(tmp_path)
-    study.table["sex"] = np.where(study.at("c"), is_male, 2 - is_male)
-    said = notices(study, "--covar", "sex")
-    assert re.findall(r"site (\w)\W+its column sex codes sex with other labels", said) == ["c"], (
-        said
-    )
 
 
 def test_a_scan_of_one_ancestry_does_not_accuse_a_sound_site(tmp_path):

@@ -3,8 +3,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use cofit_phenotypes::{PhenotypeFiles, TraitSummary};
+use cofit_qc::Confirmations;
 use serde_json::json;
 
 use crate::config::{AnalystProfile, GatewayConfig, Loaded};
@@ -13,8 +14,8 @@ use crate::output::{Printer, table};
 /// The subcommands of `cofit phenotypes`.
 #[derive(clap::Subcommand)]
 pub(crate) enum PhenotypesCommand {
-    /// Declare that the phenotype files are right as they are, although they have lost rows or codes
-    /// or recode.txt names an absent column, so that scans stop waiting for them
+    /// Declare that the phenotype files are right as they are, although the other sites have outvoted
+    /// some columns, the files have lost rows or codes, or recode.txt names an absent column
     Confirm {
         /// The gateway's settings
         #[arg(long, value_name = "FILE")]
@@ -28,8 +29,16 @@ pub(crate) fn run(command: PhenotypesCommand, output: &Printer) -> Result<()> {
     let config = Loaded::<GatewayConfig>::read(&gateway)?;
     let path = config.path(&config.settings.phenotypes);
     let people = files_of(&config).confirm()?.sample_count();
-    let text = format!("{} is confirmed, with {people} people", path.display());
-    output.print(&text, &json!({ "people": people }))
+    let history_dir = config.path(&config.settings.history_dir);
+    let columns = Confirmations::new(&history_dir)
+        .confirm_outvoted()
+        .with_context(|| format!("cannot save the confirmation in {}", history_dir.display()))?;
+    let mut text = format!("{} is confirmed, with {people} people", path.display());
+    if !columns.is_empty() {
+        text += ". These outvoted columns now count as true, until their codes or scales change: ";
+        text += &columns.join(", ");
+    }
+    output.print(&text, &json!({ "people": people, "columns": columns }))
 }
 
 /// Prints the columns that the sites can scan.

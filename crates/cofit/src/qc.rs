@@ -102,10 +102,10 @@ impl ReportContents {
         let samples = inventory.map_or_else(Vec::new, |store| store.sample_ids.clone());
         let families = inventory.map_or(&[][..], |store| &store.family_ids);
         let table = PhenotypeFiles::parse(&config.path(&settings.phenotypes), families)?;
-        let (nobody, x_calls) = (vec![false; samples.len()], &findings.survey.x_calls);
+        let (nobody, males) = (vec![false; samples.len()], findings.survey.males());
         let sex_columns = table.names().iter().filter(|name| is_sex_column(name));
         let sex_columns =
-            sex_columns.map(|name| SexColumn::count(name, &table, &samples, &nobody, x_calls));
+            sex_columns.map(|name| SexColumn::count(name, &table, &samples, &nobody, &males));
         Ok(Self {
             sex_columns: sex_columns.collect(),
             import_warnings: inventory.map_or_else(Vec::new, |store| store.warnings.clone()),

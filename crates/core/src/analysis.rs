@@ -198,7 +198,8 @@ impl Analysis {
         [&self.phenotype].into_iter().chain(&self.covariates).chain(self.time_columns())
     }
 
-    fn selecting_columns(&self) -> impl Iterator<Item = &String> {
+    /// Returns the columns that choose the people or the males.
+    pub fn selecting_columns(&self) -> impl Iterator<Item = &String> {
         let selectors = self.stratum.iter().chain(&self.males).map(|selector| &selector.column);
         selectors.chain(self.filters.iter().map(|filter| &filter.column))
     }

@@ -48,7 +48,7 @@ pub use error::{ImportError, InputError, StoreError};
 pub use formats::{
     ArrayWarning, DIPLOID_KEY, GenotypeFile, GenotypeFormat, HaplotypeFile, ImputationOrigin,
     NO_CALL, PhasedVariant, Sex, SexTable, expand_pattern, find_genotype_files, has_genotype_files,
-    matches_pattern, other_model_warning, with_sidecar_files,
+    matches_pattern, other_model_warning, sexes_in_sample_files, with_sidecar_files,
 };
 pub use import::{
     ChunkRequest, DraftLine, Exclusions, FILLED_CALLS, FileEvidence, Import, ImportCheck,

@@ -247,7 +247,11 @@ fn notice_of_gaps(name: &str, is_missing: Vec<bool>, outcome: &[f64]) -> Option<
 }
 
 /// Returns how many of `samples` have each label.
-pub(crate) fn label_counts(
+///
+/// # Errors
+///
+/// Fails if the column cannot be read.
+pub fn label_counts(
     table: &PhenotypeTable,
     samples: &[String],
     name: &str,

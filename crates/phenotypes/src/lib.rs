@@ -50,6 +50,7 @@ mod table;
 mod text;
 mod traits;
 
+pub use column_report::label_counts;
 pub use error::ModelError;
 pub use files::{
     CopyStatus, GenotypedSamples, PhenotypeFiles, WithdrawalCopy, WithdrawalDoubt, WithdrawalList,
@@ -60,6 +61,7 @@ pub use model::{
     ResolvedModel, columns, columns_with_site_pcs, count_left_out, has_level, levels, values,
 };
 pub use offsets::OffsetsCopy;
+pub use own_components::is_principal_component;
 pub use resolve::{resolve_model, resolve_model_again, resolve_model_counting_sites};
 pub use table::{PhenotypeTable, TableCopy, TableError, ValueProblem};
 pub use text::decode as decode_text;

@@ -15,6 +15,9 @@ const MAX_STANDARD_ERRORS: f64 = 0.05;
 /// the total. This applies only to a column whose name says that it is a principal component.
 const MAX_MISSING_DEVIATIONS: f64 = 3.0;
 
+/// The words that a component's name has before its number.
+const COMPONENT_WORDS: [&str; 6] = ["pc", "pca", "eigenvec", "eigenvector", "component", "mds"];
+
 /// Returns a notice if some of the `--covar` columns have a mean of zero at every site that has
 /// them. Its one round reveals, for each column, how many sites find that mean and how many another.
 ///
@@ -53,14 +56,20 @@ pub(crate) async fn check(
     Ok((!centred.is_empty()).then(|| describe(&centred)))
 }
 
+/// Returns whether a column's name is that of a principal component, such as `PC3` or `sitePC_10`.
+pub fn is_principal_component(name: &str) -> bool {
+    series(name).is_some()
+}
+
 /// Returns what the names of a series of principal components have in common, which is the text before
-/// and after the number. Returns `None` unless `name` has PC or PCA before a number, as `gPC_3` has.
+/// and after the number. Returns `None` unless `name` has a word such as PC before a number, as `gPC_3` has.
 fn series(name: &str) -> Option<(&str, &str)> {
     name.match_indices(|c: char| c.is_ascii_digit()).find_map(|(at, _)| {
         let (start, rest) = name.split_at(at);
         let stem = start.trim_end_matches(['_', '.', '-', ' ']).to_ascii_lowercase();
         let end = rest.trim_start_matches(|c: char| c.is_ascii_digit());
-        (stem.ends_with("pc") || stem.ends_with("pca")).then_some((start, end))
+        (stem == "ev" || COMPONENT_WORDS.iter().any(|it| stem.ends_with(it)))
+            .then_some((start, end))
     })
 }
 
@@ -95,6 +104,6 @@ mod tests {
         let names = ["PC10", "gpc_3", "PC2_AVG", "1kg.PCA.4"];
         let expected = [("PC", ""), ("gpc_", ""), ("PC", "_AVG"), ("1kg.PCA.", "")];
         assert_eq!(names.map(series), expected.map(Some));
-        assert_eq!(["PCSK9", "pcv", "PCOS", "age2"].map(series), [None; 4]);
+        assert_eq!(["PCSK9", "pcv", "PCOS", "age2", "FEV1"].map(series), [None; 5]);
     }
 }

@@ -9,7 +9,6 @@ use cofit_core::{Columns, Family, SecureSum, SiteWarning};
 use cofit_regression::{NullModel, SiteModel};
 use serde::{Deserialize, Serialize};
 
-use crate::trait_scale::wrong_sign;
 use crate::votes;
 
 /// The number of analysed people below which a site abstains.
@@ -93,6 +92,18 @@ impl OwnEffect {
         let slope = dot(&score, &residual) / information;
         Some(Self { slope, se: (variance / information).sqrt() })
     }
+}
+
+fn wrong_sign(name: &str, family: Family, detail: String) -> SiteWarning {
+    let cause = match family {
+        Family::Logistic => "seems to have its cases and controls exchanged",
+        Family::Linear => "seems to have the wrong sign",
+    };
+    let verdict = format!(
+        "its trait {name} {cause}, since it runs opposite to the other sites'; the site should check \
+         how the trait is coded, and correct its phenotype file"
+    );
+    SiteWarning::new("trait sign", verdict, detail)
 }
 
 /// Returns a warning if this site's effects on the trait `name` are reversed or absent.

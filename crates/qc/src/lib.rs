@@ -9,6 +9,8 @@
 //!
 //! One check, [`compare_alleles`], is made earlier. It stops a freeze, or sets single variants aside.
 //!
+//! Another, [`compare_columns`], stops a scan before it is admitted.
+//!
 //! The thresholds are judgements. `journal/site-errors.md` has their false alarms and their power.
 //!
 //! # Example
@@ -24,23 +26,23 @@
 //! ```
 
 mod alleles;
+mod columns;
 mod effects;
 mod findings;
 mod frequencies;
 mod scan_digest;
 mod sex;
 mod survey;
-mod trait_scale;
 mod votes;
 
 pub use alleles::{
     Linkage, LinkageSource, MIN_VOTE_CALLS, StrandVerdict, VotedVariant, compare_alleles,
     neighbour_pairs,
 };
+pub use columns::{Confirmations, OutvotedColumns, OwnColumns, compare_columns, compares_sex};
 pub use effects::{HitScore, OwnEffect, compare_effects};
 pub use findings::{QualityFindings, TraitFindings};
 pub use frequencies::{FrequencyPair, compare_frequencies, frequencies_disagree, frequency_pairs};
 pub use scan_digest::{ScanDigest, ScanObserver};
-pub use sex::{SexColumn, compare_sex_codes, is_sex_column, mentions_sex};
+pub use sex::{SexColumn, is_sex_column, mentions_sex};
 pub use survey::{GenotypeCounts, Survey, XCalls, surveyed_chunks};
-pub use trait_scale::compare_trait_scales;

@@ -1,14 +1,15 @@
-//! Compares a column that records sex with the people's X chromosomes.
+//! Compares a column that records sex with the sexes that the genotypes or the sample files give.
 //!
-//! Heterozygosity on X shows which sex each of the column's labels stands for at this site. No coding
-//! is right in itself, so the sites vote on each label. The votes also show which label each sex usually has.
+//! Those show which sex each of the column's labels stands for at this site. No coding is right in itself,
+//! so the sites vote on each label. The votes also show which label each sex usually has.
 
-use cofit_core::{SecureSum, SiteWarning};
+use cofit_core::SiteWarning;
 use cofit_phenotypes::{PhenotypeTable, has_level};
+use serde::{Deserialize, Serialize};
 
-use crate::{XCalls, votes};
+use crate::{Survey, XCalls};
 
-/// The labels that are examined. The list is fixed, so that every site's ballot has the same length.
+/// The labels that are examined.
 const LABELS: [&str; 11] = ["0", "1", "2", "M", "F", "m", "f", "male", "female", "Male", "Female"];
 /// The number of expected heterozygous calls below which a person's sex is unknown.
 const MIN_EXPECTED_CALLS: f32 = 5.0;
@@ -55,29 +56,37 @@ impl XCalls {
     }
 }
 
-/// How one column's labels go with the X chromosomes at this site.
+impl Survey {
+    /// Returns whether each sample's X shows a male. It is empty if the site has no calls on X.
+    pub fn males(&self) -> Vec<Option<bool>> {
+        self.x_calls.iter().map(|calls| calls.is_male()).collect()
+    }
+}
+
+/// How one column's labels go with the known sexes at this site.
 pub struct SexColumn {
     /// The column's name.
     pub name: String,
-    /// For each of [`LABELS`], the numbers of people whose X is female and male.
+    /// For each of [`LABELS`], the numbers of females and of males.
     counts: [[u32; 2]; LABELS.len()],
 }
 
 impl SexColumn {
-    /// Counts the `samples` who have not `withdrawn`. A column that cannot be read has nobody.
+    /// Counts the `samples` who have not `withdrawn`, given which are `males`.
+    /// A column that cannot be read has nobody.
     pub fn count(
         name: &str,
         table: &PhenotypeTable,
         samples: &[String],
         withdrawn: &[bool],
-        x_calls: &[XCalls],
+        males: &[Option<bool>],
     ) -> Self {
         let count = |label| {
             let mut counts = [0; 2];
             let has_label = has_level(table, samples, name, label).unwrap_or_default();
-            for ((has, calls), &has_withdrawn) in has_label.into_iter().zip(x_calls).zip(withdrawn)
-            {
-                if let Some(is_male) = calls.is_male().filter(|_| has == 1.0 && !has_withdrawn) {
+            for (sample, (has, is_male)) in has_label.into_iter().zip(males).enumerate() {
+                let is_counted = has == 1.0 && withdrawn.get(sample) != Some(&true);
+                if let Some(is_male) = is_male.filter(|_| is_counted) {
                     counts[usize::from(is_male)] += 1;
                 }
             }
@@ -98,39 +107,16 @@ impl SexColumn {
         })
     }
 
-    /// Returns whether each label stands for males. The site abstains unless the labels go with X. Two
+    /// Returns whether each label stands for males. The site abstains unless the labels go with the sexes. Two
     /// labels that both look female mean that X shows nothing, as when males' dosages are halved.
-    fn ballot(&self) -> [Option<bool>; LABELS.len()] {
-        let sexes = self.male_shares().map(|share| share.and_then(usual_sex));
+    pub(crate) fn coding(&self) -> SexCoding {
+        let shares = self.male_shares();
+        let sexes = shares.map(|share| share.and_then(usual_sex));
         let is_blind = sexes.iter().flatten().count() > 1 && !sexes.contains(&Some(true));
-        sexes.map(|sex| sex.filter(|_| !is_blind))
-    }
-
-    /// Says how this site's coding differs from one that at least as many sites have, if it does. `totals`
-    /// has the numbers of sites at which each label stands for females and for males.
-    fn difference_from(&self, totals: &[[i64; 2]]) -> Option<&'static str> {
-        let (ballot, shares) = (self.ballot(), self.male_shares());
-        let own = || (0..LABELS.len()).filter_map(|at| Some((at, usize::from(ballot[at]?))));
-        // Where most people have one sex, any common label goes with it, as PLINK's 0 for an unknown sex does.
-        let has_both_sexes = ballot.contains(&Some(false)) && ballot.contains(&Some(true));
-        let loses_ties = |label| has_both_sexes && (label != 0 || shares[2].is_none());
-        let is_outvoted = |(label, sex): (usize, usize)| {
-            totals[label][1 - sex] + i64::from(loses_ties(label)) > totals[label][sex]
-        };
-        if own().any(is_outvoted) {
-            return Some("the other way round from");
+        SexCoding {
+            is_male: sexes.map(|sex| sex.filter(|_| !is_blind)),
+            is_used: shares.map(|share| share.is_some()),
         }
-        // In a column that only mentions sex, chance may decide which of its labels go with X.
-        let is_rival = |&label: &usize| {
-            shares[label].is_none() || ballot[label].is_none() && is_sex_column(&self.name)
-        };
-        let has_rarer_label = |sex: usize| {
-            let support = own().filter(|it| it.1 == sex).map(|it| totals[it.0][sex]).max();
-            let mut rivals = (0..LABELS.len()).filter(is_rival);
-            support.is_some_and(|support| rivals.any(|label| totals[label][sex] >= support))
-        };
-        let records_sex = has_both_sexes || is_sex_column(&self.name);
-        (records_sex && (0..2).any(has_rarer_label)).then_some("with other labels than")
     }
 
     /// Returns a warning if the column has little to do with the X chromosomes.
@@ -162,25 +148,66 @@ fn usual_sex(male_share: f64) -> Option<bool> {
     (male_share.max(1.0 - male_share) >= MIN_AGREEMENT).then_some(male_share > 0.5)
 }
 
-/// Returns a warning if `column` codes sex in one way here, and in another that is at least as common.
-/// A site that cannot read its phenotypes gives `None`.
-///
-/// # Cancel safety
-///
-/// Dropping the future leaves `sum` out of step with the other sites.
-pub async fn compare_sex_codes(
-    column: Option<&SexColumn>,
-    sum: &mut impl SecureSum,
-) -> Option<SiteWarning> {
-    let ballot = column.map_or([None; LABELS.len()], SexColumn::ballot);
-    let totals = votes::tally(&ballot, sum).await;
-    let (column, difference) = (column?, column?.difference_from(&totals)?);
-    let verdict = format!(
-        "its column {} codes sex {difference} other sites, as its X chromosomes show; the site \
-         should use the consortium's codes, in its phenotype file or in `recode.txt`",
-        column.name
-    );
-    Some(SiteWarning::new("sex coding", verdict, column.describe()))
+/// A site's vote on each of [`LABELS`] in one column.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SexCoding {
+    /// Whether the label stands for males, if it stands for one sex.
+    is_male: [Option<bool>; LABELS.len()],
+    /// Whether enough people of known sex have it.
+    is_used: [bool; LABELS.len()],
+}
+
+/// For each of [`LABELS`], the numbers of sites at which it stands for females and for males.
+pub(crate) type SexVotes = [[usize; 2]; LABELS.len()];
+
+/// The way in which a site's coding of sex is outvoted.
+pub(crate) struct OtherCoding {
+    /// Whether a label stands for the other sex, and is not merely a rarer one.
+    pub is_exchanged: bool,
+}
+
+impl SexCoding {
+    pub(crate) fn tally<'a>(codings: impl Iterator<Item = &'a Self>) -> SexVotes {
+        let mut totals = SexVotes::default();
+        for (label, sex) in codings.flat_map(Self::votes) {
+            totals[label][sex] += 1;
+        }
+        totals
+    }
+
+    /// Iterates over each label that stands for one sex, with 0 for females and 1 for males.
+    fn votes(&self) -> impl Iterator<Item = (usize, usize)> {
+        (0..LABELS.len()).filter_map(|at| Some((at, usize::from(self.is_male[at]?))))
+    }
+
+    /// Returns whether some label stands for one sex here and for the other there.
+    pub(crate) fn contradicts(&self, other: &Self) -> bool {
+        self.votes().any(|(label, sex)| other.is_male[label] == Some(sex == 0))
+    }
+
+    /// Says how this coding differs from one that at least as many sites have, if it does. `is_sex` says that
+    /// the column records sex, and does not only mention it.
+    pub(crate) fn difference(&self, totals: &SexVotes, is_sex: bool) -> Option<OtherCoding> {
+        let Self { is_male, is_used } = self;
+        // Where most people have one sex, any common label goes with it, as PLINK's 0 for an unknown sex does.
+        let has_both_sexes = is_male.contains(&Some(false)) && is_male.contains(&Some(true));
+        let loses_ties = |label| has_both_sexes && (label != 0 || !is_used[2]);
+        let is_outvoted = |(label, sex): (usize, usize)| {
+            totals[label][1 - sex] + usize::from(loses_ties(label)) > totals[label][sex]
+        };
+        if self.votes().any(is_outvoted) {
+            return Some(OtherCoding { is_exchanged: true });
+        }
+        // In a column that only mentions sex, chance may decide which of its labels go with one.
+        let is_rival = |&label: &usize| !is_used[label] || is_male[label].is_none() && is_sex;
+        let has_rarer_label = |sex: usize| {
+            let support = self.votes().filter(|it| it.1 == sex).map(|it| totals[it.0][sex]).max();
+            let mut rivals = (0..LABELS.len()).filter(is_rival);
+            support.is_some_and(|support| rivals.any(|label| totals[label][sex] >= support))
+        };
+        ((has_both_sexes || is_sex) && (0..2).any(has_rarer_label))
+            .then_some(OtherCoding { is_exchanged: false })
+    }
 }
 
 #[cfg(test)]
@@ -190,16 +217,14 @@ mod tests {
     /// Returns which sites are named. Each has a hundred people with each of its labels, of whom so
     /// many are male.
     fn named(name: &str, sites: &[&[(usize, u32)]]) -> Vec<usize> {
-        let mut totals = [[0; 2]; LABELS.len()];
         let columns = Vec::from_iter(sites.iter().map(|labels| {
             let mut column = SexColumn { name: name.into(), counts: Default::default() };
             labels.iter().for_each(|&(label, males)| column.counts[label] = [100 - males, males]);
-            for (total, vote) in totals.iter_mut().zip(column.ballot()) {
-                vote.into_iter().for_each(|is_male| total[usize::from(is_male)] += 1);
-            }
-            column
+            column.coding()
         }));
-        (0..sites.len()).filter(|&at| columns[at].difference_from(&totals).is_some()).collect()
+        let totals = SexCoding::tally(columns.iter());
+        let is_named = |&at: &usize| columns[at].difference(&totals, is_sex_column(name)).is_some();
+        (0..sites.len()).filter(is_named).collect()
     }
 
     #[test]

@@ -28,7 +28,7 @@ pub use paths::{
     with_sidecar_files,
 };
 use sample_ids::SampleIds;
-pub use sexes::{Sex, SexTable};
+pub use sexes::{Sex, SexTable, sexes_in_sample_files};
 use steps::{RecordedSteps, SWAPPED_KEY};
 pub use vcf::{HaplotypeFile, NO_CALL, PhasedVariant};
 

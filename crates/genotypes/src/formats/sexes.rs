@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::io::Read;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use cofit_core::people::Matches;
+use cofit_core::people::ids::split_id;
 use encoding_rs_io::DecodeReaderBytes;
 
+use super::{GenotypeFile, GenotypeFormat};
 use crate::InputError;
 use crate::error::ParseError;
 use crate::input::{Compression, InputFile, InputStream};
@@ -88,6 +90,30 @@ impl SexTable {
             self.sexes.iter().map(|((family, id), &sex)| ((&family[..], &id[..]), sex)).unzip();
         Matches::new(&people, samples, families).lines.iter().map(|&line| sexes[line?]).collect()
     }
+}
+
+/// Returns the sex that the `.psam`, `.fam` or `.sample` beside any of the genotype `files` gives each of
+/// `samples`. `families` has their FIDs, or is empty. A file that cannot be opened gives none.
+pub fn sexes_in_sample_files(
+    files: &[PathBuf],
+    samples: &[String],
+    families: &[String],
+) -> Vec<Option<Sex>> {
+    let has_sample_file =
+        |path: &&PathBuf| GenotypeFormat::of(path).is_ok_and(|it| !it.sample_suffixes().is_empty());
+    let mut sexes = vec![None; samples.len()];
+    for path in files.iter().filter(has_sample_file) {
+        if !sexes.contains(&None) {
+            break;
+        }
+        let Ok(file) = GenotypeFile::open(path) else { continue };
+        let people = file.sample_ids().iter().enumerate();
+        let people = Vec::from_iter(people.map(|(at, id)| split_id(id, file.family_ids().get(at))));
+        for (sex, line) in sexes.iter_mut().zip(Matches::new(&people, samples, families).lines) {
+            *sex = sex.or(line.and_then(|line| *file.sexes.get(line)?));
+        }
+    }
+    sexes
 }
 
 /// Splits a table at the tabs, commas or semicolons of its first line, or else at runs of spaces.

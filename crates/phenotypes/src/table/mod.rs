@@ -273,11 +273,11 @@ impl PhenotypeTable {
 
     /// Returns one vector per name, in the order of `samples`. An entry is NaN if the value is
     /// missing, or if the table lacks the sample or the column.
-    pub(crate) fn numbers(
-        &self,
-        names: &[&str],
-        samples: &[String],
-    ) -> Result<Vec<Vec<f64>>, TableError> {
+    ///
+    /// # Errors
+    ///
+    /// Fails if a column cannot be read, or holds text.
+    pub fn numbers(&self, names: &[&str], samples: &[String]) -> Result<Vec<Vec<f64>>, TableError> {
         let parsed = self.numeric_columns(names)?;
         let matches = self.matches(samples);
         let cache = || matches.numbers.lock().unwrap_or_else(PoisonError::into_inner);

@@ -152,6 +152,8 @@ struct GatewayState {
     /// The memory that all coordinators make it hold together.
     coordinators_memory: Arc<cofit_transport::MemoryPool>,
     quality: QualityState,
+    confirmations: cofit_qc::Confirmations,
+    sample_sexes: jobs::column_comparison::SampleSexCache,
     null_fits: null_fits::NullFits,
     site_pcs: site_pcs::SitePcCache,
     computing: computing::LongComputations,
@@ -233,6 +235,8 @@ impl Gateway {
             unwritten_controls: Default::default(),
             history: HistoryLock::new(history),
             input_files: InputFiles::new(&self),
+            confirmations: cofit_qc::Confirmations::new(&self.history_dir),
+            sample_sexes: Default::default(),
             saved_rounds: RoundStore::new(&self.state_dir, self.peer_memory_bytes).into(),
             null_fits: null_fits::NullFits::new(&self.state_dir),
             site_pcs: site_pcs::SitePcCache::new(&self.state_dir),

@@ -84,7 +84,24 @@ impl QualityState {
     }
 }
 
+fn surveyed_genotypes(manifest: &SiteManifest, layout: &ChromosomeLayout) -> Digest {
+    Digest::of("cofit surveyed genotypes", &(manifest.dosage_digest(), layout))
+}
+
 impl GatewayState {
+    /// Returns the findings about the genotypes of `manifest`, if the disk has them. This blocks the thread.
+    pub(super) fn kept_findings(
+        &self,
+        manifest: &SiteManifest,
+        layout: &ChromosomeLayout,
+    ) -> Option<QualityFindings> {
+        let kept = QualityFindings::load(&self.settings.state_dir).unwrap_or_else(|error| {
+            tracing::warn!("will survey the genotypes again: {error}");
+            None
+        });
+        kept.filter(|kept| kept.genotypes == surveyed_genotypes(manifest, layout))
+    }
+
     /// Lets `change` edit the findings about the genotypes of `manifest`, saves them and returns them.
     /// If the disk has none, the workers first survey the genotypes. This blocks the thread.
     pub(super) async fn update_findings(
@@ -94,22 +111,16 @@ impl GatewayState {
         change: impl FnOnce(&mut QualityFindings),
     ) -> QualityFindings {
         let _one_at_a_time = self.quality.findings_lock.lock().await;
-        let state_dir = &self.settings.state_dir;
-        let genotypes = Digest::of("cofit surveyed genotypes", &(manifest.dosage_digest(), layout));
-        let kept = QualityFindings::load(state_dir).unwrap_or_else(|error| {
-            tracing::warn!("will survey the genotypes again: {error}");
-            None
-        });
-        let mut findings = match kept.filter(|kept| kept.genotypes == genotypes) {
+        let mut findings = match self.kept_findings(manifest, layout) {
             Some(kept) => kept,
             None => QualityFindings {
-                genotypes,
+                genotypes: surveyed_genotypes(manifest, layout),
                 survey: self.pool.survey(manifest, layout, None).await,
                 ..QualityFindings::default()
             },
         };
         change(&mut findings);
-        if let Err(error) = findings.save(state_dir) {
+        if let Err(error) = findings.save(&self.settings.state_dir) {
             tracing::warn!("cannot save the findings of quality control: {error}");
         }
         findings

@@ -201,6 +201,10 @@ async fn take(
     let reversed =
         Some(reversed).filter(|all| all.iter().any(|it| *it != ReversedVariants::default()));
     super::variant_sample::find(site, &manifest, &eligibility).await;
+    if !request.body.layout.x.is_empty() {
+        // The comparison of columns takes people's sexes from this survey.
+        site.update_findings(&manifest, &request.body.layout, |_| {}).await;
+    }
     let (terms, model) = (site.charter().terms(), site.charter().model().map(String::from));
     let models_in_use = models_in_use(site, &manifest, sum).await;
     Ok(Freeze {

@@ -10,6 +10,7 @@ mod admitted_columns;
 mod alleles;
 mod batch;
 mod carry_over;
+pub(super) mod column_comparison;
 mod columns;
 mod diploid;
 pub(super) mod distant_copies;

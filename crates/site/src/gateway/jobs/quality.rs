@@ -1,6 +1,6 @@
 //! The job of quality control, in which each site checks its own data against a scan's rows.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use cofit_core::{Columns, SecureSum, SiteSet, SiteWarning};
 use cofit_protocol::QualityVerdicts;
@@ -65,9 +65,7 @@ pub(super) async fn check(
     site.check_consent(&manifest, &columns.analysed)?;
     let survey = site.update_findings(&manifest, scan.layout(), |_| {}).await.survey;
 
-    let mut warnings = cofit_qc::compare_trait_scales(name, &columns, null, sum).await;
-    let has_scale_error = !warnings.is_empty();
-    warnings.extend(check_sex(site, scan, &manifest, &survey, sum).await);
+    let mut warnings = Vec::from_iter(sex_mismatch(site, scan, &manifest, &survey));
     let (mut frequencies, mut effect) = (None, None);
     let digest = agree_on_digest(site, scan, &sites, sum).await;
     if let Some(digest) = &digest {
@@ -84,7 +82,7 @@ pub(super) async fn check(
         let share = analysed as f64 / f64::from(null.sample_count());
         let warning = cofit_qc::compare_frequencies(&pairs, share, sum).await;
         effect = own_effect(site, plan, &manifest, &columns, digest).await;
-        let has_error = has_scale_error || warning.is_some();
+        let has_error = warning.is_some();
         let found = cofit_qc::compare_effects(name, columns.family, effect, has_error, sum).await;
         found.into_iter().for_each(|found| found.add_to(&mut warnings));
         frequencies = Some((pairs, warning)).filter(|(pairs, _)| !pairs.is_empty());
@@ -154,43 +152,22 @@ async fn own_effect(
     OwnEffect::estimate(&score, columns, &plan.admitted.null_model)
 }
 
-/// Checks the site's columns for sex against X. A mismatch concerns every scan, and a column's coding
-/// only those that use it.
-async fn check_sex(
+/// Returns a warning if any of the site's columns for sex has little to do with X, which concerns every scan.
+fn sex_mismatch(
     site: &GatewayState,
     scan: &VerifiedScan,
     manifest: &SiteManifest,
     survey: &Survey,
-    sum: &mut impl SecureSum,
-) -> Vec<SiteWarning> {
-    let analysis = &scan.request.analysis;
-    let of_males = analysis.males.as_ref().map(|males| males.column.as_str());
-    let is_sex = |name: &str| of_males == Some(name) || cofit_qc::is_sex_column(name);
-    let may_be_sex = |name: &str| is_sex(name) || cofit_qc::mentions_sex(name);
-    let mut columns = Vec::new();
-    if let Some(inputs) = (!survey.x_calls.is_empty()).then(|| site.inputs(manifest).ok()).flatten()
-    {
-        let (table, allowed) = (&inputs.table, site.settings.allowed_columns.as_deref());
-        let allowed = allowed.unwrap_or(table.names());
-        let is_allowed = |name: &str| allowed.iter().any(|one| one == name);
-        let names = allowed.iter().filter(|name| table.with_inputs(name).all(is_allowed));
-        columns.extend(names.filter(|name| may_be_sex(name)).map(|name| {
-            SexColumn::count(
-                name,
-                table,
-                &manifest.samples,
-                &inputs.withdrawn.flags,
-                &survey.x_calls,
-            )
-        }));
-    }
-    let of_sex = columns.iter().filter(|column| is_sex(&column.name));
-    let mut warnings = Vec::from_iter(of_sex.filter_map(SexColumn::mismatch).take(1));
-    let used = analysis.columns().filter(|name| may_be_sex(name));
-    for name in used.filter(|_| !scan.layout().x.is_empty()).collect::<BTreeSet<_>>() {
-        let column = columns.iter().find(|column| column.name == name);
-        let found = cofit_qc::compare_sex_codes(column, sum).await;
-        found.into_iter().for_each(|found| found.add_to(&mut warnings));
-    }
-    warnings
+) -> Option<SiteWarning> {
+    let of_males = scan.request.analysis.males.as_ref().map(|males| males.column.as_str());
+    let males = Some(survey.males()).filter(|males| !males.is_empty())?;
+    let inputs = site.inputs(manifest).ok()?;
+    let (table, allowed) = (&inputs.table, site.settings.allowed_columns.as_deref());
+    let allowed = allowed.unwrap_or(table.names());
+    let is_allowed = |name: &str| allowed.iter().any(|one| one == name);
+    let names = allowed.iter().filter(|name| table.with_inputs(name).all(is_allowed));
+    let mut names = names.filter(|name| of_males == Some(name) || cofit_qc::is_sex_column(name));
+    names.find_map(|name| {
+        SexColumn::count(name, table, &manifest.samples, &inputs.withdrawn.flags, &males).mismatch()
+    })
 }

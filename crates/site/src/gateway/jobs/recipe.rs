@@ -2,7 +2,7 @@
 //! refuses it. Nothing here depends on whom the request's filters keep, so it can precede the
 //! disclosure checks.
 
-use cofit_core::{Analysis, NamedVariant, Policy, SecureSum, SiteSet, VariantIndex};
+use cofit_core::{Analysis, NamedVariant, Policy, SecureSum, SiteSet, VariantIndex, side_by_side};
 use cofit_disclosure::MIN_SITES;
 use cofit_phenotypes::{ModelError, ResolvedModel};
 use cofit_protocol::Freeze;
@@ -10,7 +10,7 @@ use cofit_protocol::history::Recipe;
 
 use super::columns::{SiteData, is_registered};
 use super::earlier_plans::EarlierPlans;
-use super::{GatewayState, VerifiedScan};
+use super::{GatewayState, VerifiedScan, column_comparison};
 
 /// Why a request gets no recipe. All sites agree on it.
 pub(super) enum Rejection {
@@ -75,8 +75,18 @@ pub(super) async fn for_scan(
     };
     if family.is_none() || !earlier.covers(sites) {
         let is_new = !earlier.covers(sites) && *sites == scan.request.sites;
-        let resolved = resolve_counting_sites(site, data, analysis, is_new, sum).await;
+        let resolve = |mut sum| async move {
+            resolve_counting_sites(site, data, analysis, is_new, &mut sum).await
+        };
+        let compare = |mut sum| async move {
+            match earlier.covers(sites) {
+                true => Ok(()),
+                false => column_comparison::compare(site, data, scan, analysis, &mut sum).await,
+            }
+        };
+        let (resolved, compared) = side_by_side(sum, resolve, compare).await;
         let (recipe, sites_with_trait) = resolved.map_err(failure)?;
+        compared.map_err(|outvoted| Rejection::Failed(outvoted.to_string()))?;
         if let Some(count) = sites_with_trait.filter(|_| site.charter().rules.policy.has_checks())
             && let Err(refusal) = check_sharing(analysis, count)
         {

@@ -1,0 +1,15 @@
+# One site's column has another unit, origin or coding
+
+**Status.** Fixed.
+
+**Found by.** Recreating errors that users of other tools had reported in public.
+
+**How it showed.** All 300 rows were wrong in each of 12 forms, such as age in months, levels from 1, or 0 for a missing BMI. Ten forms got no notice, and two got one after the rows.
+
+**Cause.** Each file is sound in itself. The sites compared only the trait and sex, and only once the scan had all its rows.
+
+**Fix.** They [compare the columns](../comparing-columns.md) before the admission. A balanced trait whose cases and controls are exchanged still passes, and is among [the limits](../../docs/limits.md).
+
+**Cost.** An unusual cohort confirms its columns once.
+
+**Test.** `tests/e2e/test_differing_columns.py`.

@@ -1,0 +1,58 @@
+# Comparing columns between sites
+
+One site's other unit or coding [made every row wrong](bugs/columns-differ-between-sites.md). The checks of a trait's sign and unit and of the coding of sex
+ran after the rows, ignored other covariates and filters, and only gave notices. One comparison before the admission replaces them.
+
+## What the sites open
+
+| option | rounds | what other sites see | verdict |
+|---|---|---|---|
+| bisection for the median spread and percentiles, as the earlier check did for the spread | about ten | the median site's, and many counts | too slow for a look-up at 80 ms |
+| secure histograms of the sites' values | four, since a percentile's grid depends on the spread | every site's rounded values, without names | names would follow from the verdict and from the sites' known designs |
+| each site's coarse profile, gathered | none, beside the gather of the columns' reports | every site's rounded values | built |
+
+The counts of rounds for the first two are reasoned, and neither was built. A profile holds less than a paper's table of cohorts, and reaches neither the coordinator nor an analyst.
+
+A profile is made from everybody who has not withdrawn. Making it from the analysed people would let an analyst move a filter and read a person's value from the change.
+A named code has five people and 1% of the site. An end of a range has five people at or beyond it, and is rounded to between a quarter and a half of the spread, or more coarsely in a long tail.
+A column of 0 and 1 always names both, since its codes would otherwise show whether a site has five cases.
+
+## The rules
+
+A prototype in numpy gave the starting point: with up to five numeric codes some site must have them all, the spread is within 1.9 times the median site's, and the
+percentiles lie within the median site's range, widened by half. It caught age as months, days, year of birth, centred or z-score in each of 14 real cohorts, and stopped two sound ones, both mostly of children.
+Four things were changed.
+
+- A site with 0, 1 and 2 for sex hid another's 0 and 1. So a set of codes that is the commonest set shifted is outvoted in any case.
+- The prototype's false alarms in age bands were all skewed laboratory values, so the range is widened by 0.9 above. Haemoglobin in g/dL, a factor of 1.6, is still caught.
+- With an even number of sites, each is held against both middle ones. Against either alone, half of the sites could share an error unseen, or only the sound half would be named.
+- A site that has confirmed still votes. If it abstained, the other side of a tie would then agree with itself and pass.
+
+Text labels such as ancestries truly differ between sites, so they are outvoted only if a site has several and shares none with the commonest set.
+
+## Sex
+
+Exchanged labels have the same codes, so only the genotypes can show them. The gateway takes sexes from the sample files beside its genotypes, or else from the survey of X.
+Asking the workers for X at each admission would make every admission wait for them, so the freeze now takes that survey. A gateway that has lost it abstains until a scan has finished.
+
+## Confirmations
+
+A line in `recode.txt` was the first idea. It would outlive a change of unit, and would change the files' digest. The gateway instead notes each outvoted column's profile, and
+`cofit phenotypes confirm` copies those notes. A confirmation holds while the codes are among the confirmed ones, or the spread is within 1.4 times and the ends within 0.3 of the range.
+
+## What a second reader found
+
+A second reader, on five sites of 2,000 people, got wrong rows past the first version in four ways, and lost a confirmation.
+
+| find | outcome |
+|---|---|
+| A trait under 1% with cases and controls exchanged had only the code 1, as a cohort of cases has | Fixed: any 0 makes the column binary |
+| Shifted codes passed if any site had six levels | Fixed: up to twelve codes are named, and a shift is outvoted among any number of them |
+| `Current` passed beside `current` | Fixed |
+| A reversed yes-or-no covariate with 10% of one answer, and a 2 for unknown beside 0 and 1 | Left. Sound flags, such as that of an ancestry or an array, are as lopsided, and a dictionary stops the second |
+| Using an outvoted trait as a covariate erased its note, so that it could not be confirmed | Fixed: a note lasts until its column changes |
+
+The command confirms every noted column, also one that an earlier scan found and nobody has mended. It prints their names.
+
+The first version stopped none of the 31 traits of `cofit synth --preset borealis` at 20,000 people, of the 32 of `diverse` at 20,000 and 200,000, or of the 78 scans of `bench/paper`.
+Nor did it stop the ages of 13 adult cohorts of R's `survival`. It stopped both cohorts of children, and the two whose ages really are shifted or in months. Those counts were not repeated after the fixes above.
