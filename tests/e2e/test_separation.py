@@ -9,7 +9,7 @@ from scipy import special
 from threadpoolctl import threadpool_limits
 
 from . import separations
-from .cluster import NO_ADMISSION, SMALL_GROUPS, Cluster
+from .cluster import NO_ADMISSION, SMALL_GROUPS, ConfirmingCluster
 from .cohorts import declare_true_minus_nines, declare_true_values, write_phenotypes, write_vcf
 from .rounding_cohort import write_sites
 from .test_site_covariates import notices_with, outcome
@@ -87,7 +87,9 @@ def data(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def cluster(data, tmp_path_factory):
-    with Cluster(data.folder, tmp_path_factory.mktemp("run") / "state", NO_ADMISSION) as cluster:
+    with ConfirmingCluster(
+        data.folder, tmp_path_factory.mktemp("run") / "state", NO_ADMISSION
+    ) as cluster:
         yield cluster
 
 
@@ -174,7 +176,7 @@ def test_a_code_beside_covariates_that_separate_people(tmp_path, name):
     fits = []
     for label, who in {"everybody": site >= 0, "the-others": kept}.items():
         data = write_sites(tmp_path / label, site[who], table[who], dosages[:, who])
-        with Cluster(data, tmp_path / f"state-{label}", NO_ADMISSION) as cluster:
+        with ConfirmingCluster(data, tmp_path / f"state-{label}", NO_ADMISSION) as cluster:
             rows = read_results(cluster.scan(*model.arguments()))
         fits.append([[float(row[column]) for column in ("N", "BETA", "SE")] for row in rows])
     assert fits[0][0][0] == kept.sum() < len(site)
@@ -191,7 +193,7 @@ def status_of(tmp_path, drawn):
     table = pd.DataFrame({"y": drawn.trait, **drawn.covar, **drawn.site_covar})
     data = write_sites(tmp_path / "data", drawn.site, table, np.zeros((1, len(table))))
     model = Model("y", list(drawn.covar), site_covar=list(drawn.site_covar), site_intercepts=True)
-    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+    with ConfirmingCluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
         return outcome(cluster, *model.arguments())
 
 
@@ -239,7 +241,7 @@ def test_a_site_whose_only_case_has_a_code_for_missing_values_is_fitted(tmp_path
     dosages = np.random.default_rng(0).binomial(2, 0.3, (12, len(site)))
     data = write_sites(tmp_path / "data", site, table, dosages)
     model = Model("y", list(drawn.covar), site_covar=list(drawn.site_covar), site_intercepts=True)
-    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+    with ConfirmingCluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
         rows = pd.read_csv(cluster.scan(*model.arguments()), sep="\t")
     kept = ~exactly_separated(drawn.design(), drawn.trait)
     assert set(rows.N) == {kept.sum()}
@@ -288,7 +290,7 @@ def test_a_coded_covariate_is_not_left_to_two_sites_if_it_separates_all_who_have
     drug = np.where(treated & some(0.1), 9999, treated)
     table = pd.DataFrame({"y": trait * 1, "age": age, "series": series * 1, "drug": drug})
     data = write_sites(tmp_path / "data", site, table, random.binomial(2, 0.3, (1, len(site))))
-    with Cluster(data, tmp_path / "state") as guarded:
+    with ConfirmingCluster(data, tmp_path / "state") as guarded:
         status = outcome(guarded, "--pheno", "y", "--covar", "age,series,drug", "--site-intercepts")
     assert status["state"] == "complete", status["reason"]
     assert status["people"] == (~series & ~treated).sum()
@@ -310,14 +312,14 @@ def test_a_second_coded_covariate_is_not_left_to_two_sites_by_the_first(tmp_path
     table["a"], table["b"] = (np.where(drug & some(0.1), 9999, drug) for drug in (a, b))
     table["age"] = np.round(random.normal(55, 8, len(site)), 1)
     data = write_sites(tmp_path / "data", site, table, random.binomial(2, 0.3, (1, len(site))))
-    with Cluster(data, tmp_path / "state") as guarded:
+    with ConfirmingCluster(data, tmp_path / "state") as guarded:
         status = outcome(guarded, "--pheno", "y", "--covar", "age,series,a,b", "--site-intercepts")
     assert status["state"] == "complete", status["reason"]
     assert status["people"] == (~series & ~a & ~b).sum()
 
 
 def test_a_hold_says_that_separation_can_be_its_cause(data, tmp_path):
-    with Cluster(data.folder, tmp_path / "state", SMALL_GROUPS) as guarded:
+    with ConfirmingCluster(data.folder, tmp_path / "state", SMALL_GROUPS) as guarded:
         assert outcome(guarded, "--pheno", "common", "--site-intercepts")["state"] == "complete"
         scan_id = guarded.submit("--pheno", "common", "--site-cat-covar", "small_batch")
         guarded.wait(scan_id, check=False)

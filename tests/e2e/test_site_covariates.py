@@ -11,7 +11,7 @@ import pytest
 from oracle import Data, Derived, Design, Model, Scan, compare, compare_model, read_results
 from threadpoolctl import threadpool_limits
 
-from .cluster import NO_ADMISSION, SMALL_GROUPS, Cluster, synth, until
+from .cluster import NO_ADMISSION, SMALL_GROUPS, Cluster, ConfirmingCluster, synth, until
 from .cohorts import edit_phenotypes, write_phenotypes, write_vcf
 from .test_models import VARIANTS, move_variants, write_predictions
 
@@ -261,7 +261,7 @@ def test_own_principal_components_adjust_only_as_site_covariates(tmp_path):
     def mean_chisq(rows):
         return np.mean([float(row["Z"]) ** 2 for row in rows if row["STATUS"] == "OK"])
 
-    with Cluster(tmp_path / "data", tmp_path / "state", NO_ADMISSION) as cluster:
+    with ConfirmingCluster(tmp_path / "data", tmp_path / "state", NO_ADMISSION) as cluster:
         common = ["--pheno", "trait", "--site-intercepts", "--covar"]
         own, own_status = finish(cluster, *common, "age", "--site-covar", "PC1,PC2,PC3")
         shared, shared_status = finish(cluster, *common, "age,u,v,w")
