@@ -33,8 +33,13 @@ The plan then holds no pooled means. That also tells a site which fill an earlie
 
 These two columns and `ALT_FREQ` give the total of the filled dosages by their very definition, to about an allele for each site. With 600 missing calls at one site, that is its frequency to about 0.001.
 
-We could have kept the pooled fill in these columns, or derived the controls' from the pooled mean as before. Neither is the definition. Instead they are `NA` if any site fills ten or more dosages and the sites' numbers of fills fail the rule for shares: none over 90%, and three over 0.5%.
+We could have kept the pooled fill in these columns, or derived the controls' from the pooled mean as before. Neither is the definition. Instead they are `NA` if any site fills a dosage and the sites' numbers of fills fail the rule for shares: none over 90%, and three over 0.5%.
 That is the standard by which `ALT_FREQ` itself is published. A consortium in which one site alone has missing calls loses these columns at most of that site's variants.
+
+The first version allowed up to nine fills at one site, taking the rounding to whole alleles for enough of a blur. A second reader then got that site's frequency to 0.035 from one scan, with a correlation of 0.95 to its deviation from `ALT_FREQ`, and 0.73 with three fills. So any fill now counts.
+A site with 83% of the fills passes the rule for shares, and its frequency came out to 0.002.
+
+The same reader's own fit agreed with 46 scans to 1.0e-7. They covered linear, logistic and Cox models, 0.8% cases, X, codings, conditioning and site covariates.
 
 ## Naming the definition
 
@@ -48,7 +53,7 @@ In four turns, the old fill took 1.21, 0.92, 1.14 and 1.09 s, and the new one 1.
 
 ## What remains
 
-These follow from comparing two scans' exact results, and from the definition itself. They are reasoned, and no attack was run.
+These follow from comparing two scans' exact results, and from the definition itself. The first was [shown on real programs](bugs/fill-shows-sites-frequency.md), and the others are reasoned.
 
 - A scan under definition 1, less the same scan under definition 2, depends only on the sites that have missing calls. If that is one site, the rows show how far its mean is from the pooled one. The same may hold for `--case-freq` with and without site intercepts, where the charter allows both.
 - With `--x-males 0/1`, the fill is halved too. The products with sex under the two codings of X then differ by about the total of the filled dosages.

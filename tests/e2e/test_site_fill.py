@@ -122,4 +122,4 @@ def test_case_frequencies_are_right_and_never_give_one_sites_mean(study):
                 chosen = dosages[study.table.case == status]
                 assert abs(float(row[name]) * 2 * len(chosen) - chosen.sum()) < len(study.sites)
                 shown.add(pattern_of(variant))
-    assert shown == {"nobody", "all sites' cases", "b", "a few"}
+    assert shown == {"nobody", "all sites' cases", "b"}

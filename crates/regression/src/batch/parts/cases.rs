@@ -19,8 +19,6 @@ use crate::{VariantPart, Workers};
 /// A site counts no carriers among fewer called cases, or controls, than this. The other sites could
 /// otherwise follow a few people's genotypes in the filter's totals. It is a policy choice.
 const MIN_COUNTED_CALLS: u32 = 10;
-/// With fewer missing dosages than this, the rounding to whole alleles blurs a site's fill. It is a policy choice.
-const MIN_REVEALING_FILLS: usize = 10;
 
 /// The frequencies among cases and among controls, of each variant that may have them.
 pub type CaseFrequencies = std::collections::BTreeMap<VariantIndex, [f64; 2]>;
@@ -96,7 +94,7 @@ fn opened_totals(column: &GenotypeColumn, samples: f64) -> usize {
 
 /// Drops the variants in which one or two sites have nearly all the dosages that take a site's own mean.
 ///
-/// One round counts the sites that fill many. The limits on their shares are those of a row's information.
+/// One round counts the sites that fill any. The limits on their shares are those of a row's information.
 async fn keep_shared_fills(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     shares: &ShareTest<'_>,
@@ -109,9 +107,9 @@ async fn keep_shared_fills(
     };
     let rows =
         Vec::from_iter((0..kept.len()).filter(|&at| opened_totals(&kept[at].0, samples) > 1));
-    let has_many = rows.iter().map(|&row| own_fills(&kept[row].0) >= MIN_REVEALING_FILLS);
-    let with_many = context.count_sites(has_many.collect()).await?;
-    let terms = rows.into_iter().zip(with_many).filter(|&(_, sites)| sites > 0).map(|(row, _)| {
+    let has_fills = rows.iter().map(|&row| own_fills(&kept[row].0) > 0);
+    let with_fills = context.count_sites(has_fills.collect()).await?;
+    let terms = rows.into_iter().zip(with_fills).filter(|&(_, sites)| sites > 0).map(|(row, _)| {
         let column = &kept[row].0;
         Term { row, variant: column.variant, value: own_fills(column) as f64 / samples }
     });
