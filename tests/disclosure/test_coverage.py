@@ -178,6 +178,7 @@ def test_the_approval_of_a_refused_covariate_does_not_release_it_as_the_trait(cl
         table["y1"] = 0
 
     edit(cluster, SITES[1:], clear)
+    cluster.confirm_columns(["--pheno", "y1", "--model", "linear", "--site-intercepts"])
     first = is_held(cluster, "pair check", "y0", "--covar", "y1", "--site-intercepts")
     cluster.approve(first)
     assert cluster.outcome(first)["state"] == "refused"

@@ -9,7 +9,7 @@ import json
 import numpy as np
 import pandas as pd
 import pytest
-from e2e.cluster import NO_ADMISSION, Cluster, until
+from e2e.cluster import NO_ADMISSION, Cluster, ConfirmingCluster, until
 from e2e.settings import amend
 from known_issues.study import Study, snps, variant_id
 
@@ -61,13 +61,15 @@ def study(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def unchecked(study):
-    with Cluster(study.data, study.folder / "unchecked", NO_ADMISSION, groups=1) as cluster:
+    with ConfirmingCluster(
+        study.data, study.folder / "unchecked", NO_ADMISSION, groups=1
+    ) as cluster:
         yield cluster
 
 
 @pytest.fixture
 def cluster(study, tmp_path):
-    with Cluster(study.data, tmp_path / "state", register="age") as cluster:
+    with ConfirmingCluster(study.data, tmp_path / "state", register="age") as cluster:
         yield cluster
 
 

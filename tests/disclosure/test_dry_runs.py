@@ -49,6 +49,7 @@ def test_a_studys_dry_run_compares_the_conditioning_variants_of_its_rows(cluster
 def test_a_dry_run_refuses_a_covariate_that_varies_at_two_sites(cluster):
     for model in ["array --site-intercepts", "dose --site-cat-covar batch"]:
         words = ("--pheno", "y", "--covar", *model.split())
+        cluster.confirm_columns(words)
         dry_run = cluster.run("scan", "submit", *words, "--dry-run", check=False)
         status = cluster.outcome(cluster.submit(*words))
         assert status["state"] == "refused" and "is not shared" in status["reason"]

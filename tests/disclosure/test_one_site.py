@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from e2e.cluster import SMALL_GROUPS, Cluster
+from e2e.cluster import SMALL_GROUPS, Cluster, ConfirmingCluster
 from known_issues.study import Study, snps, variant_id
 from oracle import read_results
 
@@ -47,7 +47,7 @@ def draw(folder):
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     folder = tmp_path_factory.mktemp("one-site")
-    with Cluster(draw(folder).write(), folder / "state", groups="most") as cluster:
+    with ConfirmingCluster(draw(folder).write(), folder / "state", groups="most") as cluster:
         assert cluster.status()["groups"] == [list(FIRST), list(SECOND)]
         yield cluster
 

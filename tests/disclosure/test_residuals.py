@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from e2e.cluster import Cluster
+from e2e.cluster import ConfirmingCluster
 from known_issues.study import Study
 
 from .test_shares import MODEL, statuses
@@ -22,7 +22,7 @@ def test_a_trait_given_what_it_was_computed_from(tmp_path, fault):
         table["ldl"] = (table.ldl + lesser + (table.index == 7)).round(2)
     elif fault == "one site's rounding":
         table["ldl"] = table.ldl.mask(study.at("c"), table.ldl.round(1))
-    with Cluster(study.write(), tmp_path / "state") as cluster:
+    with ConfirmingCluster(study.write(), tmp_path / "state") as cluster:
         for more in [], ["--site-intercepts"]:
             scan = cluster.submit("--pheno", "ldl", "--covar", "total,fats", *more)
             status = cluster.outcome(scan)
@@ -48,7 +48,7 @@ def test_a_row_is_withheld_if_the_covariates_leave_the_trait_to_one_of_its_holde
         table["y"] = 1 * (2 * table.marker + noise > 0)
     for variant in list(study.dosages)[:10]:
         study.dosages[variant][study.at("abc")] = np.nan
-    with Cluster(study.write(), tmp_path / "state") as cluster:
+    with ConfirmingCluster(study.write(), tmp_path / "state") as cluster:
         assert statuses(cluster) == ["OK"] * 30
         for site_intercepts in True, False:
             model = replace(MODEL, covar=["marker"], site_intercepts=site_intercepts)
@@ -63,7 +63,7 @@ def test_a_diagnosis_that_a_covariate_gives_for_all_but_a_few_people(tmp_path, e
     is_high = (study.normal() > 0.5) & ~is_exception
     table["marker"] = (10 * is_high + study.normal() * ~is_exception).round(2)
     table["y"] = 1 * (is_high | is_exception)
-    with Cluster(study.write(), tmp_path / "state") as cluster:
+    with ConfirmingCluster(study.write(), tmp_path / "state") as cluster:
         for more in [], ["--site-intercepts"]:
             status = cluster.outcome(cluster.submit("--pheno", "y", "--covar", "marker", *more))
             wanted = ("refused", 0) if exceptions == 3 else ("complete", 30)

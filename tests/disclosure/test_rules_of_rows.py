@@ -2,7 +2,7 @@
 
 import numpy as np
 import pandas as pd
-from e2e.cluster import Cluster
+from e2e.cluster import ConfirmingCluster
 from known_issues.study import Study, snps
 
 MODEL = ("--pheno", "y", "--site-intercepts")
@@ -31,7 +31,7 @@ def test_each_withheld_row_names_its_own_rule(tmp_path):
     study.dosages[variants[2]][~study.at("d")] = (row[~study.at("d")] % 200 == 99) * 1
     study.dosages[variants[3]][study.at("bc")] = np.nan
     study.dosages[variants[4]] = study.dosages[variants[4]].clip(0, 1)
-    with Cluster(study.write(), tmp_path / "state") as cluster:
+    with ConfirmingCluster(study.write(), tmp_path / "state") as cluster:
         always = {0: "few_sites", 1: "few_carriers", 2: "founder_variant"}
         assert rules(cluster) == always
         assert rules(cluster, "--covar", "drug") == always | {3: "shared_covariate"}
@@ -48,6 +48,6 @@ def test_a_rule_does_not_show_where_a_handful_of_carriers_are(tmp_path):
     # The only woman who carries the first of these is at site f, and none carries the second.
     study.dosages[variants[1]][is_woman] = (study.at("f") & (row == 1))[is_woman]
     study.dosages[variants[2]][is_woman] = 0
-    with Cluster(study.write(), tmp_path / "state", groups=2) as cluster:
+    with ConfirmingCluster(study.write(), tmp_path / "state", groups=2) as cluster:
         expected = {0: "privacy_group", 1: "few_carriers", 2: "few_carriers"}
         assert rules(cluster, "--stratum", "sex=2") == expected

@@ -3,7 +3,7 @@
 import numpy as np
 import pandas as pd
 import pytest
-from e2e.cluster import Cluster
+from e2e.cluster import ConfirmingCluster
 from known_issues.study import Study, snps, variant_id
 
 VARIANTS = snps(30)
@@ -26,11 +26,11 @@ def test_a_row_that_a_large_site_lacks_is_not_everyone_less_one_stratum(tmp_path
     study = Study(tmp_path, VARIANTS, people=1000)
     study.table["sex"] = 2 - (study.table.index % 1000 < np.where(study.at("ab"), 500, 10))
     study.dosages[ONE][study.at("b")] = study.dosages[OTHER][study.at("c")] = np.nan
-    with Cluster(study.write(), tmp_path / "state", {}) as cluster:
+    with ConfirmingCluster(study.write(), tmp_path / "state", {}) as cluster:
         assert withheld(cluster) == []
         assert_held_for_one_site(cluster, "--stratum", "sex=2")
         assert_held_for_one_site(cluster, "--keep-if", "sex!=1")
-    with Cluster(study.data, tmp_path / "other order", {}) as cluster:
+    with ConfirmingCluster(study.data, tmp_path / "other order", {}) as cluster:
         withheld(cluster, "--stratum", "sex=2")
         assert_held_for_one_site(cluster)
 
@@ -42,7 +42,7 @@ def test_a_variant_needs_three_carrying_sites_for_each_formula_of_a_covariate(
     study = Study(tmp_path, VARIANTS, sites=6)
     study.table["derived"] = (np.where(study.at("abc"), *factors) * study.table.age).round(digits)
     study.dosages[ONE][study.at("bc")] = 0
-    with Cluster(study.write(), tmp_path / "state", {}) as cluster:
+    with ConfirmingCluster(study.write(), tmp_path / "state", {}) as cluster:
         assert withheld(cluster, "--covar", "derived") == []
         assert withheld(cluster, "--covar", "age,derived") == [variant_id(ONE)]
         scan = cluster.submit(*MODEL, "--covar", "age,derived", "--condition", variant_id(ONE))
@@ -53,7 +53,7 @@ def test_the_alleles_of_each_group_must_be_shared(tmp_path):
     study = Study(tmp_path, VARIANTS, sites=10, people=600)
     study.dosages[ONE][study.at("acde")] = study.table.index[:2400] % 150 == 0
     study.table["y"] = 1 * (study.table.index % 100 < np.where(study.at("b"), 3, 40))
-    with Cluster(study.write(), tmp_path / "state", {}, groups="most") as cluster:
+    with ConfirmingCluster(study.write(), tmp_path / "state", {}, groups="most") as cluster:
         assert withheld(cluster) == [variant_id(ONE)]
 
 
@@ -62,7 +62,7 @@ def test_a_site_weighs_its_events_in_a_cox_model(tmp_path):
     study.table["y"] = 1 * (study.table.index % 100 < np.repeat([93, 2, 2, 2, 60, 60], 1000))
     study.table["time"] = 1 + study.table.index * 37 % 1000
     study.dosages[ONE][study.at("ef")] = np.nan
-    with Cluster(study.write(), tmp_path / "state", {}) as cluster:
+    with ConfirmingCluster(study.write(), tmp_path / "state", {}) as cluster:
         assert withheld(cluster, "--model", "cox", "--time", "time") == [variant_id(ONE)]
 
 
@@ -71,7 +71,7 @@ def test_a_site_with_most_events_needs_no_consent_and_keeps_its_founder_variants
     study.table["y"] = 1 * (study.table.index % 100 < np.where(study.at("a"), 30, 4))
     study.table["time"] = 1 + study.table.index * 37 % 1000
     study.dosages[ONE][1000:] = np.arange(5000) % 130 == 0
-    with Cluster(study.write(), tmp_path / "state", {}) as cluster:
+    with ConfirmingCluster(study.write(), tmp_path / "state", {}) as cluster:
         assert withheld(cluster, "--model", "cox", "--time", "time") == [variant_id(ONE)]
 
 
@@ -81,7 +81,7 @@ def test_a_binary_trait_is_weighed_among_those_who_have_calls(tmp_path):
     study.table["y"] = 1 * (study.table.index % 200 < np.where(study.at("a") | batch, 100, 1))
     for variant in VARIANTS[:5]:
         study.dosages[variant][batch == 1] = np.nan
-    with Cluster(study.write(), tmp_path / "state", {}) as cluster:
+    with ConfirmingCluster(study.write(), tmp_path / "state", {}) as cluster:
         assert withheld(cluster, "--covar", "batch") == [*map(variant_id, VARIANTS[:5])]
 
 
@@ -92,7 +92,7 @@ def test_missing_calls_do_not_hide_that_a_proxy_differs_at_one_site(tmp_path):
     lead[:12] = 0
     study.dosages[ONE], study.dosages[OTHER] = lead, lead + (study.table.index < 12)
     study.dosages[lone := VARIANTS[2]][:300] = np.nan
-    with Cluster(study.write(), tmp_path / "state", {}) as cluster:
+    with ConfirmingCluster(study.write(), tmp_path / "state", {}) as cluster:
 
         def statuses(given, *words):
             table = cluster.scan(*MODEL, "--condition", variant_id(given), *words)
@@ -107,6 +107,6 @@ def test_the_sites_at_which_a_trait_differs_must_carry_a_variant(tmp_path):
     study = Study(tmp_path, VARIANTS, sites=6)
     study.table["earlier"] = np.where(study.at("abc"), study.normal(), study.table.y)
     study.dosages[ONE][study.at("bc")] = study.dosages[OTHER][study.at("abc")] = 0
-    with Cluster(study.write(), tmp_path / "state", {}) as cluster:
+    with ConfirmingCluster(study.write(), tmp_path / "state", {}) as cluster:
         cluster.scan("--pheno", "earlier")
         assert_held_for_one_site(cluster)

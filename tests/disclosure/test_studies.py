@@ -213,6 +213,7 @@ def test_one_hold_names_an_outlier_and_an_uneven_share(cluster):
 
     edit(cluster, "a", change)
     edit(cluster, "bcdef", lambda table: table.update(table.y2 / 2))
+    cluster.confirm_columns(["--pheno", "y2", "--site-intercepts"])
     scan_id = submit(cluster, "name pheno site-covar\nboth y2 y3\n")["scans"]["both"]
     reason = cluster.outcome(scan_id)["reason"]
     assert "y3 has an extreme value" in reason and "share check: the trait y2" in reason

@@ -247,8 +247,11 @@ class Cluster:
     def start(self, name):
         self.run("local", "start", "--state", self.state, name)
 
-    def confirm_columns(self):
-        """Has every site declare true the columns on which it has been outvoted."""
+    def confirm_columns(self, *submissions):
+        """Has every site declare true the columns on which it has been outvoted, so far or in dry
+        runs of these `submissions`."""
+        for arguments in submissions:
+            self.run("scan", "submit", *arguments, "--dry-run", check=False)
         for gateway in self.nodes(role="gateway"):
             settings = self.config(gateway["name"])
             cofit("phenotypes", "confirm", "--gateway", settings, program=self.program)

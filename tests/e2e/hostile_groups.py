@@ -196,6 +196,7 @@ def run_together(cluster, submissions):
 
     One gateway is paused meanwhile, or the first scan could end before the last is submitted.
     """
+    cluster.confirm_columns(*submissions)
     gateway = cluster.nodes(role="gateway")[-1]["name"]
     cluster.signal(gateway, signal.SIGSTOP)
     try:

@@ -5,7 +5,7 @@ import pandas as pd
 import pytest
 from known_issues.study import Study
 
-from .cluster import NO_ADMISSION, Cluster
+from .cluster import NO_ADMISSION, ConfirmingCluster
 from .cohorts import complete_dictionary
 
 DICTIONARY = """NAME\tTYPE\tMIN\tMAX\tLEVELS\tUNIT\tFORMULA
@@ -24,7 +24,7 @@ def cluster(tmp_path_factory):
     table["ill"] = 1 * (table.y > 0.5)
     (study.write() / "dictionary.tsv").write_text(DICTIONARY)
     complete_dictionary(study.data)
-    with Cluster(study.data, study.folder / "state", NO_ADMISSION) as cluster:
+    with ConfirmingCluster(study.data, study.folder / "state", NO_ADMISSION) as cluster:
         yield cluster
 
 

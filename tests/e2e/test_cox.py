@@ -113,7 +113,7 @@ def test_a_study_and_python_give_the_rows_of_lone_scans(consortium, tmp_path):
     plan = "name,pheno,model,time,entry\nc,chd,cox,age_out,age_in\nl,chd,,,\n"
     (tmp_path / "plan.csv").write_text(plan)
     script = """
-        study = consortium.submit_study("plan.csv", name="survival", covar=["y"])
+        study = consortium.submit_study("plan.csv", name="survival", covar=["y"], no_site_intercepts=True)
         assert "model cox; time age_out; entry age_in" in study.wait()["c"].model
         study.export("out")
         scan = consortium.submit("chd", covar=["y"], model="cox", time="age_out", entry="age_in")

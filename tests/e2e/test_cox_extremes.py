@@ -7,7 +7,7 @@ import pandas as pd
 import pytest
 from known_issues.study import Study, snps
 
-from .cluster import NO_ADMISSION, Cluster
+from .cluster import NO_ADMISSION, Cluster, ConfirmingCluster
 from .cohorts import declare_true_values
 from .survival import PooledCox, at_risk
 
@@ -76,7 +76,7 @@ def consortium(tmp_path_factory):
     study.table = table.join(pd.DataFrame(columns).map(lambda value: float(f"{value:.12g}")))
     data = study.write()
     declare_true_values(data, columns)
-    with Cluster(data, study.folder / "state", NO_ADMISSION) as cluster:
+    with ConfirmingCluster(data, study.folder / "state", NO_ADMISSION) as cluster:
         yield study, cluster
 
 

@@ -87,7 +87,11 @@ def test_what_is_not_allowed(cluster, arguments, phrase):
 
 
 def test_a_site_that_writes_an_excluded_label_otherwise_is_named(cluster):
-    cluster.wait(scan := cluster.submit("--pheno", "height", "--keep-if", "treated!=1"))
+    words = ("--pheno", "height", "--keep-if", "treated!=1")
+    reason = cluster.outcome(cluster.submit(*words))["reason"]
+    assert "treated has other codes at site site02." in reason
+    cluster.confirm_columns()
+    cluster.wait(scan := cluster.submit(*words))
     (notice,) = [text for text in cluster.scan_status(scan)["notices"] if "treated!=1" in text]
     assert "site02" in notice and "site01" not in notice
 

@@ -10,7 +10,7 @@ from oracle.extended import EXTENDED
 from scipy.special import expit
 from threadpoolctl import threadpool_limits
 
-from .cluster import Cluster
+from .cluster import Cluster, ConfirmingCluster
 from .firth_cohort import SCANS, write_cohort
 from .rounding_cohort import RULES, Model, RoundingCohort, write_sites
 
@@ -56,7 +56,7 @@ def test_a_covariate_with_a_heavy_tail(tmp_path, cohort, variants, model):
     """For the last variant, arbitrarily short steps and brglm2's end at different maxima, so
     neither is published. brglm2 knows nothing of that rule, and confirms the other estimates."""
     data, scan = write_cohort(tmp_path / "data", [1, cohort], variants), SCANS[model]
-    with Cluster(data, tmp_path / "state", RULES) as cluster:
+    with ConfirmingCluster(data, tmp_path / "state", RULES) as cluster:
         rows = read_results(cluster.scan(*scan.arguments()))
     assert [row["METHOD"] for row in rows] == ["FIRTH"] * 4 + ["NA"]
     data = Data(data)
@@ -85,7 +85,7 @@ def test_an_estimate_is_right_or_absent_where_the_objective_is_flat(tmp_path):
     cohort, kept = RoundingCohort(2000, 600, seed=[12393532, 1]), [0, 5, 232]
     cohort.dosages, cohort.kinds = cohort.dosages[kept], [cohort.kinds[n] for n in kept]
     model = Model("few", site_intercepts=True, conditioned=True)
-    with Cluster(cohort.write(tmp_path / "data"), tmp_path / "state", RULES) as cluster:
+    with ConfirmingCluster(cohort.write(tmp_path / "data"), tmp_path / "state", RULES) as cluster:
         rows = read_results(cluster.scan(*model.arguments()))
     kinds = cohort.compare(rows, cohort.fits(model)).require().kinds
     assert kinds["ML"] == 1 and not kinds["without a reference"]
@@ -103,7 +103,7 @@ def test_a_trait_that_a_covariate_nearly_decides(tmp_path):
     dosages = random.binomial(2, 0.3, (2, people))
     model = "--pheno y --covar glucose --site-covar age,sex --site-cat-covar batch".split()
     data = write_sites(tmp_path / "data", site, table, dosages)
-    with Cluster(data, tmp_path / "state", RULES) as cluster:
+    with ConfirmingCluster(data, tmp_path / "state", RULES) as cluster:
         rows = read_results(cluster.scan(*model))
     own = np.column_stack([table.age - 55, table.sex, pd.get_dummies(table.batch)]).astype(float)
     covariates = np.column_stack([own * (site == n)[:, None] for n in range(4)] + [glucose - 7])

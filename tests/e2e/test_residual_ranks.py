@@ -79,7 +79,7 @@ def test_a_study_and_python_have_the_option(consortium, tmp_path):
     study, cluster = consortium
     (tmp_path / "plan.csv").write_text("name,pheno,rint-residuals\nranked,y,yes\nplain,y,no\n")
     script = """
-        study = consortium.submit_study("plan.csv", name="ranks", covar=["age"])
+        study = consortium.submit_study("plan.csv", name="ranks", covar=["age"], no_site_intercepts=True)
         models = {name: status.model for name, status in study.wait().items()}
         assert "rint_residuals" in models["ranked"] and "rint" not in models["plain"], models
         study.export("out")

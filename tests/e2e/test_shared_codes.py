@@ -5,7 +5,7 @@ import pytest
 from known_issues.study import Study
 from oracle import Model, read_results
 
-from .cluster import NO_ADMISSION, Cluster, cofit
+from .cluster import NO_ADMISSION, Cluster, ConfirmingCluster, cofit
 from .cohorts import read_phenotypes, write_phenotypes
 
 
@@ -127,6 +127,6 @@ def with_ancestries(folder, total):
 @pytest.mark.parametrize("total", [100, 1000])
 def test_shares_that_add_up_are_dropped_as_collinear(tmp_path, total):
     study = with_ancestries(tmp_path, total)
-    with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
+    with ConfirmingCluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
         rows = read_results(cluster.scan("--pheno", "y", "--covar", "AFR,EAS,EUR"))
     assert not study.first_wrong(rows, Model("y", ["AFR", "EAS"]))

@@ -79,7 +79,8 @@ pub(super) async fn for_scan(
             resolve_counting_sites(site, data, analysis, is_new, &mut sum).await
         };
         let compare = |mut sum| async move {
-            match earlier.covers(sites) {
+            // A follow-up must have the inputs of its source, which have been compared.
+            match earlier.covers(sites) || scan.request.labels.source.is_some() {
                 true => Ok(()),
                 false => column_comparison::compare(site, data, scan, analysis, &mut sum).await,
             }
