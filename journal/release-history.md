@@ -289,7 +289,7 @@ This release only fixes bugs. [The journal](bugs/README.md) has a page for each.
 - A code such as 9999999 beside covariates that separate people now seldom fails a scan as "cannot be fitted accurately". **Rare earlier scans with
   such a code in a shared or a site covariate analysed the wrong people, and can have a wrong `N`, `BETA` and `SE`.** Those scans have a notice of separation.
   Declare the code and submit them again. The search for separation now goes without coded covariates that it does not need, and a scan
-  whose separation needs one is fitted, also if that covariate would otherwise be left at only one or two sites. A very large undeclared code can [still leave out too many](../docs/known-issues.md#wrong-answers).
+  whose separation needs one is fitted, also if that covariate would otherwise be left at only one or two sites. A very large undeclared code can [still leave out too many](../docs/known-issues.md).
 - A logistic scan proves who is separated, and that the fit of the others exists, before it fits any variant. **Scans of 0.2.0 may have wrong
   rows** if a level, a conditioning variant or a range of a site covariate had only cases or only controls, or if a site covariate had codes
   such as 9999999. The signs are an `N` that still counts those people, or no notice about them. Submit such scans again: one that is held
