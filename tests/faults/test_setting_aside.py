@@ -127,9 +127,12 @@ def test_nor_does_it_once_the_replacement_is_damaged_too(tmp_path):
     with new_study(tmp_path, "embedded") as study:
         cluster = study.cluster
         let_the_sites_go_on_without(study, lose_end)
+        keep_copies(cluster, tmp_path / "later")
         cluster.start(COORDINATOR)
         require_refusal(cluster, "remembers entry")
         stop_coordinator(cluster)
+        # The sites may have been told of the lost entry meanwhile, and would remember it.
+        put_back(study, tmp_path / "later")
         damage_an_early_entry(study)
         cluster.start(COORDINATOR)
         until(lambda: len(study.set_aside()) == 2, "the replacement to be set aside")
