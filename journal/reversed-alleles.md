@@ -102,3 +102,8 @@ A worker hides them as it reads the chunk, so they are absent for every kernel, 
 ## What was not deleted
 
 We expected the vote to replace the test `frequency`, and the rules for traces that PLINK leaves. But the first also works when most sites share the error, and the others find every such variant, linked or not. The check of frequencies after a scan still reports what the vote has missed.
+
+## Sound variants in the fault tests
+
+One cohort of the fault tests, of 8,000 people and 12,000 variants, lost 7 sound variants at one site of 674 people, which is 0.06%. Its rows then differed from the pooled fit of the files.
+Asking for more plain reversals before any is taken would have lowered the catch at a distant ancestry, and was not tried. The checker now reads what each site declared before the first fault, refits without those records, and fails if a site lost 0.2%.

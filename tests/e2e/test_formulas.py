@@ -131,7 +131,7 @@ def test_a_derived_column_is_listed_where_its_inputs_are_allowed(consortium):
         (LDL, "NA", "column ldl_adj has no formula at site b"),
         ("mmol/L\tldl", "mg/dL\tldl", "column ldl_adj has the unit mg/dL at site b"),
         ("mmol/L\tNA", "mg/dL\tNA", "column ldl has the unit mg/dL at site b"),
-        (f"{LDL}\nuntreated", f"{LDL}\nage", "column age has a formula in dictionary.tsv, and is"),
+        ("NA\nprivate", "ldl + 1\nprivate", "column age has a formula in dictionary.tsv, and is"),
     ],
 )
 def test_a_site_with_another_dictionary_is_named(consortium, old, new, cause):

@@ -11,7 +11,7 @@ import pytest
 from oracle import Data, Derived, Design, Model, Scan, compare, compare_model, read_results
 from threadpoolctl import threadpool_limits
 
-from .cluster import NO_ADMISSION, SMALL_GROUPS, Cluster, ConfirmingCluster, synth, until
+from .cluster import NO_ADMISSION, SMALL_GROUPS, ConfirmingCluster, synth, until
 from .cohorts import edit_phenotypes, write_phenotypes, write_vcf
 from .test_models import VARIANTS, move_variants, write_predictions
 
@@ -64,7 +64,7 @@ def data(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def cluster(data, tmp_path_factory):
-    with Cluster(data.folder, tmp_path_factory.mktemp("run") / "state", NO_ADMISSION) as cluster:
+    with ConfirmingCluster(data.folder, tmp_path_factory.mktemp("run") / "state", NO_ADMISSION) as cluster:
         yield cluster
 
 
@@ -185,7 +185,7 @@ def test_a_reduced_site_set(data, cluster):
 
 @pytest.fixture(scope="module")
 def guarded(data, tmp_path_factory):
-    with Cluster(data.folder, tmp_path_factory.mktemp("run") / "state", SMALL_GROUPS) as cluster:
+    with ConfirmingCluster(data.folder, tmp_path_factory.mktemp("run") / "state", SMALL_GROUPS) as cluster:
         yield cluster
 
 
@@ -225,7 +225,7 @@ def test_a_variant_needs_carriers_at_three_sites_where_each_covariate_varies(dat
 def test_three_sites_must_count_even_if_the_gate_takes_fewer(data, tmp_path, min_carriers):
     scan = Scan("height", ["age"], min_carriers=min_carriers, needs_voters=True)
     rules, keep_if = {**SMALL_GROUPS, "min_carriers": min_carriers}, ["age<45"]
-    with Cluster(data.folder, tmp_path / "state", rules) as guarded:
+    with ConfirmingCluster(data.folder, tmp_path / "state", rules) as guarded:
         rows, _ = finish(guarded, *scan.arguments(), "--keep-if", *keep_if)
         scan = replace(scan, groups=guarded.status()["groups"])
     young = Derived(data, scan, keep_if)
@@ -235,7 +235,7 @@ def test_three_sites_must_count_even_if_the_gate_takes_fewer(data, tmp_path, min
 
 def test_a_scan_that_loses_separated_people_is_checked_again_and_runs(data, tmp_path):
     model = Model("disease", ["age"], cat_covar=["band"], site_covar=["PC1"])
-    with Cluster(data.folder, tmp_path / "state", SMALL_GROUPS) as guarded:
+    with ConfirmingCluster(data.folder, tmp_path / "state", SMALL_GROUPS) as guarded:
         status = outcome(guarded, *model.arguments())
         assert status["state"] == "complete", status["reason"]
         compare_model(data, model, guarded.results(status["id"]), every=4).require()

@@ -248,9 +248,23 @@ CHECKS = [
 ]
 
 
+def frozen_data(folder, record):
+    """The sites' files, without the few variants that the freeze declared missing at a site.
+
+    All files here are sound, so the vote on alleles may cost a site under 0.2% of its variants.
+    """
+    data = Data(folder)
+    for name, names in record.reversed().items():
+        places = data.sites[name].places
+        assert len(names) < 0.002 * len(places), f"{name} lost {len(names)} sound variants"
+        for variant in (Variant.of(*it.split(":")) for it in names):
+            del places[variant if variant in places else variant.swapped()]
+    return data
+
+
 class Verdict:
     def __init__(self, data_folder, record, checks=CHECKS):
-        self.history, data = History(record), Data(data_folder)
+        self.history, data = History(record), frozen_data(data_folder, record)
         self.problems = {c.__name__: list(islice(c(self.history, data), 10)) for c in checks}
 
     @property

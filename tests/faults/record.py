@@ -1,6 +1,7 @@
 """What happened in one run, as a folder. Times are Unix seconds.
 
 setup.json      the privacy groups and `min_carriers`
+reversed.json   the variants that the freeze's vote set aside at each site, before any fault
 calls.jsonl     each command of a client: words, start, end, exit, stdout, stderr, export
 faults.jsonl    each fault: what, start, end, and the sites that it may have kept from working
 exports/        each distinct export, named by its digest
@@ -105,6 +106,13 @@ class Record:
 
     def sidecar_path(self, scan, export):
         return self.folder.resolve() / "exports" / f"{export}.{scan}.json"
+
+    def note_reversed(self, by_site):
+        (self.folder / "reversed.json").write_text(json.dumps(by_site))
+
+    def reversed(self):
+        path = self.folder / "reversed.json"
+        return json.loads(path.read_text()) if path.exists() else {}
 
     def setup(self):
         return json.loads((self.folder / "setup.json").read_text())

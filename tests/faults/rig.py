@@ -22,7 +22,7 @@ import time
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from e2e.cluster import COFIT, SMALL_GROUPS, Cluster, until
+from e2e.cluster import COFIT, SMALL_GROUPS, Cluster, cofit, until
 
 from .checker import Verdict
 from .client import Client
@@ -59,6 +59,7 @@ class Rig:
             self.sites = [site for group in self.groups for site in group]
             self.nodes = {node["name"]: node for node in status["nodes"]}
             self.record = Record.create(self.folder / "record", self.groups, MIN_CARRIERS)
+            self.record.note_reversed({site: self._reversed_at(site) for site in self.sites})
             undo.callback(self.keep_evidence)
             self.client = Client(self.cluster.profile, self.record)
             undo.callback(self.client.close)
@@ -70,6 +71,11 @@ class Rig:
 
     def __exit__(self, *_):
         self._undo.close()
+
+    def _reversed_at(self, site):
+        out = self.folder / f"{site}-reversed.txt"
+        cofit("qc", "--gateway", self._settings(f"{site}-gateway"), "--reversed", out)
+        return [line for line in out.read_text().splitlines() if not line.startswith("#")]
 
     def _rewire(self):
         """Moves the coordinators behind relays, and disks onto small file systems."""

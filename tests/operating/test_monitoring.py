@@ -27,7 +27,7 @@ def plant(data):
             path.write_text(re.sub(r"(?m)^s(\d+)p", r"PLANTED\1_", path.read_text()))
         header, *rows = (line.split("\t") for line in path.read_text().splitlines())
         for number, row in enumerate(rows):
-            row[header.index("age")] = f"7319.5813{number % 997:03}"
+            row[header.index("age")] = f"7319.5813{number % 47:03}"
         rows[5][header.index("bmi")] = "PLANTED"
         path.write_text("".join("\t".join(row) + "\n" for row in [header, *rows]))
 

@@ -33,6 +33,7 @@ def test_unfinished_scans_end_and_finished_ones_stay(tmp_path, build):
         if build == "a648cea":
             assert cluster.scan_status(scans["running"])["people"] < scans["people"]
         declare_true_values(cluster.data, ["code"])
+        cluster.confirm_columns(scans["logistic"])
         rows = read_results(cluster.scan(*scans["logistic"]))
         assert [int(row["N"]) for row in rows] == [scans["people"]] * 2
 
