@@ -146,7 +146,6 @@ def test_a_scan_is_not_reduced_to_sites_that_cannot_publish(tmp_path):
             # The command prints no id while most sites are away, so the list must show the scan.
             words = (*LINEAR, *REDUCE, "--request-key", "only")
             command = [COFIT, "scan", "submit", *words, "--profile", rig.cluster.profile]
-            command.append("--no-site-intercepts")
             with subprocess.Popen(map(str, command)) as waiting:
                 listed = lambda: rig.cluster.run("scan", "list", "--json", check=False).stdout
                 until(lambda: "cannot go on alone" in listed(), "the scan to stop")
