@@ -45,6 +45,7 @@ def test_a_study_that_was_interrupted_before_a_freeze_exports_what_ran(cluster, 
     # Rows that expire at different times are sent in turn.
     plan.write_text("name,pheno,expires_in\nfirst,height,30d\nsecond,disease,9d\n")
     words = ("study", "submit", plan, "--name", "paper", "--profile", cluster.profile)
+    words += ("--no-site-intercepts",)
 
     def has_first_row():
         location = f"file:{cluster.state}/ledger/ledger.sqlite?mode=ro"
