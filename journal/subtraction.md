@@ -22,7 +22,7 @@ A site that finds the column explained proposes its combination, and all sites s
 | Only a plain trait's remainder is weighed by its squares. Sets, covariates and hazards need three sites | By reasoning, a square of age or a hazard has nearly all its remainder at the site with the widest range |
 | A remainder that lies within an approved difference of the analysed people passes | It would otherwise need a second approval for the same people |
 | A failing class of variants holds the scan | Only sets of holders can withhold rows. The shares are not weighed if one site has nearly all the people with calls, since the rules for rows judge that |
-| A site that has lost a term counts one person | That is what the earlier rules did. Digests still show a copy of a column that a rebuild has erased |
+| A lost term is left to the rules for versions | Counting one person for it, as those do, held an unrelated trait after a rebuild of a history of 0.1.0. Digests still show a copy of a column that a rebuild has erased |
 | A hold that needs consent names the remainder by a pair of columns | Approvals and consents then keep their stored form, and those of earlier releases still apply |
 | Conditioning variants are no terms | They have rules of their own, which count carriers. We did not measure what including them would do to stepwise searches |
 | The scans of some privacy groups are compared among those groups' people too | The last scan may run without the sites that differ |

@@ -111,8 +111,8 @@ impl<'a> Site<'a> {
         self.inputs.job.columns[column].summary.scale.unit
     }
 
-    /// Counts one person in place of many if this site has lost a trait or a covariate that could explain the test's.
-    /// A column that it has erased is proposed if the digests show that it is the same.
+    /// Proposes a column that this site has erased, if the digests show that it is the test's. The rules for
+    /// versions judge the columns whose values are lost.
     fn allow_for_losses(&self, test: &Test, (left, offer): &mut Fit) {
         let job = self.inputs.job;
         let role = job.columns[test.column].spec.role;
@@ -127,15 +127,10 @@ impl<'a> Site<'a> {
         let is_erased_copy = |&term: &Target| {
             job.stored_digest(term).is_none() && proposal::is_equal_here(job, test.subject, term)
         };
-        let is_lost =
-            |&term: &Target| job.stored_digest(term).is_some_and(|it| self.lost.contains(&it));
         let terms = || self.terms.iter().copied();
         if let Some(nearest) = terms().filter(is_erased_copy).find(is_comparable) {
             (*left, *offer) =
                 (Remainder::default(), Some(Offer { has_lost: true, ..Offer::of(nearest) }));
-        } else if let Some(nearest) = terms().filter(is_lost).rfind(is_comparable) {
-            *left = Remainder::UNKNOWN.in_units_of(self.unit(test.column));
-            *offer = Some(Offer { has_lost: true, ..Offer::of(nearest) });
         }
     }
 
