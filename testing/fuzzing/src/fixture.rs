@@ -14,7 +14,7 @@ use cofit_regression::{Partials, Task, Workers};
 use tempfile::TempDir;
 
 pub(crate) const SITES: [&str; 3] = ["a", "b", "c"];
-pub(crate) const SAMPLES_PER_SITE: usize = 70;
+pub(crate) const SAMPLES_PER_SITE: usize = 100;
 pub(crate) const VARIANTS: [VariantIndex; 6] = [0, 1, 2, 3, 4, 5];
 
 pub(crate) struct Site {
