@@ -78,6 +78,7 @@ The first version kept the whole earlier rule wherever some site differed in und
 Nearly all that was left came from one pair, diabetes with and without BMI, which differs in nine cases and had been approved for just that. Such a pair now has no rule for rows, as in `holders.rs`.
 
 Scans with `--coding` or `--case-freq` keep the earlier rule, and codings keep the test of the alleles' shares. The tests showed that the sample of variants says nothing about one site's homozygotes.
+Conditional scans keep it too. A second reader saw that two of them could otherwise give the products of every variant with a conditioning variant that only one omitted site carries.
 
 A scan does not yet get a row back because the earlier scan withheld it by this same rule. That needs each scan's withheld sets in the history, and recomputing them is unsound after a rebuild or a new freeze.
 

@@ -32,3 +32,5 @@ That test also made one read of the damaged database fail, at each of the last 5
 **What remains.** Two histories that part within the entries that cannot be read cannot be told apart, since those hashes are gone.
 
 **Test.** `tests/faults/test_setting_aside.py` kills a coordinator at a pause point in both back ends, and after each of SQLite's five renames. `tests/faults/test_lost_end.py` has the accepted loss. The three later ways are in the first of those files.
+
+**What remains.** A second reader found two more ways, by reading only. Both need every site to be on an old disk as well, which is beyond [what the ledger survives](../../docs/limits.md#lost-disks). A damaged table of leases is read as having no marks. And after 256 unreadable entries no mark is left, so a longer fork passes.

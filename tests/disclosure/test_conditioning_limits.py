@@ -18,7 +18,7 @@ def cluster(tmp_path_factory):
     study = Study(folder, VARIANTS, sites=8)
     table, at, dosages = study.table, study.at, study.dosages
     row, first = table.groupby(study.home).cumcount(), dosages[FIRST]
-    table["sex"], table["kept"] = row % 2 + 1, 1 * ~(at("bc") | at("a") & (row < 8))
+    table["sex"], table["kept"] = row % 2 + 1, 1 * ~at("abc")
     table["edited"] = np.where(at("abc"), study.normal(), table.y)
     three_women = at("abc") & (row == 1)
     dosages[AT_TWO_SITES] = np.where(at("ab") | three_women, (first + 1) % 3, first)

@@ -68,8 +68,10 @@ _matched = defaultdict(set)
 def rows_match_the_pooled_fit(history, data):
     """Every distinct row of every export, on the sites that the row itself declares."""
     rows = defaultdict(dict)
+    # A freeze may have set other variants of the same files aside.
+    inputs = data.folder, tuple(hash(frozenset(site.places)) for site in data.sites.values())
     for scan in history.scans:
-        known, matched = rows[scan.analysis], _matched[data.folder, scan.analysis]
+        known, matched = rows[scan.analysis], _matched[inputs, scan.analysis]
         for export in {export for _, export in scan.exports}:
             new = export.published - known.keys() - matched
             rows_of = ((line, export.row(line)) for line in new)
@@ -87,7 +89,7 @@ def rows_match_the_pooled_fit(history, data):
             )
             history.refitted += report.kinds.total()
             history.worst_error = max(history.worst_error, report.worst)
-            _matched[data.folder, analysis].update([] if report.problems else layer)
+            _matched[inputs, analysis].update([] if report.problems else layer)
             yield from (f"{analysis.pheno}: {problem}" for problem in report.problems)
 
 

@@ -6,7 +6,8 @@
 //!
 //! Where every site differs in nobody or in ten people, only a site's own sums could show, and [`super::dominance`]
 //! judges that for the whole scan. The strict policy instead asks of every difference that three of its sites
-//! carry a variant, or none. So does a scan that shows the sums of each genotype or of the cases, which the sample lacks.
+//! carry a variant, or none. So does a scan that shows what the sample lacks: the sums of each genotype or of the
+//! cases, or the products with a conditioning variant.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -177,8 +178,11 @@ async fn keep_close(
     let mut mine = Counts::new(MIN_DIFFERING_PEOPLE * sum.site_count());
     let shows_parts = |difference: &PartialDifference| {
         let analysis = evaluator.analysis(&job.scans[difference.scan].submission.scan);
-        analysis
-            .is_some_and(|it| it.options.coding != Coding::Additive || it.options.case_frequencies)
+        analysis.is_some_and(|it| {
+            it.options.coding != Coding::Additive
+                || it.options.case_frequencies
+                || !it.conditioning.is_empty()
+        })
     };
     for (difference, (counts @ [people, weighted, _], has_few_with_calls)) in
         partial.iter_mut().zip(measured)
