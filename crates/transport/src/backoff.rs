@@ -28,7 +28,7 @@ impl Backoff {
 
     /// Reports that an attempt ended in `error`, and sleeps until the next one is due.
     ///
-    /// An attempt that lasted longer than [`MAX_PAUSE`] resets the pause. The error is logged after
+    /// An attempt that lasted longer than `MAX_PAUSE` resets the pause. The error is logged after
     /// such an attempt, or if it differs from the previous one.
     pub async fn wait(&mut self, error: String) {
         link_gauge(&self.peer).set(0);

@@ -1,9 +1,9 @@
 //! The gateway's pool of workers, through which jobs read the site's genotypes.
 //!
-//! Jobs submit tasks through a [`WorkerPool`]. The [`scheduler`] answers them from the
-//! [`partial_sum_cache`], or puts them in the [`queue`] until a worker is free. The [`manifest`]
-//! says which genotypes the workers hold between them. Where they hold shards, [`loans`] moves
-//! chunks to the idle ones, and [`stand_ins`] shares out those of an absent one.
+//! Jobs submit tasks through a [`WorkerPool`]. The `scheduler` answers them from the
+//! `partial_sum_cache`, or puts them in the `queue` until a worker is free. The `manifest`
+//! says which genotypes the workers hold between them. Where they hold shards, `loans` moves
+//! chunks to the idle ones, and `stand_ins` shares out those of an absent one.
 
 pub mod crashes;
 pub mod dosage_matrix;
