@@ -69,3 +69,18 @@ And after the checks of traits among the people with calls, and of scans on each
 | CPU of admissions and null fits, s | 147 (146–168) | 184 (178–188) |
 
 The whole genome was not run again. If its 105 minutes grow by the largest of these ratios, 1.8, they become 190. That leaves out the latency of the added rounds.
+
+## The first fixes after 0.4.0
+
+The week's 30 scans with each site's own PCs ran three times on each commit in turn, on an idle 32-core EPYC with AVX2, with 124,000 people, 2,048 variants and the default policy.
+The changes were timed only together. They include one privacy group, the new rules for rows, the subtraction check, the comparison of columns and each site's own fill.
+
+| median and range | `c0e1b6ed` | `8cac45b6` |
+|---|---|---|
+| CPU of all nodes, s | 122.4 (121.5 to 128.4) | 123.0 (121.2 to 128.3) |
+| of which planning | 47.2 (46.7 to 48.9) | 54.5 (52.5 to 55.7) |
+| workers' CPU in the last phase, s | 31.1 (30.8 to 31.9) | 30.0 (29.8 to 31.4) |
+| bytes a row and site | 76.3 (76.2 to 76.3) | 51.2 (51.1 to 51.2) |
+| wall time, s | 29.2 (28.8 to 29.3) | 30.7 (30.5 to 32.5) |
+
+Eight rows of each run were refitted, with a worst error of 6.2e-8.

@@ -31,6 +31,9 @@ These are single runs of `bench/paper` on seed 41, which was new, but was then u
 The two new holds are the men's and the women's scans of a trait that four sites lack. The other 30 are those of 0.4.0, and the study still takes eight rounds of approval.
 The worst error of 25 rows against the pooled fit was 7.5e-8.
 
+**A fresh seed misses the targets.** One run of `8cac45b6` on seed 90417, with the subtraction check, withheld 24.7, 10.2 and 1.0%. It held 28 scans in the plan's order and 31 in reverse, and 1.9% of the rows changed with the order, in 14 scans.
+The rule `earlier_scan` withheld 10,171 rows in one order and 8,072 in the other. Whether the seed or the subtraction check's sets of holders cause that was not traced, and 0.4.0 was not run on this seed.
+
 ## Comparing scans
 
 **Which traits correlate.** The raw correlation is not enough: `y + age`, adjusted for age, has the rows of `y` and a correlation of 0.1 with it. So each site also correlates the residuals.
