@@ -248,9 +248,10 @@ fn a_lost_trait_holds_its_multiples_until_a_rebuild() {
         derive(&mut network, "pounds", [0; 6], |it| 2.2 * it["kg"]);
         derive(&mut network, "doubled", [0; 6], |it| 2.0 * it["other"]);
         network.add("new", |r, _, _| r.normal());
-        // Enough people whom only one scan has hide the correction.
+        // Enough people whom only one scan has would hide the correction. But the site that has lost
+        // the earlier trait cannot subtract it, so all that is left seems to be its own.
         (0..6).for_each(|site| network.column(site, "pounds")[1..][..lacking].fill(f64::NAN));
-        let expected = if lacking == 0 { "distance pounds" } else { "admitted" };
+        let expected = if lacking == 0 { "distance pounds" } else { "remainder pounds" };
         assert_eq!(network.check(&Model::of("pounds")), expected);
         assert_eq!(network.check_all(&["doubled", "new"].map(Model::of)), ["admitted"; 2]);
         network.rebuild(&[]);
