@@ -129,7 +129,7 @@ impl RequestHandler<'_> {
         let freeze = view.published().registry.freeze;
         Ok(match request {
             Request::Overview => Reply::Overview(Overview {
-                freeze: self.coordinator.usable_freeze(freeze).await.map_err(request_error)?,
+                freeze: self.coordinator.freezes.usable(freeze).await.map_err(request_error)?,
                 sites: charter
                     .site_set()
                     .iter()
@@ -217,7 +217,7 @@ impl RequestHandler<'_> {
                 Reply::Batches(batches.into_iter().map(|(at, body)| (at, body.into())).collect())
             }
             Request::Document(key) => Reply::Document(
-                self.coordinator.document(&key).await.map_err(request_error)?.into(),
+                self.coordinator.view.document(&key).await.map_err(request_error)?.into(),
             ),
             Request::Variants(freeze, query) => {
                 let excerpt = self.coordinator.excerpts.answer(self.coordinator, freeze, &query);
@@ -344,8 +344,12 @@ impl RequestHandler<'_> {
         let latest = self.coordinator.view.registry.borrow().freezes.last().copied();
         let mut earlier = None;
         if let Some(digest) = latest {
-            let bytes =
-                self.coordinator.document(&keys::freeze(&digest)).await.map_err(request_error)?;
+            let bytes = self
+                .coordinator
+                .view
+                .document(&keys::freeze(&digest))
+                .await
+                .map_err(request_error)?;
             earlier = cofit_protocol::Certified::from_bytes(&bytes).ok().map(Box::new);
         }
         let job = Job::Freeze(Box::new(request), list, earlier);
@@ -473,7 +477,7 @@ impl RequestHandler<'_> {
         bytes_up.append(&mut note.bytes_up);
         let waits =
             if state.has_ended() { Vec::new() } else { self.waits(&scan, progress.published) };
-        let lacks_slot = !state.has_ended() && self.coordinator.slots.is_left_out(&scan.id);
+        let lacks_slot = !state.has_ended() && self.coordinator.scans.slots.is_left_out(&scan.id);
         // Another coordinator may have given it the slot of a scan that is finishing there.
         let may_run = !lacks_slot || self.coordinator.charter().coordinators.len() > 1;
         let is_progressing = state == ScanState::Running
@@ -484,7 +488,8 @@ impl RequestHandler<'_> {
             });
         let left = variants.saturating_sub(progress.published) as f64;
         let variants_per_second = note.variants_per_second.filter(|&rate| {
-            is_progressing && !self.coordinator.publications.has_outlived(&scan.id, left / rate)
+            is_progressing
+                && !self.coordinator.scans.publications.has_outlived(&scan.id, left / rate)
         });
         let counts = Some(note.counts).filter(|counts| counts.total() == progress.published);
         let approvals = view.published().registry.approvals_of(&scan);
@@ -568,7 +573,7 @@ impl RequestHandler<'_> {
     fn waits(&self, scan: &RegisteredScan, published: u64) -> Vec<SiteWait> {
         let mut waits = scan.waits.clone();
         waits.retain(|wait| !wait.cause.is_outdated(published));
-        self.coordinator.slots.inherit_waits(scan, &mut waits);
+        self.coordinator.scans.slots.inherit_waits(scan, &mut waits);
         for site in scan.request.body.sites.iter() {
             let cause = WaitCause::of_unready(&self.coordinator.site_connections.health(site));
             // Only a full disk is more telling than what the driver has seen.

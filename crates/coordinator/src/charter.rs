@@ -143,7 +143,7 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
     loop {
         // A site may have endorsed an edition before this coordinator had it.
         if std::mem::replace(&mut known, coordinator.charter().fingerprint()) != known {
-            coordinator.follow_reports(&lock(&coordinator.site_charters));
+            coordinator.site_charters.follow_again();
         }
         let (mut charter, identity) = (coordinator.charter(), coordinator.identity.get());
         let newest = charter.editions().len() - 1;
@@ -193,35 +193,6 @@ impl Coordinator {
             self.view.catch_up().await?;
         }
         Ok(())
-    }
-
-    /// Takes a site's endorsements, and any edition that enough sites have now reported.
-    pub(crate) fn hear_charter(&self, site: &SiteName, charter: CharterChain) {
-        let mut reported = lock(&self.site_charters);
-        reported.insert(site.clone(), charter);
-        self.follow_reports(&reported);
-    }
-
-    /// Follows each chain that a site has reported, as far as all the reports together vouch for it.
-    fn follow_reports(&self, reported: &BTreeMap<SiteName, CharterChain>) {
-        let endorsements = || reported.values().flat_map(CharterChain::endorsements);
-        let chains: BTreeMap<_, _> = reported
-            .values()
-            .map(|chain| ((chain.editions().len(), chain.fingerprint()), chain))
-            .collect();
-        for &chain in chains.values().rev().filter(|chain| !self.charter().includes(chain)) {
-            let mut chain = chain.clone();
-            chain.add_endorsements(endorsements());
-            self.charter.update(|own| {
-                let followed = own.following_sites(&chain);
-                logged(&followed, followed.with_endorsed_revocations_of(&chain))
-            });
-        }
-        self.charter.update(|own| {
-            let mut own = own.clone();
-            own.add_endorsements(endorsements());
-            own
-        });
     }
 
     /// Returns whether the holder of `key` may connect. A removed site may until it is released, and

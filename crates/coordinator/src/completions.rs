@@ -9,7 +9,9 @@ use cofit_protocol::ScanId;
 use cofit_protocol::analyst::ScanState;
 use cofit_protocol::site::ToSite;
 
-use crate::{Coordinator, lock};
+use crate::ledger_view::LedgerView;
+use crate::lock;
+use crate::sites::SiteConnections;
 
 /// The complete scans that the sites have yet to hear of, each with the ledger entry that ended it.
 #[derive(Default)]
@@ -21,12 +23,12 @@ impl Completions {
     }
 
     /// Announces those that are witnessed, unless a refill of the ledger has undone their end.
-    pub(crate) fn announce(&self, coordinator: &Coordinator) {
-        let witnessed = *coordinator.view.witnessed.borrow();
+    pub(crate) fn announce(&self, view: &LedgerView, sites: &SiteConnections) {
+        let witnessed = *view.witnessed.borrow();
         let due = Vec::from_iter(lock(&self.0).extract_if(.., |(_, end)| *end <= witnessed));
-        for scan in due.iter().filter_map(|(id, _)| coordinator.view.scan(id)) {
+        for scan in due.iter().filter_map(|(id, _)| view.scan(id)) {
             if scan.state() == ScanState::Complete && scan.ended <= witnessed {
-                coordinator.site_connections.broadcast(&ToSite::ScanEnded(scan.request.digest()));
+                sites.broadcast(&ToSite::ScanEnded(scan.request.digest()));
             }
         }
     }

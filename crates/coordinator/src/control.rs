@@ -80,7 +80,7 @@ impl Coordinator {
         // A status shows only what is published, so a failure here is reported only once the cancel is.
         let mut revoked = Ok(());
         if matches!(control, ScanControl::Cancel) && scan.state().has_ended() {
-            revoked = self.revoke_lease(&lease_name(&scan.id)).await.map_err(unconfirmed);
+            revoked = self.leases.revoke(&lease_name(&scan.id)).await.map_err(unconfirmed);
         }
         self.show_latest_control(&scan.id);
         // This covers the scan's last rows too, which must not appear after its cancel is confirmed.

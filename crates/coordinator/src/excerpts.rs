@@ -108,7 +108,7 @@ async fn load(
     coordinator: &Coordinator,
     freeze: Digest,
 ) -> Result<Option<ExcerptSource>, LedgerError> {
-    let record = coordinator.document(&keys::freeze(&freeze)).await?;
+    let record = coordinator.view.document(&keys::freeze(&freeze)).await?;
     let outline = Certified::<Freeze>::from_bytes(&record)
         .and_then(|certified| certified.verify_outline(&coordinator.charter()));
     let Ok(outline) = outline else { return Ok(None) };
@@ -124,13 +124,14 @@ async fn list_bytes(
     coordinator: &Coordinator,
     parts: &[Digest],
 ) -> Result<Option<Vec<u8>>, LedgerError> {
-    let limit_bytes = MIN_LIST_LIMIT_BYTES.max(coordinator.peer_memory_bytes() / LIST_EXPANSION);
+    let limit_bytes =
+        MIN_LIST_LIMIT_BYTES.max(coordinator.peer_memory.limit_bytes() / LIST_EXPANSION);
     if parts.len() > MAX_LIST_PARTS {
         return Ok(None);
     }
     let mut bytes = Vec::new();
     for part in parts {
-        bytes.extend(coordinator.document(&keys::list_part(part)).await?);
+        bytes.extend(coordinator.view.document(&keys::list_part(part)).await?);
         if bytes.len() > limit_bytes {
             return Ok(None);
         }

@@ -29,7 +29,7 @@ impl Coordinator {
         let Some(summary) = report.freeze.filter(|_| report.ledger_error.is_none()) else {
             return report;
         };
-        let freeze = tokio::time::timeout(FREEZE_TIMEOUT, self.freezes.get(self, summary.digest));
+        let freeze = tokio::time::timeout(FREEZE_TIMEOUT, self.freezes.get(summary.digest));
         report.freeze_error = match freeze.await {
             Ok(Ok(Ok(freeze))) => {
                 let index = asking_site.and_then(|site| freeze.record.sites.index_of(site));
@@ -49,9 +49,7 @@ impl Coordinator {
         let sites = charter.site_set();
         let shown = sites.iter().filter(|&site| asking_site.is_none_or(|asking| asking == site));
         let freeze = self.view.published().registry.freeze;
-        let has_diverged = |site: &&SiteName| {
-            crate::lock(&self.site_charters).get(*site).is_some_and(|it| it.diverges_from(&charter))
-        };
+        let has_diverged = |site: &&SiteName| self.site_charters.diverges(site, &charter);
         let ready_site = asking_site.filter(|site| self.site_connections.health(site).is_ready());
         let watermark = *self.view.witnessed.borrow();
         let Summary { catching_up, is_standby, .. } = self.replication.summary();
@@ -60,11 +58,6 @@ impl Coordinator {
             // A standby has no rows with which to compare a site's.
             health.is_catching_up &= !is_standby;
             health
-        };
-        // Since an earlier link, the site may have got other genotypes or another key.
-        let reported_genotypes = |site| {
-            let reports = self.stopped_scans.borrow();
-            reports.get(site).filter(|(_, link)| !link.is_closed()).map(|(it, _)| it.genotypes)
         };
         let unreleased_sites = self.unreleased_sites();
         let unknown = self.sites_with_unknown_key();
@@ -75,7 +68,8 @@ impl Coordinator {
                 .cloned()
                 .collect(),
             sites_on_another_branch: shown.clone().filter(has_diverged).cloned().collect(),
-            reported_genotypes: ready_site.and_then(reported_genotypes),
+            reported_genotypes: ready_site
+                .and_then(|it| Some(self.site_records.present_report(it)?.genotypes)),
             editions: charter.editions().iter().map(|edition| edition.digest).collect(),
             scans_lacking_copies: self.keepers.short_scans(),
             published_editions: crate::lock(&self.view.recorded_charter).editions_upto(watermark),

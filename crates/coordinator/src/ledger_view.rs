@@ -237,6 +237,11 @@ impl LedgerView {
         }
     }
 
+    /// Returns the charter as this coordinator knows it now.
+    pub(crate) fn charter(&self) -> Arc<CharterChain> {
+        self.charter.get()
+    }
+
     pub(crate) fn scan(&self, id: &ScanId) -> Option<RegisteredScan> {
         self.registry.borrow().scans.get(id).cloned()
     }
@@ -244,6 +249,19 @@ impl LedgerView {
     /// Locks the published state. Whoever also needs `registry` must borrow that first.
     pub(crate) fn published(&self) -> MutexGuard<'_, Published> {
         lock(&self.published)
+    }
+
+    /// Reads a document that is expected to exist. A missing one is reported as a temporary error,
+    /// since a lagging database member can lack it.
+    pub(crate) async fn document(&self, key: &str) -> Result<Vec<u8>, LedgerError> {
+        let document = self.ledger.document(key).await;
+        let document = document.map_err(|error| self.invalidate_if_corrupt(error))?;
+        document.ok_or_else(|| {
+            LedgerError::Unavailable(format!(
+                "it has no document {key}. If that lasts, the ledger is damaged: have its operator \
+                 run `cofit ledger check` and `cofit ledger repair`"
+            ))
+        })
     }
 
     /// Fails if a damaged index hides any batch of a scan, even the last. It reads the list of each.

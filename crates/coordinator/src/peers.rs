@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use cofit_protocol::peer::FromRelay;
 use cofit_protocol::{CharterChain, Coordinator as Peer};
-use cofit_transport::{Dial, MemoryBudget, handshake};
+use cofit_transport::{Dial, handshake};
 use futures::future::join_all;
 
 use crate::Coordinator;
@@ -67,7 +67,7 @@ impl Coordinator {
         let (mut keys, in_use) = (charter.coordinator_keys(peer), self.identity.get().public());
         keys.sort_by_key(|key| *key != in_use);
         let mut link = dialer.dial_any(&peer.address, &keys).await?;
-        link.set_budget(&MemoryBudget::within(self.peer_memory_bytes(), &self.peers_memory));
+        link.set_budget(&self.peer_memory.new_budget());
         handshake(&mut link, Some(charter.root())).await?;
         let is_rival = peer.name != self.name;
         let relay = is_rival.then(|| self.relays.connect(&peer.name, link.sender.clone()));

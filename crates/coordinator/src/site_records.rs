@@ -4,6 +4,7 @@
 //! scans whose columns it can delete, and the approvals that belong in its audit log.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use cofit_core::{Digest, SiteName, SiteSet};
@@ -16,7 +17,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::ledger_view::{LedgerEvent, LedgerStatus, LedgerView, RegisteredScan, ScanRegistry};
-use crate::{Coordinator, lock};
+use crate::lock;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// The most bytes of one site's withdrawals, which allow 30,000 edits of its list.
@@ -34,7 +35,25 @@ pub(crate) struct WithdrawalReports {
     pub stopped: watch::Sender<Option<StoppedScans>>,
 }
 
-impl Coordinator {
+/// Exchanges the ledger's records with the sites.
+pub(crate) struct SiteRecords {
+    view: Arc<LedgerView>,
+    /// The scans that each site last said a withdrawal has stopped, and the link on which it said so.
+    stopped_scans: watch::Sender<BTreeMap<SiteName, (StoppedScans, Sender)>>,
+}
+
+impl SiteRecords {
+    pub(crate) fn new(view: Arc<LedgerView>) -> Self {
+        Self { view, stopped_scans: watch::Sender::default() }
+    }
+
+    /// Returns what a site has reported on its present link. Since an earlier one, it may
+    /// have got other genotypes or another key.
+    pub(crate) fn present_report(&self, site: &SiteName) -> Option<StoppedScans> {
+        let reports = self.stopped_scans.borrow();
+        reports.get(site).filter(|(_, link)| !link.is_closed()).map(|(it, _)| it.clone())
+    }
+
     /// Serves one link to `site`. It never returns.
     pub(crate) async fn keep_in_step(
         &self,
@@ -87,7 +106,7 @@ impl Coordinator {
             .await
             .expect("the reports outlive this borrow");
         let label = label.expect("it has been waited for");
-        let former_names = self.charter().names_of(site).into_iter().map(|(_, name)| name);
+        let former_names = self.view.charter().names_of(site).into_iter().map(|(_, name)| name);
         let names = BTreeSet::from_iter(former_names.chain([site.clone()]));
         let (mut changes, mut status) =
             (self.view.registry.subscribe(), self.view.status.subscribe());
@@ -259,9 +278,11 @@ impl Coordinator {
 
     /// Returns what the scan's plan for `sites` admits, if that plan can be read now.
     async fn admitted(&self, id: &ScanId, sites: &SiteSet) -> Option<Box<Admitted>> {
-        let bytes = self.document(&keys::plan(id, sites)).await.ok()?;
-        let plan =
-            Certified::<Plan>::from_bytes(&bytes).ok()?.verify_published(&self.charter()).ok()?;
+        let bytes = self.view.document(&keys::plan(id, sites)).await.ok()?;
+        let plan = Certified::<Plan>::from_bytes(&bytes)
+            .ok()?
+            .verify_published(&self.view.charter())
+            .ok()?;
         if let Verdict::Admitted(admitted) = plan.verdict { Some(admitted) } else { None }
     }
 }

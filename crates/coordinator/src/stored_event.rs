@@ -130,7 +130,7 @@ impl Coordinator {
         scan: &cofit_protocol::ScanId,
         sites: &cofit_core::SiteSet,
     ) -> Result<Option<Cohort>, LedgerError> {
-        let bytes = self.document(&keys::plan(scan, sites)).await?;
+        let bytes = self.view.document(&keys::plan(scan, sites)).await?;
         let plan = Certified::<Plan>::from_bytes(&bytes);
         Ok(plan
             .and_then(|plan| plan.verify_outline(&self.charter.get()))

@@ -89,7 +89,7 @@ impl Coordinator {
         self.check_room()?;
         self.check_memory_limit(analyst, new.iter().map(|(_, it)| it.size_bytes()).sum())?;
         let newest = self.view.registry.borrow().freeze;
-        let newest = self.usable_freeze(newest).await.map_err(request_error)?;
+        let newest = self.freezes.usable(newest).await.map_err(request_error)?;
         for (_, Signed { body: request, .. }) in new {
             let freeze = newest.filter(|freeze| freeze.digest == request.freeze);
             let freeze =
@@ -107,7 +107,7 @@ impl Coordinator {
         let registry = self.view.registry.borrow();
         let own = registry.scans.values().filter(|scan| scan.analyst == analyst);
         let kept: usize = own.map(|scan| scan.size_bytes).sum();
-        if kept + size_bytes > self.peer_memory_bytes() {
+        if kept + size_bytes > self.peer_memory.limit_bytes() {
             return Err(rejected(
                 "your requests fill the memory that the coordinator allows one analyst; \
                  ask its operator to raise `peer_memory_mb`",

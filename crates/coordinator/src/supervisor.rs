@@ -48,10 +48,10 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
     };
     loop {
         let is_driven = |id: &ScanId| supervisor.drivers.contains_key(id);
-        let finishing = supervisor.coordinator.schedulers.finishing(is_driven);
-        let Coordinator { slots, site_connections, .. } = &*supervisor.coordinator;
+        let finishing = supervisor.coordinator.scans.schedulers.finishing(is_driven);
+        let Coordinator { scans, site_connections, .. } = &*supervisor.coordinator;
         let room = |sites: &_| site_connections.room(sites);
-        let wanted = slots.choose(&registry.borrow_and_update(), &finishing, room);
+        let wanted = scans.slots.choose(&registry.borrow_and_update(), &finishing, room);
         if *status.borrow_and_update() != LedgerStatus::Verified {
             supervisor.drivers.clear();
             supervisor.queued = QueuedScans::default();
@@ -191,7 +191,7 @@ impl Supervisor {
             let waits = self.passed_on(scan, &scan.waits);
             waits.into_iter().map(|wait| (wait, scan.request.body.freeze))
         });
-        self.coordinator.slots.note_waits(recorded.collect());
+        self.coordinator.scans.slots.note_waits(recorded.collect());
         let waited_before = |id: &ScanId| {
             running().map(|it| it.wait_growth.since(queued[id].opened)).max().unwrap_or_default()
         };
@@ -229,7 +229,7 @@ impl Supervisor {
     }
 
     async fn drive(&mut self, id: &ScanId) -> Result<(), LedgerError> {
-        if let Some(lease) = self.coordinator.take_lease(&lease_name(id)).await? {
+        if let Some(lease) = self.coordinator.leases.take(&lease_name(id)).await? {
             let coordinator = self.coordinator.clone();
             let waits = coordinator.view.scan(id).map(|scan| self.waits_of(&scan));
             let waits = LiveWaits::new(waits.unwrap_or_default().into());
@@ -253,7 +253,7 @@ impl Supervisor {
             .is_none_or(|(_, renewed)| renewed.elapsed() > lease::RENEWAL_INTERVAL)
         {
             self.presence =
-                self.coordinator.take_lease(&presence).await?.map(|lease| (lease, Instant::now()));
+                self.coordinator.leases.take(&presence).await?.map(|lease| (lease, Instant::now()));
         }
         view.ledger.leases().await
     }

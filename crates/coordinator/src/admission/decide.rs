@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::job::entries;
 use super::state::{AdmissionEvent, Decided};
 use crate::ledger_view::{RegisteredScan, TerminalStatus};
-use crate::scan::RunError;
+use crate::scan::{RunError, StoredPlans};
 use crate::sites::{JobFailure, SharedJobContext, UploadedBytes};
 use crate::{Coordinator, lock};
 
@@ -144,8 +144,9 @@ impl Applicant<'_> {
             return self.decide_waiting_scans().await;
         }
         let name = format!("admission/{:.16}", Digest::of("cofit site set", self.sites));
-        match coordinator.take_lease(&name).await? {
+        match coordinator.leases.take(&name).await? {
             Some(lease) => coordinator
+                .leases
                 .while_holding(&lease, self.decide_waiting_scans())
                 .await
                 .map_err(|_| LedgerError::Unavailable("the admission lease was lost".into()))?,
@@ -321,7 +322,7 @@ impl Applicant<'_> {
         let (scans, bases): (Vec<_>, Vec<_>) = scans.into_iter().unzip();
         let mut candidates = Vec::new();
         for (scan, basis) in scans.iter().zip(bases) {
-            let earlier_plans = coordinator.stored_plans(&scan.id).await?.binding;
+            let earlier_plans = StoredPlans::read(&coordinator.view, &scan.id).await?.binding;
             candidates.push(Candidate { request: (*scan.request).clone(), basis, earlier_plans });
         }
         let task = HistoryTask::Admit { freeze: self.freeze.id, candidates };

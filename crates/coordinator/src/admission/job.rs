@@ -69,7 +69,7 @@ impl Coordinator {
         &self,
         digest: &Digest,
     ) -> Result<Certified<HistoryUpdate>, RunError> {
-        let bytes = self.document(&keys::history_update(digest)).await?;
+        let bytes = self.view.document(&keys::history_update(digest)).await?;
         Ok(Certified::from_bytes(&bytes).map_err(|e| JobFailure::CheckFailed(e.to_string()))?)
     }
 }

@@ -143,8 +143,11 @@ impl Coordinator {
         let mut plans = Vec::new();
         for scan in scans {
             for sites in &scan.site_sets {
-                let plan =
-                    self.document(&keys::plan(&scan.id, sites)).await.map_err(request_error)?;
+                let plan = self
+                    .view
+                    .document(&keys::plan(&scan.id, sites))
+                    .await
+                    .map_err(request_error)?;
                 plans.push((
                     (*scan.request).clone(),
                     Certified::from_bytes(&plan).map_err(rejected)?,

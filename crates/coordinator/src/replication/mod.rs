@@ -250,7 +250,8 @@ impl Replicator<'_> {
         self.summarise();
         self.note_if_cut_off();
         self.yield_if_full();
-        self.coordinator.completions.announce(self.coordinator);
+        let Coordinator { scans, view, site_connections, .. } = self.coordinator;
+        scans.completions.announce(view, site_connections);
         // This precedes giving up the lead, so the sites tell the next leader before they report.
         self.share_loss();
         self.adopt().await

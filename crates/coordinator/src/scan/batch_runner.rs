@@ -24,7 +24,7 @@ impl ScanDriver {
         was_declined: bool,
     ) -> Result<(), RunError> {
         let columns = admitted.recipe.model.column_count();
-        self.coordinator.slots.note_plan(&self.request().analysis, columns);
+        self.coordinator.scans.slots.note_plan(&self.request().analysis, columns);
         let context = JobContext::Plan { scan: self.context.id, plan };
         let plan = SharedJobContext::new(
             &self.coordinator.site_connections,

@@ -83,7 +83,7 @@ pub(crate) async fn drive(
             tokio::time::sleep(LEDGER_RETRY_PAUSE).await;
         }
     };
-    if coordinator.while_holding(&lease, work).await.is_err() {
+    if coordinator.leases.while_holding(&lease, work).await.is_err() {
         tracing::warn!(scan = %id, "lost its lease");
     }
 }
@@ -105,7 +105,7 @@ async fn drive_from_ledger(
     let terminal_status = if let Some(status) = end_of_earlier_scan(coordinator, &scan).await? {
         status
     } else {
-        match coordinator.freezes.get(coordinator, scan.request.body.freeze).await? {
+        match coordinator.freezes.get(scan.request.body.freeze).await? {
             Err(error) => ended(
                 ScanState::Incomplete,
                 format!("its freeze does not fit the amended charter ({error}); submit it again"),
@@ -155,7 +155,7 @@ async fn drive_from_ledger(
     let entry = LedgerEvent::Ended(id.clone(), terminal_status).entry(None);
     let end = view.append(Some(lease), vec![entry]).await?;
     match state {
-        ScanState::Complete => coordinator.completions.add(id.clone(), end.sequence),
+        ScanState::Complete => coordinator.scans.completions.add(id.clone(), end.sequence),
         ScanState::Failed => coordinator.site_connections.broadcast(&ToSite::ScanEnded(digest)),
         _ => {}
     }
@@ -234,7 +234,8 @@ impl ScanDriver {
     /// Ends the scan when a site says that somebody whom it analyses has withdrawn. A scan that waits
     /// for another site has no job in which to find that out.
     async fn wait_for_withdrawal(&self) -> Result<TerminalStatus, LedgerError> {
-        let site = self.coordinator.stopping_site(&self.scan.id, &self.freeze.record).await;
+        let site =
+            self.coordinator.site_records.stopping_site(&self.scan.id, &self.freeze.record).await;
         if self.has_all_results().await? {
             return std::future::pending().await;
         }
@@ -306,7 +307,11 @@ impl ScanDriver {
                 Err(RunError::Job(JobFailure::Declined(site, reason))) => {
                     if reason == NOT_AS_FROZEN
                         && !self.could_go_on_without(&site)
-                        && self.coordinator.has_frozen_anew(&site, &self.freeze.record).await?
+                        && self
+                            .coordinator
+                            .freezes
+                            .has_frozen_anew(&site, &self.freeze.record)
+                            .await?
                     {
                         return self.end_as_outdated(&site).await;
                     }
@@ -389,7 +394,7 @@ impl ScanDriver {
         self.check_analyst_is_known(sites)?;
         // A site that was away may know of a cancel, and not of the resume that followed it.
         self.coordinator.show_latest_control(&self.scan.id);
-        let schedulers = &self.coordinator.schedulers;
+        let schedulers = &self.coordinator.scans.schedulers;
         let registration = (!self.request().dry_run).then(|| schedulers.reserve(self, sites));
         let plan = match self.plan(sites).await? {
             Ok(plan) => plan,

@@ -11,15 +11,20 @@ use cofit_protocol::site::JobContext;
 use cofit_protocol::{Certified, CharterChain, Freeze, VerificationError, keys};
 use tokio::sync::Mutex;
 
-use crate::sites::SharedJobContext;
-use crate::{Coordinator, lock};
+use crate::ledger_view::LedgerView;
+use crate::lock;
+use crate::sites::{SharedJobContext, SiteConnections};
 
 /// The cache has room for the newest freeze, and for the previous one while its last scans finish.
 const MAX_CACHED_FREEZES: usize = 2;
 
-/// The most recently loaded freezes, newest first.
-#[derive(Default)]
-pub(crate) struct FreezeCache(Mutex<VecDeque<Arc<CachedFreeze>>>);
+/// Reads freezes from the ledger, and keeps the latest.
+pub(crate) struct FreezeCache {
+    view: Arc<LedgerView>,
+    site_connections: Arc<SiteConnections>,
+    /// The most recently loaded freezes, newest first.
+    loaded: Mutex<VecDeque<Arc<CachedFreeze>>>,
+}
 
 /// A verified freeze, with the job context that carries it to the sites.
 pub(crate) struct CachedFreeze {
@@ -32,23 +37,26 @@ pub(crate) struct CachedFreeze {
 }
 
 impl FreezeCache {
+    pub(crate) fn new(view: Arc<LedgerView>, site_connections: Arc<SiteConnections>) -> Self {
+        Self { view, site_connections, loaded: Mutex::default() }
+    }
+
     /// Returns a freeze from the cache or the ledger. The outer error is the ledger's, and the
     /// inner one means that the freeze verifies under no edition of the charter. Whether scans can
     /// still run on it is for [`CachedFreeze::check`] to say.
     pub(crate) async fn get(
         &self,
-        coordinator: &Coordinator,
         digest: Digest,
     ) -> Result<Result<Arc<CachedFreeze>, VerificationError>, LedgerError> {
-        let mut cache = self.0.lock().await;
+        let mut cache = self.loaded.lock().await;
         if let Some(cached) = cache.iter().find(|cached| cached.digest == digest) {
             return Ok(Ok(cached.clone()));
         }
-        let bytes = coordinator.document(&keys::freeze(&digest)).await?;
+        let bytes = self.view.document(&keys::freeze(&digest)).await?;
         Ok(Certified::<Freeze>::from_bytes(&bytes).and_then(|certified| {
-            let record = certified.verify_published(&coordinator.charter())?;
+            let record = certified.verify_published(&self.view.charter())?;
             let context = SharedJobContext::new(
-                &coordinator.site_connections,
+                &self.site_connections,
                 JobContext::Freeze(certified.clone()),
                 None,
             );
@@ -63,6 +71,31 @@ impl FreezeCache {
             Ok(cache[0].clone())
         }))
     }
+
+    /// Returns the `newest` freeze, unless an amendment of the charter has made it unusable.
+    pub(crate) async fn usable(
+        &self,
+        newest: Option<FreezeSummary>,
+    ) -> Result<Option<FreezeSummary>, LedgerError> {
+        let charter = self.view.charter();
+        let Some(summary) = newest.filter(|_| charter.editions().len() > 1) else {
+            return Ok(newest);
+        };
+        let freeze = self.get(summary.digest).await?;
+        Ok(newest.filter(|_| freeze.is_ok_and(|freeze| freeze.check(&charter).is_ok())))
+    }
+
+    /// Returns whether the newest freeze pins other genotypes at `site` than an `earlier` one does.
+    pub(crate) async fn has_frozen_anew(
+        &self,
+        site: &SiteName,
+        earlier: &Freeze,
+    ) -> Result<bool, LedgerError> {
+        let Some(newest) = self.view.registry.borrow().freeze else { return Ok(false) };
+        let pinned = |freeze: &Freeze| freeze.genotypes.get(freeze.sites.index_of(site)?).copied();
+        let newest = self.get(newest.digest).await?.ok().and_then(|it| pinned(&it.record));
+        Ok(newest.is_some() && newest != pinned(earlier))
+    }
 }
 
 impl CachedFreeze {
@@ -75,46 +108,5 @@ impl CachedFreeze {
         }
         *valid_under = Some(charter.fingerprint());
         Ok(())
-    }
-}
-
-impl Coordinator {
-    /// Returns the `newest` freeze, unless an amendment of the charter has made it unusable.
-    pub(crate) async fn usable_freeze(
-        &self,
-        newest: Option<FreezeSummary>,
-    ) -> Result<Option<FreezeSummary>, LedgerError> {
-        let charter = self.charter();
-        let Some(summary) = newest.filter(|_| charter.editions().len() > 1) else {
-            return Ok(newest);
-        };
-        let freeze = self.freezes.get(self, summary.digest).await?;
-        Ok(newest.filter(|_| freeze.is_ok_and(|freeze| freeze.check(&charter).is_ok())))
-    }
-
-    /// Returns whether the newest freeze pins other genotypes at `site` than an `earlier` one does.
-    pub(crate) async fn has_frozen_anew(
-        &self,
-        site: &SiteName,
-        earlier: &Freeze,
-    ) -> Result<bool, LedgerError> {
-        let Some(newest) = self.view.registry.borrow().freeze else { return Ok(false) };
-        let pinned = |freeze: &Freeze| freeze.genotypes.get(freeze.sites.index_of(site)?).copied();
-        let newest =
-            self.freezes.get(self, newest.digest).await?.ok().and_then(|it| pinned(&it.record));
-        Ok(newest.is_some() && newest != pinned(earlier))
-    }
-
-    /// Reads a document that is expected to exist. A missing one is reported as a temporary error,
-    /// since a lagging database member can lack it.
-    pub(crate) async fn document(&self, key: &str) -> Result<Vec<u8>, LedgerError> {
-        let document = self.view.ledger.document(key).await;
-        let document = document.map_err(|error| self.view.invalidate_if_corrupt(error))?;
-        document.ok_or_else(|| {
-            LedgerError::Unavailable(format!(
-                "it has no document {key}. If that lasts, the ledger is damaged: have its operator \
-                 run `cofit ledger check` and `cofit ledger repair`"
-            ))
-        })
     }
 }

@@ -19,7 +19,16 @@ const MAX_PAGE_BYTES: usize = 4 << 20;
 
 /// The most scans that are tested at once. Each holds its leads' batches at every node, and a gateway
 /// computes only one at a time.
-pub(crate) const MAX_HETEROGENEITY_JOBS: usize = 3;
+const MAX_HETEROGENEITY_JOBS: usize = 3;
+
+/// Makes scans take turns at their tests.
+pub(super) struct HeterogeneityPermits(tokio::sync::Semaphore);
+
+impl Default for HeterogeneityPermits {
+    fn default() -> Self {
+        Self(tokio::sync::Semaphore::new(MAX_HETEROGENEITY_JOBS))
+    }
+}
 
 impl ScanDriver {
     /// Returns whether the scan asked for the tests, and the ledger does not have them.
@@ -38,7 +47,7 @@ impl ScanDriver {
             return Ok(());
         }
         crate::pause::point("heterogeneity", id).await;
-        let _permit = self.coordinator.heterogeneity_permits.acquire().await;
+        let _permit = self.coordinator.scans.heterogeneity_permits.0.acquire().await;
         let (leads, loci) = self.find_leads().await?;
         let tested = leads.rows.len();
         let job = Job::Heterogeneity { plan: plan.id, leads: Box::new(leads) };

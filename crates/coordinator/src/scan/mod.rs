@@ -20,11 +20,22 @@ mod throughput;
 mod upgrade;
 mod waits;
 
+use crate::completions::Completions;
+use crate::slots::Slots;
 pub(crate) use driver::{RunError, drive};
 pub(crate) use freeze_cache::FreezeCache;
-pub(crate) use group::BatchSchedulers;
-pub(crate) use heterogeneity::MAX_HETEROGENEITY_JOBS;
-pub(crate) use plan_turns::PlanTurns;
-pub(crate) use quality::QualityPermits;
-pub(crate) use throughput::{ProgressStats, PublicationTimes};
+pub(crate) use stored_plans::StoredPlans;
+pub(crate) use throughput::ProgressStats;
 pub(crate) use waits::{LiveWaits, SiteWait, WaitCause, WaitGrowth, duplicate_gateway_notice};
+
+/// What the scans that one coordinator drives share with each other.
+#[derive(Default)]
+pub(crate) struct SharedByScans {
+    pub slots: Slots,
+    plan_turns: plan_turns::PlanTurns,
+    pub schedulers: group::BatchSchedulers,
+    pub publications: throughput::PublicationTimes,
+    heterogeneity_permits: heterogeneity::HeterogeneityPermits,
+    quality_permits: quality::QualityPermits,
+    pub completions: Completions,
+}

@@ -9,6 +9,7 @@ use cofit_protocol::site::{Job, JobContext};
 use cofit_protocol::{Certified, Plan, PlanOutline, ScanRequest, SitePcsReady, Verdict, keys};
 
 use super::driver::{RunError, ScanDriver, ended};
+use super::stored_plans::StoredPlans;
 use crate::admission::Applicant;
 use crate::ledger_view::{LedgerEvent, ScanPlanned, TerminalStatus};
 use crate::sites::{CertifiedOutput, JobAttempts, JobFailure, SharedJobContext};
@@ -28,7 +29,7 @@ impl ScanDriver {
             return Ok(Err(status));
         }
         if !view.scan(&self.scan.id).is_some_and(|scan| scan.site_sets.contains(sites)) {
-            let earlier = coordinator.stored_plans(&self.scan.id).await?;
+            let earlier = StoredPlans::read(&coordinator.view, &self.scan.id).await?;
             if let Some(reason) = earlier.obstacle_to_joining(sites) {
                 return Ok(Err(ended(ScanState::Incomplete, reason)));
             }
@@ -54,7 +55,7 @@ impl ScanDriver {
         // The plan is read back, because an earlier append of unknown outcome may have stored
         // another.
         let plan =
-            Certified::from_bytes(&coordinator.document(&key).await?).and_then(|certified| {
+            Certified::from_bytes(&coordinator.view.document(&key).await?).and_then(|certified| {
                 Ok(CertifiedOutput { record: certified.verify(&coordinator.charter())?, certified })
             });
         Ok(Ok(plan.map_err(|error| JobFailure::CheckFailed(error.to_string()))?))
@@ -66,7 +67,7 @@ impl ScanDriver {
         if coordinator.view.scan(id).is_none_or(|scan| scan.site_sets.len() < 2) {
             return Ok(None);
         }
-        let obstacle = coordinator.stored_plans(id).await?.obstacle(sites);
+        let obstacle = StoredPlans::read(&coordinator.view, id).await?.obstacle(sites);
         Ok(obstacle.map(|reason| ended(ScanState::Incomplete, reason)))
     }
 
@@ -116,11 +117,12 @@ impl ScanDriver {
                     Err(reason) => return Ok(Err(reason)),
                 }
             }
-            let earlier_plans = coordinator.stored_plans(scan).await?.binding;
+            let earlier_plans = StoredPlans::read(&coordinator.view, scan).await?.binding;
             let job = Job::Plan { scan: self.context.id, admission, earlier_plans };
             let mut attempts = JobAttempts::new(sites, job, Some(&*self.context), uploaded);
             let is_look_up = self.request().is_look_up(self.freeze.record.eligibility.variants());
-            let turn = coordinator.plan_turns.take(sites, is_look_up, &self.scan.analyst).await;
+            let turn =
+                coordinator.scans.plan_turns.take(sites, is_look_up, &self.scan.analyst).await;
             let plan = loop {
                 if let Some(plan) = coordinator.epochs.attempt::<Plan>(&mut attempts).await? {
                     break plan;

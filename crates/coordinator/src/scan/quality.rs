@@ -107,7 +107,7 @@ impl ScanDriver {
         plan: &SharedJobContext,
     ) -> Result<Vec<String>, String> {
         let limit = MAX_CHECK_TIME.min(self.request().site_timeout / 2);
-        let permits = &self.coordinator.quality_permits;
+        let permits = &self.coordinator.scans.quality_permits;
         let in_time = async {
             let _turn = permits.turn(limit).await?;
             let verdicts = timeout(limit, self.ask_for_verdicts(sites, plan)).await.ok()?;

@@ -6,7 +6,7 @@ use cofit_core::SiteSet;
 use cofit_protocol::{Certified, Disagreement, Plan, ScanId, ScanPins, keys};
 
 use super::RunError;
-use crate::Coordinator;
+use crate::ledger_view::LedgerView;
 use crate::sites::JobFailure;
 
 /// The plans that admit a scan.
@@ -45,16 +45,14 @@ impl StoredPlans {
              which must confirm that the data have not changed"
         ))
     }
-}
 
-impl Coordinator {
     /// Reads the plans of `scan` that the registry lists.
-    pub(crate) async fn stored_plans(&self, scan: &ScanId) -> Result<StoredPlans, RunError> {
-        let mut plans = StoredPlans::default();
-        for sites in self.view.scan(scan).map(|scan| scan.site_sets).unwrap_or_default() {
-            let bytes = self.document(&keys::plan(scan, &sites)).await?;
+    pub(crate) async fn read(view: &LedgerView, scan: &ScanId) -> Result<Self, RunError> {
+        let mut plans = Self::default();
+        for sites in view.scan(scan).map(|scan| scan.site_sets).unwrap_or_default() {
+            let bytes = view.document(&keys::plan(scan, &sites)).await?;
             let read = Certified::<Plan>::from_bytes(&bytes)
-                .and_then(|plan| Ok((plan.verify_outline(&self.charter())?, plan)));
+                .and_then(|plan| Ok((plan.verify_outline(&view.charter())?, plan)));
             let (outline, plan) =
                 read.map_err(|error| JobFailure::CheckFailed(error.to_string()))?;
             match outline.pins.map(|pins| plans.pins.accept(pins)) {

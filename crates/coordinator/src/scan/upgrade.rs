@@ -19,7 +19,7 @@ pub(super) async fn end_of_earlier_scan(
 ) -> Result<Option<TerminalStatus>, LedgerError> {
     let mut is_earlier = scan.request.is_from_earlier_release();
     for sites in &scan.site_sets {
-        let plan = coordinator.document(&keys::plan(&scan.id, sites)).await?;
+        let plan = coordinator.view.document(&keys::plan(&scan.id, sites)).await?;
         is_earlier |=
             Certified::<Plan>::from_bytes(&plan).is_ok_and(|it| it.is_from_earlier_release());
     }

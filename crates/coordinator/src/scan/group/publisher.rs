@@ -24,7 +24,7 @@ pub(super) async fn publish(
 ) -> Vec<(MemberId, LedgerError)> {
     let mut appending = Vec::new();
     for scan in &scans {
-        coordinator.publications.note(&scan.member.driver.scan.id);
+        coordinator.scans.publications.note(&scan.member.driver.scan.id);
         appending.push(scan.member.driver.appending.read().await);
     }
     match append(coordinator, &scans).await {

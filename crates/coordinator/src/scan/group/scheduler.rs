@@ -98,7 +98,7 @@ impl Scheduler {
         is_for_look_ups: bool,
     ) -> Self {
         let wait = if is_for_look_ups { MAX_LOOK_UP_ADMISSION_WAIT } else { MAX_ADMISSION_WAIT };
-        let schedule = Schedule::new(wait, *lock(&coordinator.schedulers.last_failed_commit));
+        let schedule = Schedule::new(wait, *lock(&coordinator.scans.schedulers.last_failed_commit));
         Self {
             coordinator,
             sites,
@@ -193,7 +193,7 @@ impl Scheduler {
             }
             Action::FreeSlot(id) => {
                 let scan = self.scans.get(&id).map(|scan| scan.member.driver.scan.id.clone());
-                lock(&self.coordinator.schedulers.finishing).extend(scan);
+                lock(&self.coordinator.scans.schedulers.finishing).extend(scan);
             }
             Action::End(id, Ending::Finished) => self.end_scan(id, Ok(())),
             Action::End(id, Ending::Failed(failure)) => self.end_scan(id, Err(failure.into())),
@@ -289,7 +289,7 @@ impl Scheduler {
     fn end_commit(&mut self, (jobs, failures): Committed) {
         let now = Instant::now();
         if failures.iter().any(|(_, error)| matches!(error, LedgerError::Unavailable(_))) {
-            *lock(&self.coordinator.schedulers.last_failed_commit) = Some(now);
+            *lock(&self.coordinator.scans.schedulers.last_failed_commit) = Some(now);
             self.schedule.note_failed_commit(now);
         }
         failures.into_iter().for_each(|(id, error)| self.end_scan(id, Err(error.into())));
