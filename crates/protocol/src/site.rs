@@ -222,6 +222,20 @@ pub enum FromSite {
     /// Reports whether a read of the site's files has not returned for an unusual time. It serves as
     /// [`Self::WorkersSilent`] does.
     ReadOverdue(bool),
+    /// Reports the chunks that the site's remaining workers cannot read, whenever those change.
+    MissingChunks(MissingChunks),
+}
+
+/// The part of a site's genotypes that is out of reach while some of its workers are absent.
+///
+/// It shows only how the site has divided its store. The default means that nothing is missing, or that no
+/// worker is left. [`FromSite::Capacity`] is zero for as long as any chunk is missing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MissingChunks {
+    /// The chunks' numbers, in ascending order.
+    pub chunks: Vec<u32>,
+    /// The threads of the workers that remain.
+    pub threads: u32,
 }
 
 /// A part of a site's record of withdrawals, which is padded, and which only that site can decrypt.
@@ -293,6 +307,8 @@ pub enum Reply {
     /// The gateway has no memory for a batch job's rows at present. The job should start again later, or
     /// in smaller parts. This gives the room for each member's rows, if they had the gateway to themselves.
     NoRoom(Vec<crate::room::RowRoom>),
+    /// A batch job has variants in one of the site's [`MissingChunks`]. Jobs without such variants can go on.
+    LacksChunks,
 }
 
 /// A site's signature on all of a job's records.

@@ -10,7 +10,7 @@ use cofit_core::{SiteName, SiteSet};
 use cofit_protocol::CharterChain;
 use cofit_protocol::analyst::SiteHealth;
 use cofit_protocol::room::Room;
-use cofit_protocol::site::{AnyId, FromSite, GatewayInstance, Reply, ToSite};
+use cofit_protocol::site::{AnyId, FromSite, GatewayInstance, MissingChunks, Reply, ToSite};
 use cofit_transport::{Frame, Link, LinkError, Reservation, Sender};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
@@ -51,6 +51,7 @@ pub(crate) struct SiteConnection {
     /// The replies that exchanges are waiting for on this connection.
     pub debts: Mutex<Debts>,
     worker_threads: AtomicU32,
+    pub missing_chunks: Mutex<MissingChunks>,
     are_workers_silent: AtomicBool,
     has_overdue_read: AtomicBool,
     is_computing: AtomicBool,
@@ -153,6 +154,7 @@ impl SiteConnections {
             sender,
             debts: Mutex::default(),
             worker_threads: AtomicU32::new(0),
+            missing_chunks: Mutex::default(),
             are_workers_silent: AtomicBool::default(),
             has_overdue_read: AtomicBool::default(),
             is_computing: AtomicBool::default(),
@@ -167,6 +169,7 @@ impl SiteConnections {
         let log = LogLink::open(replication, connection.site.clone(), connection.sender.clone());
 
         let mut keeper = self.keepers.connect(connection.site.clone(), connection.sender.clone());
+        let mut _missing_chunks_memory = None;
         let error = loop {
             let message = match receiver.recv().await {
                 Ok(message) => message,
@@ -196,6 +199,10 @@ impl SiteConnections {
                 FromSite::Capacity(threads) => {
                     self.connections
                         .send_modify(|_| connection.worker_threads.store(threads, Relaxed));
+                }
+                FromSite::MissingChunks(missing) => {
+                    _missing_chunks_memory = Some(receiver.keep_last());
+                    self.connections.send_modify(|_| *lock(&connection.missing_chunks) = missing);
                 }
                 FromSite::Reply(id, reply) => {
                     if let Some(channel) = lock(&self.reply_channels).get(&id) {

@@ -247,6 +247,11 @@ impl EpochManager {
                 attempts.history.wait_while_busy().await;
                 JobFailure::NoRoom(rooms)
             }
+            ExchangeError::LacksChunks(site) => {
+                tracing::debug!(%site, "a job needs a worker that is absent");
+                attempts.history.wait_while_busy().await;
+                return Ok(None);
+            }
             ExchangeError::Busy | ExchangeError::NoRoom(_) => {
                 attempts.history.wait_while_busy().await;
                 return Ok(None);

@@ -43,6 +43,8 @@ pub(crate) enum ExchangeError {
     Busy,
     /// A site has no memory for a batch job's rows, and has this room for each member's.
     NoRoom(Vec<RowRoom>),
+    /// A batch job has variants in a chunk that this site's workers lack.
+    LacksChunks(SiteName),
     /// A site declined to take part.
     Declined(SiteName, DeclineReason),
     /// A site declined these members of a scan group, which it names by their index in the job.
@@ -123,6 +125,7 @@ impl Exchange {
                 }
                 Reply::Busy => return Err(ExchangeError::Busy),
                 Reply::NoRoom(rooms) => return Err(ExchangeError::NoRoom(rooms)),
+                Reply::LacksChunks => return Err(ExchangeError::LacksChunks(site.clone())),
                 Reply::GaveWay => return Err(ExchangeError::GaveWay),
                 Reply::CannotResume => return Err(ExchangeError::CannotResume),
                 Reply::AwaitsOthers(awaits_others) => {

@@ -109,7 +109,7 @@ impl Loans {
         for entry @ (TaskGroup { chunk, .. }, _) in queue.fits() {
             let is_lent = self.in_transit.contains_key(chunk)
                 || workers.values().any(|one| one.borrowed.contains(*chunk) && !one.is_stuck());
-            let holder = workers.iter().find(|(_, one)| chunk.is_in(&one.store.inventory));
+            let holder = workers.iter().find(|(_, one)| one.stores(*chunk));
             if let Some((&holder, _)) = holder.filter(|_| !is_lent) {
                 queues.entry(holder).or_default().push(entry);
             }
@@ -120,7 +120,7 @@ impl Loans {
     /// Passes on the copies that have arrived, and gives up those that nobody can send or receive.
     pub(super) fn forward(&mut self, workers: &mut BTreeMap<WorkerId, WorkerState>, now: Instant) {
         self.in_transit.retain(|&chunk, (borrower, copy)| {
-            let is_held = workers.values().any(|one| chunk.is_in(&one.store.inventory));
+            let is_held = workers.values().any(|one| one.stores(chunk));
             match (workers.get_mut(borrower), copy.try_recv()) {
                 (
                     Some(WorkerState { borrowed, sender, threads, .. }),

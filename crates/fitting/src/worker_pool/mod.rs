@@ -29,6 +29,7 @@ use cofit_disclosure::MissingCalls;
 use cofit_genotypes::VariantSummary;
 use cofit_protocol::Selection;
 use cofit_protocol::room::Room;
+use cofit_protocol::site::MissingChunks;
 use cofit_qc::{Survey, surveyed_chunks};
 use cofit_regression::{Ancestry, GroupWorkers, Partials, SiteModel, Task};
 use cofit_transport::{Frame, Link};
@@ -76,6 +77,9 @@ pub struct WorkerPool {
     /// Describes each worker that is much slower than the others.
     slow_workers: watch::Receiver<Vec<String>>,
     unreadable: broadcast::Sender<u32>,
+    missing: watch::Receiver<MissingChunks>,
+    /// The missing chunks for which tasks wait.
+    awaited: watch::Receiver<Vec<u32>>,
     cache: Arc<Mutex<PartialSumCache>>,
     models: Arc<Mutex<ModelRegistry>>,
     /// The source of priorities, so that earlier work has the lower value.
@@ -174,6 +178,18 @@ impl WorkerPool {
                 return chunk;
             }
         }
+    }
+
+    /// Returns a receiver of the chunks that no worker can read, while others can be read.
+    pub fn missing_chunks(&self) -> watch::Receiver<MissingChunks> {
+        self.missing.clone()
+    }
+
+    /// Waits until some task is held up by a missing chunk for which `is_needed` holds.
+    pub async fn awaits_missing_chunk(&self, is_needed: impl Fn(u32) -> bool) {
+        let mut awaited = self.awaited.clone();
+        let found = awaited.wait_for(|chunks| chunks.iter().any(|&chunk| is_needed(chunk)));
+        or_pending(found.await.map(drop).ok()).await
     }
 
     /// Returns the site's latest manifest. It first waits until the workers have covered every

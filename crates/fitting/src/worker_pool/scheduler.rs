@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use cofit_core::Digest;
 use cofit_protocol::room::Room;
+use cofit_protocol::site::MissingChunks;
 use cofit_transport::Sender;
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -39,6 +40,8 @@ const OVERDUE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// The number of scans that one grace period covers, since a request for many takes longer.
 const SCANS_PER_GRACE_PERIOD: usize = 4;
+/// How often the scheduler looks for chunks to lend, which takes a look at the whole queue for each idle worker.
+const LOAN_INTERVAL: Duration = Duration::from_millis(20);
 /// How long the tasks of a failed request wait before they are sent again.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How long a request waits while its worker's link is full of designs.
@@ -93,6 +96,8 @@ pub(super) struct Scheduler {
     silence: watch::Sender<bool>,
     /// Announces the number of a chunk each time that it fails beyond repair.
     unreadable: broadcast::Sender<u32>,
+    missing: watch::Sender<MissingChunks>,
+    awaited: watch::Sender<Vec<u32>>,
     /// Repairs damaged chunks. It is `None` if the gateway does not maintain the store.
     importer: Option<Arc<StoreImporter>>,
     /// The repair in progress, if there is one.
@@ -126,6 +131,8 @@ impl Scheduler {
             workers_room: watch::Sender::default(),
             has_disagreement: watch::Sender::new(false),
             unreadable: broadcast::Sender::new(64),
+            missing: watch::Sender::default(),
+            awaited: watch::Sender::default(),
             importer,
             repair: JoinSet::new(),
             withdrawals: None,
@@ -143,6 +150,8 @@ impl Scheduler {
             slow_workers: self.slow_workers.subscribe(),
             silence: self.silence.subscribe(),
             unreadable: self.unreadable.clone(),
+            missing: self.missing.subscribe(),
+            awaited: self.awaited.subscribe(),
             cache: self.cache.clone(),
             models: self.models.clone(),
             serial: Arc::default(),
@@ -153,21 +162,27 @@ impl Scheduler {
     /// Handles events and sends requests, until every sender of `inbox` is dropped.
     pub(super) async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<PoolEvent>) {
         let mut events = Vec::new();
-        let mut next_check = Instant::now();
+        let (mut next_check, mut next_loans) = (Instant::now(), Instant::now());
         loop {
             let now = Instant::now();
             if now >= next_check {
                 self.requeue_overdue(now);
                 self.publish_silence(now);
                 self.review_stand_ins(now);
+                self.publish_awaited();
                 self.slow_workers.send_replace(compare_speeds(&mut self.workers));
                 next_check = now + OVERDUE_CHECK_INTERVAL;
             }
             self.loans.forward(&mut self.workers, now);
             self.dispatch(now);
-            self.lend_to_idle_workers(now);
-            let wake =
-                self.queue.next_ready_time(now).map_or(next_check, |ready| ready.min(next_check));
+            let mut wake = next_check;
+            if now >= next_loans {
+                self.lend_to_idle_workers(now);
+                next_loans = now + LOAN_INTERVAL;
+            } else if self.workers.len() > 1 {
+                wake = wake.min(next_loans);
+            }
+            let wake = self.queue.next_ready_time(now).map_or(wake, |ready| ready.min(wake));
             tokio::select! {
                 biased;
                 count = inbox.recv_many(&mut events, 1024) => if count == 0 { return },
@@ -288,19 +303,34 @@ impl Scheduler {
         let Some(manifest) = self.stand_ins.review(&mut self.workers, known, now) else {
             return false;
         };
-        if self.can_read_all(&manifest) {
+        if self.unread_chunks(&manifest).is_empty() {
             self.manifest.send_if_modified(|known| known.replace(manifest).is_none());
         }
         self.publish_capacity();
         true
     }
 
-    /// Returns whether the workers that have this version of the genotypes can read all of it.
-    fn can_read_all(&self, manifest: &SiteManifest) -> bool {
+    /// Returns the numbers of the chunks that no worker with this version of the genotypes can read.
+    fn unread_chunks(&self, manifest: &SiteManifest) -> Vec<u32> {
         let identity = manifest.identity();
         let own =
             Vec::from_iter(self.workers.values().filter(|it| it.store.agrees_with(&identity)));
-        manifest.chunks().iter().all(|&chunk| own.iter().any(|it| it.can_read(chunk)))
+        let chunks = manifest.chunks().iter();
+        chunks
+            .filter(|&&chunk| !own.iter().any(|it| it.can_read(chunk)))
+            .map(|it| it.number)
+            .collect()
+    }
+
+    /// Publishes the missing chunks for which fits wait, and that no worker has borrowed.
+    fn publish_awaited(&self) {
+        let missing = &self.missing.borrow().chunks;
+        let queued = self.queue.fits().map(|(group, _)| group.chunk).filter(|&chunk| {
+            missing.binary_search(&chunk.number).is_ok()
+                && !self.workers.values().any(|it| it.can_fit(chunk))
+        });
+        let awaited = Vec::from_iter(queued.map(|chunk| chunk.number));
+        self.awaited.send_if_modified(|known| std::mem::replace(known, awaited) != *known);
     }
 
     /// Publishes whether an overdue task has still not been done by anybody, while no worker answers.
@@ -314,8 +344,17 @@ impl Scheduler {
     }
 
     fn publish_capacity(&self) {
-        let is_readable = self.manifest.borrow().as_ref().is_some_and(|it| self.can_read_all(it));
-        let threads = self.workers.values().filter(|_| is_readable).map(|it| it.threads).sum();
+        let present = self.workers.values().map(|it| it.threads).sum();
+        let (mut threads, mut missing) = (0, MissingChunks::default());
+        if let Some(manifest) = &*self.manifest.borrow() {
+            match self.unread_chunks(manifest) {
+                chunks if chunks.is_empty() => threads = present,
+                chunks if chunks.len() == manifest.chunks().len() => {}
+                chunks => missing = MissingChunks { chunks, threads: present },
+            }
+        }
+        self.missing.send_if_modified(|known| std::mem::replace(known, missing) != *known);
+        self.publish_awaited();
         metrics::gauge!("cofit_workers").set(self.workers.len() as f64);
         metrics::gauge!("cofit_worker_threads").set(threads);
         self.workers_room.send_replace(self.workers.values().map(|it| it.room).min());
@@ -360,11 +399,7 @@ impl Scheduler {
             state.requests.values().any(|request| request.group.overlaps(group))
         };
         let is_eligible = |group: &TaskGroup| {
-            group
-                .tasks
-                .iter()
-                .find_map(|id| self.pending.get(id))
-                .is_none_or(|task| task.kind.suits(state, group.chunk))
+            state.suits(group)
                 && !holds_already(group)
                 && !avoided.contains(&group.chunk)
                 && reader_ahead(&self.workers, &self.pending, group)
@@ -477,7 +512,7 @@ impl Scheduler {
 
     /// Returns the fewest failures on `chunk` among the workers that have it.
     fn fewest_failures(&self, chunk: PinnedChunk) -> u32 {
-        let holders = self.workers.values().filter(|state| chunk.is_in(&state.store.inventory));
+        let holders = self.workers.values().filter(|state| state.stores(chunk));
         holders.map(|state| state.failures.get(&chunk).copied().unwrap_or(0)).min().unwrap_or(0)
     }
 

@@ -97,7 +97,7 @@ fn share_out(workers: &mut BTreeMap<WorkerId, WorkerState>, manifest: &SiteManif
     let identity = manifest.identity();
     responsive.retain(|it| it.store.agrees_with(&identity));
     let mut lacking = manifest.chunks().to_vec();
-    lacking.retain(|chunk| !responsive.iter().any(|it| chunk.is_in(&it.store.inventory)));
+    lacking.retain(|chunk| !responsive.iter().any(|it| it.stores(*chunk)));
     responsive.retain(|it| it.can_stand_in(now));
     let (chunks, count) = (lacking.len(), responsive.len());
     if chunks == 0 || count == 0 {

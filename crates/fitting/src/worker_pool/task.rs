@@ -68,15 +68,6 @@ impl TaskKind {
         }
     }
 
-    /// Returns whether `worker` can do this task on `chunk`. Only a stored chunk can be copied.
-    pub(super) fn suits(&self, worker: &WorkerState, chunk: PinnedChunk) -> bool {
-        match self {
-            Self::Fit { .. } => worker.can_fit(chunk),
-            Self::Describe(ChunkQuery::Copy) => chunk.is_in(&worker.store.inventory),
-            Self::Describe(_) => worker.can_read(chunk),
-        }
-    }
-
     /// Returns whether this is of a kind that workers read ahead.
     pub(super) fn can_be_read_ahead(&self) -> bool {
         matches!(self, Self::Fit { task, urgency: Urgency::Bulk, .. }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use cofit_core::{CHUNK_VARIANTS, VariantIndex};
 use cofit_protocol::room::Room;
 use cofit_protocol::site::MAX_GROUP_MEMBERS;
 use cofit_transport::Sender;
@@ -26,6 +27,9 @@ const MAX_REQUEST_BYTES: usize = 16 << 20;
 /// A task is divided if it takes more than this with its reply. Every worker is taken to have room for one.
 pub(super) const MAX_TASK_BYTES: usize = 4 << 20;
 
+/// The number of the last chunk that a variant list can have.
+const MAX_CHUNK_NUMBER: u32 = VariantIndex::MAX / CHUNK_VARIANTS;
+
 /// A worker that leaves an overdue request unanswered for this long counts as absent. The value is a
 /// choice: a mistake only makes other workers open the genotype files.
 const MAX_OVERDUE_TIME: Duration = Duration::from_secs(20);
@@ -41,6 +45,9 @@ pub(super) struct WorkerState {
     /// A lane gets no further request while those in flight take this much with their replies.
     lane_bytes: usize,
     pub store: StoreIdentity,
+    /// Has a bit for the number of each chunk in the store. Most questions are about other workers' chunks,
+    /// and it answers those without a search.
+    stored_numbers: Vec<u64>,
     /// Where the answer to each unanswered [`ToWorker::CheckStore`] goes.
     pub store_checks: BTreeMap<RequestId, oneshot::Sender<Result<(), String>>>,
     /// The parts of models that the worker has been sent, and has not been told to forget.
@@ -88,7 +95,14 @@ pub(super) struct InFlightRequest {
 impl WorkerState {
     pub(super) fn new(sender: Sender, mut hello: WorkerHello, now: Instant) -> Self {
         hello.store.inventory.chunks.sort_unstable();
+        let mut stored_numbers = Vec::new();
+        for &(number, _) in &hello.store.inventory.chunks {
+            let word = number.min(MAX_CHUNK_NUMBER) as usize / 64;
+            stored_numbers.resize(word + 1, 0);
+            stored_numbers[word] |= 1 << (number % 64);
+        }
         Self {
+            stored_numbers,
             name: hello.name,
             sender,
             threads: hello.threads.clamp(1, 4096),
@@ -155,6 +169,7 @@ impl WorkerState {
         let first =
             |share: StoreShare| share.chunks_from(&self.store.inventory, chunk.number).next();
         self.read_ahead.contains(&chunk.number)
+            && self.stores(chunk)
             && self.share.and_then(first) == Some(chunk)
             && !self.is_stuck()
             && !self.failures.contains_key(&chunk)
@@ -184,6 +199,22 @@ impl WorkerState {
         answer
     }
 
+    /// Returns whether the worker can do the group's tasks. Only a stored chunk can be copied.
+    pub(super) fn suits(&self, group: &TaskGroup) -> bool {
+        match group.lane {
+            Lane::Fits(_) => self.can_fit(group.chunk),
+            Lane::Copies => self.stores(group.chunk),
+            Lane::Queries => self.can_read(group.chunk),
+        }
+    }
+
+    /// Returns whether the worker's store has `chunk`.
+    pub(super) fn stores(&self, chunk: PinnedChunk) -> bool {
+        let word = self.stored_numbers.get(chunk.number as usize / 64);
+        word.is_some_and(|word| word >> (chunk.number % 64) & 1 == 1)
+            && chunk.is_in(&self.store.inventory)
+    }
+
     /// Returns whether the worker can run fits on `chunk`.
     pub(super) fn can_fit(&self, chunk: PinnedChunk) -> bool {
         self.can_read(chunk) || self.borrowed.contains(chunk)
@@ -191,8 +222,7 @@ impl WorkerState {
 
     /// Returns whether the worker stores `chunk`, or stands in for it.
     pub(super) fn can_read(&self, chunk: PinnedChunk) -> bool {
-        chunk.is_in(&self.store.inventory)
-            || self.stands_in_for.contains(&PinnedChunk { hidden: 0, ..chunk })
+        self.stores(chunk) || self.stands_in_for.contains(&PinnedChunk { hidden: 0, ..chunk })
     }
 
     /// Returns whether the worker has the genotype files, and has not lately failed to read them.

@@ -138,6 +138,7 @@ fn update_metrics(message: &FromSite) {
         | Reply::GaveWay
         | Reply::CannotResume
         | Reply::Busy
+        | Reply::LacksChunks
         | Reply::NoRoom(_) => {}
     }
 }
@@ -156,6 +157,9 @@ fn describe(message: &FromSite) -> String {
         }
         FromSite::ReadOverdue(is) => {
             return format!("sent whether a read of its files is overdue: {is}");
+        }
+        FromSite::MissingChunks(missing) => {
+            return format!("sent which chunks its workers lack, {} in all", missing.chunks.len());
         }
         FromSite::Instance(_) => return "sent the random number of this process".into(),
         FromSite::Charter(charter) => {
@@ -199,6 +203,7 @@ fn describe(message: &FromSite) -> String {
                 rows.join(", ")
             )
         }
+        Reply::LacksChunks => "that the job needs a worker that is absent".into(),
         Reply::GaveWay => "that another job goes first".into(),
         Reply::CannotResume => "that it cannot go on from its saved rounds".into(),
         Reply::Declined(reason) => format!("a refusal: {reason}"),

@@ -72,6 +72,7 @@ pub(super) async fn serve(
     let (to_log, log_messages) = mpsc::unbounded_channel();
     let _copying = spawn(ledger_log::serve(sender.clone(), log_messages));
     let _reporting = spawn(report_capacity(sender.clone()));
+    let _reporting_chunks = spawn(report_missing_chunks(sender.clone()));
     let _reporting_silence = spawn(report_silence(sender.clone()));
     let _reporting_computations = spawn(super::computing::report(sender.clone()));
     let _reporting_reads = spawn(super::hung_reads::report(sender.clone()));
@@ -120,6 +121,15 @@ async fn report_capacity(sender: AuditedSender) {
             sender.send(&FromSite::Room(room));
         }
         sender.send(&FromSite::Capacity(threads));
+    }
+}
+
+/// Tells the coordinator which chunks the workers lack, after every change.
+async fn report_missing_chunks(sender: AuditedSender) {
+    let (mut missing, mut reported) = (sender.site.pool.missing_chunks(), Default::default());
+    while let Ok(now) = missing.wait_for(|now| *now != reported).await.map(|now| now.clone()) {
+        reported = now;
+        sender.send(&FromSite::MissingChunks(reported.clone()));
     }
 }
 

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use cofit_protocol::site::MissingChunks;
 use cofit_transport::Link;
 use tokio::time::{sleep, timeout};
 
-use super::model_site::{join, shard, start_pool};
+use super::model_site::{ModelSite, join, shard, start_pool};
 use crate::worker_pool::WorkerPool;
 use crate::worker_pool::crashes::watch_crashes;
 use crate::worker_pool::scheduler::PoolEvent;
@@ -53,6 +54,28 @@ async fn only_the_job_whose_task_keeps_ending_the_worker_is_declined() {
     let (fatal, sound) = timeout(HOUR, both).await.unwrap();
     assert!(fatal.unwrap_err().contains("during the same request"));
     assert_eq!(sound, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_shard_is_reported_and_holds_up_only_the_jobs_that_need_it() {
+    let site = ModelSite::start(8, 4, |_, _| 1.0).await;
+    let pool = site.pool.clone();
+    drop(pool.events.send(PoolEvent::Left(WorkerId(5))));
+    let run = async |job: u32| {
+        tokio::select! {
+            () = site.run_job(job) => true,
+            () = pool.awaits_missing_chunk(|chunk| chunk / 4 == job) => false,
+        }
+    };
+    let have_ended = timeout(HOUR / 60, futures::future::join_all((0..4).map(run))).await;
+    assert_eq!(have_ended.unwrap(), [true, false, true, false]);
+    assert_eq!(*pool.missing_chunks().borrow(), MissingChunks { chunks: vec![5, 13], threads: 7 });
+    assert_eq!(*pool.capacity().borrow(), 0);
+
+    let _back = join(&pool, 8, shard(5, 8, 16), false);
+    sleep(Duration::from_millis(1)).await;
+    assert_eq!(*pool.missing_chunks().borrow(), MissingChunks::default());
+    assert!(timeout(HOUR, pool.awaits_missing_chunk(|_| true)).await.is_err());
 }
 
 #[tokio::test(start_paused = true)]

@@ -39,7 +39,7 @@ pub(super) type Speeds = fn(u32, Duration) -> f64;
 
 /// A gateway's pool of one-thread workers, each with a shard of its own.
 pub(super) struct ModelSite {
-    pool: WorkerPool,
+    pub pool: WorkerPool,
     models: Vec<Arc<SharedModel>>,
     jobs: u32,
 }
@@ -68,7 +68,7 @@ impl ModelSite {
         *self.pool.silence().borrow()
     }
 
-    async fn run_job(&self, job: u32) {
+    pub(super) async fn run_job(&self, job: u32) {
         let mut session = self.pool.start_batch(Urgency::Bulk);
         for (visit, (scans, enough)) in (0..).zip(VISITS) {
             let work = match visit {
