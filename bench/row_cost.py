@@ -45,7 +45,7 @@ def main() -> str | None:
         }
         for program in list(data) * options.turns:
             folder = Path(tempfile.mkdtemp(dir=scratch))
-            with fresh_cluster(program, data[program], folder, threads=1, policy="none") as cluster:
+            with fresh_cluster(program, data[program], folder, threads=1) as cluster:
                 cost = measure(cluster, scans)
             print(
                 f"{program.name}: gateway {cost.gateway_microseconds():.1f} us a row",

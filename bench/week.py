@@ -1,7 +1,7 @@
 """Prints what a week's 30 scans, lone scans and each option cost under the default policy.
 
     ./test.sh --setup && cargo build --release
-    .venv/bin/python bench/week.py                      # the week, on both presets and kinds of PCs
+    .venv/bin/python bench/week.py                      # the week, on each cohort and kind of PCs
     .venv/bin/python bench/week.py lone 'option small' --old OTHER/target/release/cofit
 
 Each workload has a fresh cluster of 14 sites, and `marginal.py` divides its run into phases. A dosage

@@ -18,17 +18,20 @@ class Cohort(NamedTuple):
     format: str = "pgen"
     # Whether all variants are moved to X, and the sites have offsets for that chromosome.
     is_on_x: bool = False
+    # Whether the traits are highly polygenic, and missing for many people.
+    is_hard: bool = False
 
     @property
     def name(self) -> str:
         words = [self.preset, self.is_small and "small", self.format != "pgen" and self.format]
-        return "-".join(filter(None, [*words, self.is_on_x and "x"]))
+        return "-".join(filter(None, [*words, self.is_on_x and "x", self.is_hard and "hard"]))
 
     def write(self, data: Path, program: Path, traits: list[str], **size: int) -> None:
         """Does nothing if the cohort is in `data` already. `traits` are those that need offsets."""
         folder = data / self.name
         if not (folder / "variants.tsv").exists():
-            synth(folder, program, preset=self.preset, format=self.format, **size)
+            hard = ["--hard-traits"] if self.is_hard else []
+            synth(folder, program, *hard, preset=self.preset, format=self.format, **size)
             if self.is_on_x:
                 _move_to_x(folder)
                 for site in (folder / "sites").iterdir():

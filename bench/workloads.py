@@ -13,6 +13,15 @@ LONE_TRAITS = {"10% cases": "disease", "0.2% cases": "rare_disease", "quantitati
 # With four others beside it, the rare trait shares their jobs, as in the week.
 OPTION_TRAITS = (*LONE_TRAITS.values(), "common01", "common02")
 QUANTITATIVE_TRAITS = ("height", "quant01", "quant02", "quant03", "quant04")
+# These traits of `cofit synth --hard-traits` are of one sex.
+TRAITS_OF_ONE_SEX = ("common03", "common08", "common13", "common16", "rare03", "quant02")
+# The cohorts of the weeks, by their names in the workloads.
+COHORTS = {
+    "diverse": Cohort("diverse"),
+    "borealis": Cohort("borealis"),
+    "hard": Cohort("borealis", is_hard=True),
+    "hard-diverse": Cohort("diverse", is_hard=True),
+}
 # So many carriers leave a trait with 0.2% cases few separated rows.
 MANY_CARRIERS = 1000
 
@@ -51,13 +60,23 @@ def with_own_components(scan: Scan, preset: str) -> Scan:
     return replace(scan, covar=[c for c in scan.covar if c not in components], site_covar=own)
 
 
+def without_constant_sex(scan: Scan) -> Scan:
+    """Leaves sex out of the covariates of a hard trait that only one sex has."""
+    if scan.pheno not in TRAITS_OF_ONE_SEX:
+        return scan
+    return replace(scan, covar=[name for name in scan.covar if name != "sex"])
+
+
 def workloads() -> Iterator[Workload]:
-    for preset, pcs in product(["diverse", "borealis"], ["own", "shared"]):
-        scans = [with_own_components(scan, preset) if pcs == "own" else scan for scan in week()]
-        setting, cohort = f"{preset} {pcs}", Cohort(preset)
+    for (name, cohort), pcs in product(COHORTS.items(), ["own", "shared"]):
+        setting, scans = f"{name} {pcs}", week()
+        if cohort.is_hard:
+            scans = [without_constant_sex(scan) for scan in scans]
+        if pcs == "own":
+            scans = [with_own_components(scan, cohort.preset) for scan in scans]
         yield Workload(f"week {setting}", cohort, scans)
         yield Workload(f"avx2 {setting}", cohort, scans, {"simd": "avx2"})
-        yield Workload(f"small {setting}", Cohort(preset, is_small=True), scans)
+        yield Workload(f"small {setting}", cohort._replace(is_small=True), scans)
         yield Workload(f"memory {setting}", cohort, scans, {"threads": 1})
         for kind, scan in zip(LONE_TRAITS, scans):
             yield Workload(f"lone {setting} {kind}", cohort, [scan])

@@ -62,3 +62,17 @@ The time limit ended the check of the `borealis` rows, so those are unchecked.
 Another `borealis` week with shared PCs, at `80a064ad` with seed 8108, took 3.37 ns and 215 bytes. Of its rows, 71 were refitted (11 of them `LOGF`), and the worst was off by 5.2e-8.
 
 **What is left.** Separated rows are no longer the main cost. Even with the filter, a 0.2% trait takes 9 to 46 ns, against 3 to 9 for the week's mean.
+
+## A harder week
+
+The traits of `borealis` each lack 2% to 5% of the people, and hardly any row is associated. `--hard-traits` keeps a preset's genotypes, and changes only its traits.
+Six are of one sex, and the others lack 20% to 60% of the people, in a share that differs by site. Every eighth variant has a small effect, with heavy tails.
+The weeks `hard` and `hard-diverse` are `borealis` and `diverse` with such traits.
+
+| 1,536 of 24,000 variants, seed 5 | median χ² over its null value | rows with \|Z\| over 4 |
+|---|---|---|
+| `hard`: common; rare; quantitative traits | 2.06; 1.14; 3.26 | 5.4%; 0.3%; 13% |
+| `diverse` | 1.25; 0.98; 1.27 | 1.6%; 0.04%; 3.2% |
+
+A trait has at most 3,000 small effects, since each costs a draw of everybody's genotype. **So a list of over 24,000 variants is less polygenic,** and one of a million hardly at all.
+Shifting every variant's frequency by a few hidden factors would work at any length. We did not build that, because all traits would then have the same associated variants, which favours any design that shares second reads.

@@ -84,10 +84,10 @@ def has_groups_option(program):
     return "--groups" in cofit("local", "up", "--help", program=program).stdout
 
 
-def synth(out, program=None, **options):
+def synth(out, program=None, *switches, **options):
     """`synth(out, sites=5, format="mixed")`; returns `out`. The dictionary is removed, because
     tests give the columns other meanings."""
-    cofit("synth", "--out", out, *flags(**options), program=program, timeout=None)
+    cofit("synth", "--out", out, *switches, *flags(**options), program=program, timeout=None)
     Path(out, "dictionary.tsv").unlink(missing_ok=True)
     return Path(out)
 

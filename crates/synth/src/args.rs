@@ -16,6 +16,9 @@ pub struct SynthArgs {
     /// Take the dimensions and traits of a known consortium
     #[arg(long)]
     pub preset: Option<Preset>,
+    /// Make the preset's traits highly polygenic, and missing for 20-60% of the people or for one sex
+    #[arg(long, requires = "preset")]
+    pub hard_traits: bool,
     /// How many sites [default: 14]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000))]
     pub sites: Option<u32>,

@@ -56,6 +56,11 @@ impl SyntheticConsortium {
         Self { seed, genome, sizes, traits, errors: vec![] }
     }
 
+    /// Makes every trait [hard](TraitModel::harden).
+    pub(crate) fn harden_traits(&mut self) {
+        self.traits.iter_mut().for_each(|model| model.harden(self.seed, &self.genome));
+    }
+
     /// Returns `site01`, `site02` and so on, padded so that they sort in order.
     pub(crate) fn site_names(&self) -> Vec<String> {
         let width = self.sizes.len().to_string().len().max(2);
@@ -87,8 +92,10 @@ impl SyntheticSite<'_> {
     pub(crate) fn columns(&self) -> Vec<OutputColumn> {
         let SyntheticConsortium { seed, genome, traits, .. } = self.consortium;
         let values = |t: &TraitModel| t.values(*seed, genome, self.number, &self.samples);
-        let mut columns: Vec<_> =
-            traits.par_iter().map(|t| t.column(*seed, self.number, values(t))).collect();
+        let mut columns: Vec<_> = traits
+            .par_iter()
+            .map(|t| t.column(*seed, self.number, &self.samples, values(t)))
+            .collect();
         if genome.is_diverse() {
             columns.push(traits::null_trait(*seed, self.number, &self.samples));
         }
@@ -172,6 +179,23 @@ mod tests {
         assert!((200_000..220_000).contains(&borealis.sizes[0]) && borealis.sizes[13] < 6_200);
         assert_eq!(borealis.traits.len(), 30);
         assert_eq!(borealis.genome.variant(8_999_999).locus.chromosome, 22);
+    }
+
+    #[test]
+    fn hard_traits_lack_many_samples_or_one_sex_and_have_many_effects() {
+        let mut hard = SyntheticConsortium::new(3, 2, 6_000, 400, Some(crate::Preset::Borealis));
+        hard.harden_traits();
+        assert!(hard.traits.iter().all(|model| model.loci.len() > 50));
+        let site = hard.site(0);
+        let (columns, sex) = (site.columns(), &site.samples.covariates[1].values);
+        let mut of_one_sex = 0;
+        for column in &columns[..30] {
+            let present = sex.iter().zip(&column.values).filter(|(_, value)| !value.is_nan());
+            let present = Vec::from_iter(present.map(|(sex, _)| *sex));
+            assert!((0.2..0.88).contains(&(present.len() as f64 / sex.len() as f64)));
+            of_one_sex += usize::from(present.iter().all(|&code| code == present[0]));
+        }
+        assert_eq!(of_one_sex, 6);
     }
 
     #[test]

@@ -164,6 +164,9 @@ pub fn run(args: SynthArgs) -> Result<SynthSummary, SynthError> {
     }
     let mut consortium = SyntheticConsortium::new(args.seed, sites, people, variants, args.preset);
     consortium.errors = args.site_error;
+    if args.hard_traits {
+        consortium.harden_traits();
+    }
     let names = consortium.site_names();
     if args.arrays {
         return write_arrays(&consortium, variants, args.out.unwrap_or_default());

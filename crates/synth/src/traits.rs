@@ -31,6 +31,24 @@ const TRAITS_OF_ONE_ANCESTRY: [&str; 3] = ["rare_disease", "rare01", "rare03"];
 /// The traits of the diverse preset that every third site lacks.
 const TRAITS_OF_SOME_SITES: [&str; 2] = ["rare02", "rare03"];
 
+/// A hard trait has a small effect in every window of this many variants, up to [`MAX_HARD_EFFECTS`].
+const VARIANTS_PER_HARD_EFFECT: u32 = 8;
+const MAX_HARD_EFFECTS: u32 = 3_000;
+/// The median standard deviation of those effects, whose distribution has heavy tails. Tuned so that the
+/// traits are as inflated as the most polygenic ones in published studies of 620,000 samples.
+const HARD_EFFECT_SD: f64 = 0.025;
+/// The least and the greatest share of the samples that a hard trait lacks.
+const HARD_MISSING_SHARES: (f64, f64) = (0.2, 0.6);
+/// The hard traits that only one sex has, with that sex's code.
+const TRAITS_OF_ONE_SEX: [(&str, f64); 6] = [
+    ("common03", 0.0),
+    ("common08", 1.0),
+    ("common13", 0.0),
+    ("common16", 0.0),
+    ("rare03", 0.0),
+    ("quant02", 1.0),
+];
+
 /// How a liability becomes a trait's value.
 #[derive(Clone, Copy)]
 enum TraitScale {
@@ -47,8 +65,10 @@ pub(crate) struct TraitModel {
     scale: TraitScale,
     /// Each site's prevalence or mean, relative to the consortium's.
     site_factors: Vec<f64>,
-    /// The probability that a sample's value is missing.
-    missing: f64,
+    /// The probability that a sample's value is missing, at each site.
+    missing: Vec<f64>,
+    /// The code of the sex that has the trait, if only one does.
+    only_sex: Option<f64>,
     /// The liability that one of the ancestries adds.
     ancestry_effect: f64,
     /// Whether every third site has no value at all.
@@ -84,7 +104,9 @@ pub(crate) fn choose(seed: u64, genome: &Genome, sizes: &[u32]) -> Vec<TraitMode
         let missing = random.between(0.02, 0.05).max(MIN_MISSING_SAMPLES / total);
         let missing = if missing > 0.15 { 0.0 } else { missing };
         if genome.is_diverse() {
-            add_small_effects(&mut random, genome, &mut loci);
+            let spacing = VARIANTS_PER_SMALL_EFFECT.max(genome.variants() / MAX_SMALL_EFFECTS);
+            let effect = |random: &mut RandomStream| SMALL_EFFECT_SD * random.normal();
+            add_small_effects(&mut random, genome, spacing, effect, &mut loci);
         }
         let is_among = |names: &[&str]| genome.is_diverse() && names.contains(&name.as_str());
         let ancestry_effect = if is_among(&TRAITS_OF_ONE_ANCESTRY) { 3.0 } else { 0.5 };
@@ -95,7 +117,8 @@ pub(crate) fn choose(seed: u64, genome: &Genome, sizes: &[u32]) -> Vec<TraitMode
             number,
             scale,
             site_factors,
-            missing,
+            missing: vec![missing; sizes.len()],
+            only_sex: None,
             ancestry_effect,
             is_lacking_at_some_sites,
         }
@@ -118,14 +141,19 @@ fn true_loci(random: &mut RandomStream, genome: &Genome) -> Vec<(u32, f64)> {
     loci
 }
 
-/// Makes a trait polygenic, with small effects that are spread evenly over the genome.
-fn add_small_effects(random: &mut RandomStream, genome: &Genome, loci: &mut Vec<(u32, f64)>) {
-    let spacing = VARIANTS_PER_SMALL_EFFECT.max(genome.variants() / MAX_SMALL_EFFECTS);
+/// Makes a trait polygenic, with one small effect in every `spacing` variants.
+fn add_small_effects(
+    random: &mut RandomStream,
+    genome: &Genome,
+    spacing: u32,
+    effect: impl Fn(&mut RandomStream) -> f64,
+    loci: &mut Vec<(u32, f64)>,
+) {
     for window in 0..genome.variants() / spacing {
         let index = window * spacing + random.below(spacing);
         let is_new = loci.iter().all(|locus| locus.0 != index);
         if is_new && genome.variant(index).carriers == CarrierPattern::Anyone {
-            loci.push((index, SMALL_EFFECT_SD * random.normal()));
+            loci.push((index, effect(random)));
         }
     }
 }
@@ -143,6 +171,22 @@ pub(crate) fn null_trait(seed: u64, site: u32, samples: &SiteSamples) -> OutputC
 }
 
 impl TraitModel {
+    /// Makes the trait highly polygenic, and missing for many samples or for one sex.
+    pub(crate) fn harden(&mut self, seed: u64, genome: &Genome) {
+        let mut random = RandomStream::new(seed, StreamPurpose::Trait, &[self.number, 1]);
+        let spacing = VARIANTS_PER_HARD_EFFECT.max(genome.variants() / MAX_HARD_EFFECTS);
+        let effect = |random: &mut RandomStream| {
+            HARD_EFFECT_SD * libm::exp(0.6 * random.normal()) * random.normal()
+        };
+        add_small_effects(&mut random, genome, spacing, effect, &mut self.loci);
+        self.only_sex = TRAITS_OF_ONE_SEX.iter().find(|it| it.0 == self.name).map(|it| it.1);
+        // A trait of one sex lacks half of the samples already, and keeps its usual missing values.
+        if self.only_sex.is_none() {
+            let share = random.between(HARD_MISSING_SHARES.0, HARD_MISSING_SHARES.1);
+            self.missing.fill_with(|| share * random.between(0.7, 1.3));
+        }
+    }
+
     /// Returns the size of one unit of liability on the trait's own scale.
     pub(crate) fn unit(&self) -> f64 {
         match self.scale {
@@ -200,10 +244,22 @@ impl TraitModel {
     }
 
     /// Turns `values` into a column of the phenotype file, making some of them missing.
-    pub(crate) fn column(&self, seed: u64, site: u32, mut values: Vec<f64>) -> OutputColumn {
+    pub(crate) fn column(
+        &self,
+        seed: u64,
+        site: u32,
+        samples: &SiteSamples,
+        mut values: Vec<f64>,
+    ) -> OutputColumn {
         let mut random =
             RandomStream::new(seed, StreamPurpose::TraitAtSite, &[self.number, site, 1]);
-        values.iter_mut().filter(|_| random.chance(self.missing)).for_each(|v| *v = f64::NAN);
+        for (value, &sex) in values.iter_mut().zip(&samples.covariates[1].values) {
+            if random.chance(self.missing[site as usize])
+                || self.only_sex.is_some_and(|only| only != sex)
+            {
+                *value = f64::NAN;
+            }
+        }
         if self.is_lacking_at_some_sites && site % 3 == 2 {
             values.fill(f64::NAN);
         }
