@@ -129,6 +129,9 @@ class Bundle:
                 "history_dir": f"{state}/archive/{site}",
                 "delegate_consent": True,
             }
+            # A freeze needs the list at one site, and given stores come without it.
+            if self.options.stores_given and site == max(gateways):
+                own["variants"] = f"{data}/variants.tsv"
         listen = f"0.0.0.0:{node['port']}"
         self.write(name, charter="charter.toml", key=f"keys/{name}.key", listen=listen, **own)
 

@@ -11,7 +11,8 @@ That is the whole week with its faults. TIME is the Unix time at which it begins
 room for drawing the shards and freezing them. To rehearse on few variants, shorten `--minute`.
 
 The other commands are the steps, for shorter stretches: `prepare` and BUNDLE/start on each machine,
-with `watch`, `slow` and `churn`; then `freeze`, `run`, `snapshot`, `sample`, `cancel` and `look-ups`.
+with `troubles` or `watch`, `slow` and `churn`; then `freeze`, and `whole-week` or `run`, `snapshot`,
+`sample`, `cancel` and `look-ups`.
 Delays and bandwidth caps are the network's business. COFIT names the program.
 """
 
@@ -56,6 +57,8 @@ command(
 )
 command(unattended.machine, "address", at=0.0, minute=60.0, skip="")
 command(unattended.analyst, at=0.0, minute=60.0, pcs="own", out="rows", look_ups=20)
+command(unattended.troubles, "address", at=0.0, minute=60.0, skip="")
+command(unattended.whole_week, at=0.0, minute=60.0, pcs="own", out="rows", look_ups=20)
 command(machines.prepare, "address")
 command(meters.watch, "address", every=10.0)
 command(meters.rates, "logs+", since=0.0, seconds=float("inf"))

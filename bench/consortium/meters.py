@@ -28,13 +28,15 @@ LEVELS = ("held_mb", "ahead_mb")
 
 
 def machine_counters() -> dict[str, float]:
-    user, nice, system, _, iowait, irq, softirq, steal = map(
+    user, nice, system, idle, iowait, irq, softirq, steal = map(
         int, Path("/proc/stat").read_text().split()[1:9]
     )
     lines = [line.split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
     links = [line for line in lines if line[0] != "lo:"]
     return {
         "machine_cpu": (user + nice + system + irq + softirq) / TICKS,
+        "machine_system": (system + irq + softirq) / TICKS,
+        "idle": idle / TICKS,
         "iowait": iowait / TICKS,
         "steal": steal / TICKS,
         "mbit_in": max((int(link[1]) for link in links), default=0) * 8e-6,
@@ -56,12 +58,12 @@ def process_counters(pid: int) -> dict[str, float]:
 
 
 def metrics(settings: Path) -> dict[str, float]:
-    """Returns a node's own metrics, without their prefix and those for each site or worker."""
+    """Returns a node's own metrics, without their prefix and those for each worker."""
     address = tomllib.loads(settings.read_text())["metrics"]
     with closing(HTTPConnection(address, timeout=5)) as connection:
         connection.request("GET", "/metrics")
         text = connection.getresponse().read().decode()
-    found = re.findall(r"(?m)^cofit_(?!.*\{(?:site|worker)=)(.+) (\S+)$", text)
+    found = re.findall(r"(?m)^cofit_(?!.*\{worker=)(.+) (\S+)$", text)
     return {name: float(value) for name, value in found}
 
 

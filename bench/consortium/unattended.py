@@ -22,6 +22,7 @@ from models import week
 # The minute after submission at which each fault begins.
 TIMETABLE = {"gateway": 6, "worker": 10, "coordinator": 14, "away": 18}
 AWAY_MINUTES = 10
+READINGS_A_MINUTE = 20
 # Exports begin this long before each fault.
 SNAPSHOT_LEAD_MINUTES = 1.5
 SNAPSHOT_TRAITS = ("disease", "rare_disease", "height")
@@ -35,14 +36,21 @@ def sleep_until(unix_time: float) -> None:
 
 
 def machine(bundle: str, address: str, at: float, minute: float, skip: str) -> None:
-    """Prepares and starts a machine's nodes, watches them, and from the Unix time `at` makes their
-    troubles, except the faults in the list `skip`. On a machine that replaces a vanished one, run it
-    with the same `at`: it draws the shard again, and leaves out the faults that are past."""
+    """Prepares and starts a machine's nodes, and then makes their `troubles`. On a machine that
+    replaces a vanished one, run it with the same `at`: it draws the shard again, and leaves out the
+    faults that are past."""
+    machines.prepare(bundle, address)
+    subprocess.run([Bundle(bundle).folder / "start", address], check=True)
+    troubles(bundle, address, at, minute, skip)
+
+
+def troubles(bundle: str, address: str, at: float, minute: float, skip: str) -> None:
+    """Watches a machine's running nodes, and from the Unix time `at` slows the largest site and
+    makes the timetable's faults, except those in the list `skip`."""
     consortium = Bundle(bundle)
     nodes = consortium.nodes_on(address)
-    machines.prepare(bundle, address)
-    subprocess.run([consortium.folder / "start", address], check=True)
-    watcher = threading.Thread(target=meters.watch, args=(bundle, address, minute / 6), daemon=True)
+    every = minute / READINGS_A_MINUTE
+    watcher = threading.Thread(target=meters.watch, args=(bundle, address, every), daemon=True)
     watcher.start()
 
     def make_faults() -> None:
@@ -83,8 +91,7 @@ def inflict(consortium: Bundle, fault: str, victims: list[dict], minute: float) 
 
 
 def analyst(bundle: str, at: float, minute: float, pcs: str, out: str, look_ups: int) -> None:
-    """Freezes, submits the week at the Unix time `at`, and exports three scans before each fault.
-    Then checks and samples all thirty into the folder `out`, and times the look-ups."""
+    """Freezes, and then runs the `whole-week`."""
     machines.prepare(bundle, "the analyst's machine")
     while time.time() < at:
         with suppress(subprocess.CalledProcessError):  # Some worker is still drawing its shard.
@@ -93,6 +100,12 @@ def analyst(bundle: str, at: float, minute: float, pcs: str, out: str, look_ups:
         time.sleep(1)
     if time.time() > at:
         raise SystemExit("No freeze ended before --at. Start all machines again with a later one.")
+    whole_week(bundle, at, minute, pcs, out, look_ups)
+
+
+def whole_week(bundle: str, at: float, minute: float, pcs: str, out: str, look_ups: int) -> None:
+    """Submits the week at the Unix time `at`, and exports three scans before each fault. Then
+    checks and samples all thirty into the folder `out`, and times the look-ups."""
     name = f"week-{pcs}"
     # The pool forks at its first task, which must come before this process has threads.
     with ProcessPoolExecutor(MAX_EXPORTS_AT_ONCE, get_context("fork")) as exporters:

@@ -123,6 +123,8 @@ pub struct GatewayConfig {
     /// The withdrawal list, by default `withdrawn.txt` beside the phenotypes. Once it is named or
     /// has been seen, it must exist.
     pub withdrawn: Option<PathBuf>,
+    /// The consortium's variant list, if no node of this site imports. A freeze needs it at one site.
+    pub variants: Option<PathBuf>,
     /// The shared store's directory, by default `state_dir/store`.
     pub store: Option<PathBuf>,
     /// The Unix group that may read the store, for workers that run as another user. It needs a `store`

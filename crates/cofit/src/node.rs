@@ -15,6 +15,7 @@ use anyhow::{Context, Result, ensure};
 use cofit_coordinator::Coordinator;
 use cofit_core::PROTOCOL_VERSION;
 use cofit_custodian::CustodianNode;
+use cofit_genotypes::VariantList;
 use cofit_importer::StoreImporter;
 use cofit_importer::imputation::{ImputationScheduler, ImputingWorker};
 use cofit_masking::{Identity, PublicKey};
@@ -203,9 +204,10 @@ fn start_again() -> anyhow::Error {
 ///
 /// # Errors
 ///
-/// Fails if the charter or the key cannot be loaded, or if `shard` is invalid.
+/// Fails if the charter, the key or `variants` cannot be loaded, or if `shard` is invalid.
 pub fn configured_gateway(config: &Loaded<GatewayConfig>) -> Result<Gateway> {
     let settings = &config.settings;
+    let list = settings.variants.as_ref().map(|path| VariantList::read_tsv(&config.path(path)));
     Ok(Gateway {
         membership: Membership::new(
             &*config.charter(&settings.charter)?,
@@ -215,7 +217,7 @@ pub fn configured_gateway(config: &Loaded<GatewayConfig>) -> Result<Gateway> {
         phenotypes: config.path(&settings.phenotypes),
         allowed_columns: settings.column_limit().map(Vec::from),
         history_dir: config.path(&settings.history_dir),
-        variant_list: None,
+        variant_list: list.transpose()?,
         clock_start: None,
         ledger_copy: Arc::new(LedgerCopy::new(
             &config.path(&settings.history_dir),

@@ -264,6 +264,7 @@ impl LocalCluster {
             delegate_consent: true,
             allow_founder_variants: false,
             history_dir: self.directory.join("archive").join(site.name.as_str()),
+            variants: None,
             withdrawn: Some(site.phenotypes.with_file_name("withdrawn.txt")).filter(|p| p.exists()),
             genotypes: imputation.is_none().then(|| {
                 let declarations = site.declarations.clone();
