@@ -15,6 +15,9 @@ pub struct StoreIdentity {
     pub inventory: Inventory,
     /// What it was imported from.
     pub origin: StoreOrigin,
+    /// A digest of the IIDs and FIDs. A gateway compares each pair of its workers whenever one joins
+    /// or leaves, which would take minutes on the ids themselves.
+    samples: Digest,
 }
 
 /// The digests of a store's inputs, which are the same for every shard. One is `None` if the release
@@ -41,6 +44,12 @@ impl StoreOrigin {
 }
 
 impl StoreIdentity {
+    /// Returns the identity of a store with this inventory and origin.
+    pub fn new(inventory: Inventory, origin: StoreOrigin) -> Self {
+        let samples = Digest::of("cofit samples", &(&inventory.sample_ids, &inventory.family_ids));
+        Self { inventory, origin, samples }
+    }
+
     /// Returns the identity of the store in `folder`, or `None` if that does not open.
     pub fn read(folder: &Path) -> Option<Self> {
         Some(Self::of(&Store::open(folder).ok()?, folder))
@@ -52,7 +61,7 @@ impl StoreIdentity {
             files: Some(source.contents),
             list: source.inputs().map(|inputs| inputs.list),
         });
-        Self { inventory: store.inventory().clone(), origin: origin.unwrap_or_default() }
+        Self::new(store.inventory().clone(), origin.unwrap_or_default())
     }
 
     /// Returns whether nothing shows that the two stores hold different versions of the genotypes.
@@ -71,8 +80,7 @@ impl StoreIdentity {
             // A store of unknown files may be older, unless it shares chunks with the other.
             self.origin.files == other.origin.files || shared.clone().next().is_some()
         };
-        (ours.list, ours.variants) == (theirs.list, theirs.variants)
-            && (&ours.sample_ids, &ours.family_ids) == (&theirs.sample_ids, &theirs.family_ids)
+        (ours.list, ours.variants, self.samples) == (theirs.list, theirs.variants, other.samples)
             && has_same_inputs
             && (ours.chunks == theirs.chunks || shared.all(|is_equal| is_equal))
     }

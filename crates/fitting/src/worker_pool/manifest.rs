@@ -108,8 +108,14 @@ impl SiteManifest {
     /// Iterates over every version of the genotypes that `workers` can read whole, from the latest
     /// worker's on. A version comes once for each worker that has a part of it.
     pub fn versions(workers: &[&StoreIdentity]) -> impl Iterator<Item = Self> {
-        workers.iter().rev().filter_map(|reference| {
+        let held: usize = workers.iter().map(|worker| worker.inventory.chunks.len()).sum();
+        workers.iter().rev().filter_map(move |reference| {
             let Inventory { list, variants, sample_ids: samples, .. } = &reference.inventory;
+            let wanted = variants.div_ceil(CHUNK_VARIANTS) as usize;
+            // While workers are still joining, no choice among them is worth trying.
+            if held < wanted {
+                return None;
+            }
             let mut chosen = vec![*reference];
             for &worker in workers.iter().rev() {
                 if chosen.iter().all(|other| worker.agrees_with(other))
@@ -119,7 +125,6 @@ impl SiteManifest {
                 }
             }
             let compatible = chosen.iter().rev();
-            let wanted = variants.div_ceil(CHUNK_VARIANTS) as usize;
             if compatible.clone().map(|worker| worker.inventory.chunks.len()).sum::<usize>()
                 < wanted
             {
@@ -213,7 +218,7 @@ impl SiteManifest {
             warnings: self.warnings.clone(),
             panel_models: self.panel_models.clone(),
         };
-        StoreIdentity { inventory, origin: self.origin }
+        StoreIdentity::new(inventory, self.origin)
     }
 
     /// Returns every chunk, in order.
@@ -247,7 +252,7 @@ mod tests {
             panel_models: Vec::new(),
         };
         let files = source.map(|name| Digest::of("source", name));
-        StoreIdentity { inventory, origin: StoreOrigin { files, list: None } }
+        StoreIdentity::new(inventory, StoreOrigin { files, list: None })
     }
 
     #[test]

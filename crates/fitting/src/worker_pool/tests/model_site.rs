@@ -110,7 +110,7 @@ pub(super) fn join(pool: &WorkerPool, id: u64, inventory: Inventory, has_files: 
     let ends: [_; 2] = tokio::io::duplex(1 << 20).into();
     let ends = ends.map(|end| Link::over(end, Identity::generate().public()));
     let (name, room) = (id.to_string(), Room::of(1 << 30, 1));
-    let store = cofit_importer::StoreIdentity { inventory, origin: Default::default() };
+    let store = cofit_importer::StoreIdentity::new(inventory, Default::default());
     let hello = WorkerHello { name, threads: 1, room, lane_bytes: 32 << 20, store, has_files };
     drop(pool.events.send(PoolEvent::Joined(WorkerId(id), ends[0].sender.clone(), hello.into())));
     ends
