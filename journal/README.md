@@ -51,6 +51,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [first-read-kernel](first-read-kernel.md) | Where does the week's CPU go, after the shared pass? |
 | [lone-scans](lone-scans.md) | What limits a lone scan, and a small site's worker? |
 | [less-second-reading](less-second-reading.md) | Which rows are read again, and can that work be left out? |
+| [later-reads](later-reads.md) | What do second reads and Newton-Raphson cost on hard traits, and what cuts that? |
 | [second-reads](second-reads.md) | What does a second read cost, and a separated row? |
 | [earlier-figures](earlier-figures.md) | What did earlier releases measure? |
 | [release-history](release-history.md) | What did each release up to e75d93ed change, and which earlier rows may be wrong? |

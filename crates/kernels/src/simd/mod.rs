@@ -136,12 +136,14 @@ pub(crate) trait SimdVector:
     /// followed by a Taylor polynomial.
     #[inline(always)]
     fn exp(self) -> (Self, Self) {
-        self.exp_within(if Self::Real::IS_SINGLE { 80.0 } else { MAX_EXPONENT })
+        let [exp, less_one, _] =
+            self.exp_within(if Self::Real::IS_SINGLE { 80.0 } else { MAX_EXPONENT });
+        (exp, less_one)
     }
 
-    /// Is like [`Self::exp`], but clamps x to a lower `limit`.
+    /// Is like [`Self::exp`], but clamps x to a lower `limit`. The third result is e^x - 1 - x.
     #[inline(always)]
-    fn exp_within(self, limit: f64) -> (Self, Self) {
+    fn exp_within(self, limit: f64) -> [Self; 3] {
         let bias = if Self::Real::IS_SINGLE { 127.0 } else { 1023.0 };
         let x = self.max(Self::of(-limit)).min(Self::of(limit));
         // Adding this rounds to a whole number, and leaves its biased exponent in the lowest bits.
@@ -150,19 +152,21 @@ pub(crate) trait SimdVector:
         let halvings = rounder - rounded;
         let rest = halvings.mul_add(Self::of(LN_2_HIGH), x);
         let rest = halvings.mul_add(Self::of(LN_2_LOW), rest);
-        let (series, power) = (rest.small_exp_less_one(), rounded.shift_to_exponent());
-        (series.mul_add(power, power), series.mul_add(power, power - Self::of(1.0)))
+        let ([series, curved], power) = (rest.small_exp(), rounded.shift_to_exponent());
+        let less_one = power - Self::of(1.0);
+        let beyond_tangent = curved.mul_add(power, rest.mul_add(power, less_one) - x);
+        [series.mul_add(power, power), series.mul_add(power, less_one), beyond_tangent]
     }
 
-    /// Returns e^x - 1 by a Taylor polynomial, for x within ±ln 2 / 2.
+    /// Returns e^x - 1 and e^x - 1 - x by a Taylor polynomial, for x within ±ln 2 / 2.
     #[inline(always)]
-    fn small_exp_less_one(self) -> Self {
+    fn small_exp(self) -> [Self; 2] {
         let terms = if Self::Real::IS_SINGLE { 7 } else { 13 };
         let mut series = Self::of(INVERSE_FACTORIALS[terms]);
         for term in (2..terms).rev() {
             series = series.mul_add(self, Self::of(INVERSE_FACTORIALS[term]));
         }
-        series.mul_add(self * self, self)
+        [series.mul_add(self * self, self), series * (self * self)]
     }
 }
 

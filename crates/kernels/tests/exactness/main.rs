@@ -5,6 +5,7 @@
 
 mod cohort;
 mod consortium;
+mod equal_weights;
 mod estimates;
 mod extended;
 mod faint_proxies;

@@ -32,9 +32,6 @@ use crate::simd::{Doubles, Real, SimdVector, Vectorised, dispatch};
 /// The error of a sum in float32, as a share of the terms that cancel in it. This is an allowance that
 /// the tests check, and not a proof.
 const FLOAT32_ALLOWANCE: f64 = 3e-7;
-/// The same for the loss, as a share of Σ |p δ|. Its sums are longer, and people with equal weights and
-/// dosages all round the same way.
-const FLOAT32_LOSS_ALLOWANCE: f64 = 1.5e-6;
 const FACTORIALS: [f64; 7] = [1.0, 1.0, 2.0, 6.0, 24.0, 120.0, 720.0];
 /// A linear model visits only the carriers if there is at most one in this many samples. Tuned.
 const MIN_SAMPLES_PER_LINEAR_CARRIER: usize = 4;
@@ -256,7 +253,7 @@ impl<'a> Expander<'a, '_> {
         let mut too_coarse = Vec::new();
         for ((mut row, degree), visit) in rows.into_iter().zip(&mut visits) {
             let basis = row.genotype.rows;
-            let (mut taylor, sizes, score_or_size) = visit.sums.finish();
+            let (mut taylor, sizes, score_or_slack) = visit.sums.finish();
             if let Some(degree) = degree {
                 higher.add(basis, degree, &row.source_line, &mut taylor);
             }
@@ -271,13 +268,13 @@ impl<'a> Expander<'a, '_> {
             if R::Real::IS_SINGLE {
                 let sums = [sizes.second, dot(&taylor.gradient[1], &taylor.gradient[1])];
                 row.allow_for_singles(degree.is_some(), sums, &mut slack);
-                slack.phi[0] += FLOAT32_LOSS_ALLOWANCE * score_or_size;
+                slack.phi[0] += score_or_slack;
                 if !(is_in_range && row.permits(&slack, 1.0)) {
                     too_coarse.push((row, degree));
                     continue;
                 }
             } else {
-                row.score = (score_or_size, 0.0);
+                row.score = (score_or_slack, 0.0);
                 if !is_in_range {
                     slack.phi.fill(f64::INFINITY);
                 }
