@@ -60,8 +60,8 @@ impl CarrierLimits {
     }
 }
 
-/// Sets the counted carriers in each reply that holds counts. Each task comes with its
-/// chunk and its design's limits.
+/// Sets the counted carriers in each reply that holds counts, where the kernel has left them at zero. Each
+/// task comes with its chunk and its design's limits.
 pub(crate) fn complete<'a>(
     replies: impl Iterator<Item = (&'a Chunk, &'a CarrierLimits, &'a Task, &'a mut Partials)>,
 ) -> Result<(), StoreError> {
@@ -71,7 +71,8 @@ pub(crate) fn complete<'a>(
         else {
             continue;
         };
-        for (&variant, counts) in task.variants().iter().zip(all_counts) {
+        let all = task.variants().iter().zip(all_counts);
+        for (&variant, counts) in all.filter(|it| it.1.counted_carriers == 0) {
             counts.counted_carriers = counts.carriers().min(enough);
             rows.push(((chunk, variant), limits.of(group), &mut counts.counted_carriers));
         }

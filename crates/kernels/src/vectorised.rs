@@ -1,6 +1,5 @@
 //! Holds a design in the layouts of the vectorised kernels, and hands each task to the right one.
 
-use std::ptr;
 use std::sync::Arc;
 
 use cofit_genotypes::{Chunk, SimdLevel};
@@ -8,7 +7,7 @@ use cofit_regression::{Design, Expansions, Partials, SiteBasis, Task, Work};
 
 use crate::carriers::CarrierLimits;
 use crate::first_read::{
-    Buffers, CountTask, CountedSamples, Counting, FirstReadColumns, FirstReadTask, FirstReads,
+    Buffers, CountTask, CountedSamples, FirstReadColumns, FirstReadTask, FirstReads, FirstReply,
     Preparation,
 };
 use crate::simd::register::with_registers;
@@ -38,13 +37,12 @@ impl VectorLayouts {
         let basis = basis.filter(|basis| !basis.columns.is_empty());
         let rows = Arc::new(DesignRows::new(design, basis.as_ref()));
         let columns = basis.map(|it| with_registers(level, Preparation(design, &it, rows.clone())));
-        let limits = CarrierLimits::new(design, rows.site_covariates(design));
-        let counted = limits.regressions(design).into_iter().map(CountedSamples::new).collect();
+        let covariates = rows.site_covariates(design);
+        let ends_in_ancestry = covariates.is_some() && rows.shared_sources() > 0;
+        let limits = CarrierLimits::new(design, covariates);
+        let count = |it| CountedSamples::new(it, &design.ancestry, ends_in_ancestry);
+        let counted = limits.regressions(design).into_iter().map(count).collect();
         (Self { rows, counted, columns }, limits)
-    }
-
-    fn is_linear(&self) -> bool {
-        matches!(self.columns, Some(FirstReadColumns::Linear(_)))
     }
 
     /// Returns the memory that the rows and columns take.
@@ -65,62 +63,25 @@ pub(crate) fn answer(
     tasks: &[VectorTask],
     scratch: &mut Scratch,
 ) -> Option<Vec<Partials>> {
-    let (mut counts, mut others) = (Vec::new(), Vec::new());
-    let (mut linear_reads, mut logistic_reads) = (Vec::new(), Vec::new());
+    let (mut counts, mut reads, mut others) = (Vec::new(), Vec::new(), Vec::new());
     for &(chunk, design, task) in tasks {
         let (variants, scan) = (task.variants(), design.columns.as_ref());
         match task.work() {
-            &Work::Count { group, enough } => counts.push((chunk, design, variants, group, enough)),
+            &Work::Count { group, enough } => {
+                let samples = &design.counted[group as usize];
+                counts.push(CountTask { chunk, variants, samples, enough, scan });
+            }
             Work::Expand(points) => {
                 let columns = design.rows.columns();
-                let reads =
-                    if design.is_linear() { &mut linear_reads } else { &mut logistic_reads };
-                let is_counted = tasks.iter().any(|other| {
-                    ptr::eq(other.1, design) && matches!(other.2.work(), Work::Count { .. })
-                });
-                let counted = match &design.counted[..] {
-                    [analysed] if is_counted => Some(analysed),
-                    _ => None,
-                };
-                reads.push(FirstReadTask { chunk, scan: scan?, columns, variants, points, counted })
+                reads.push(FirstReadTask { chunk, scan: scan?, columns, variants, points });
             }
             Work::ExpandAt(_) => {}
             _ => others.push(TiledTask { chunk, design: &design.rows, task }),
         }
     }
-    let buffers = &mut scratch.first_read;
-    // A linear read gives the counts their calls, and the counts give a logistic read its regressions.
-    let linear_replies = with_registers(level, FirstReads(&linear_reads, buffers))?;
-    let counts =
-        Vec::from_iter(counts.into_iter().map(|(chunk, design, variants, group, enough)| {
-            let samples = &design.counted[group as usize];
-            let (mut scan, mut beside) = (None, None);
-            match &design.columns {
-                Some(FirstReadColumns::Logistic(columns)) => scan = Some(columns),
-                Some(columns) => {
-                    let mut reads = linear_reads.iter().zip(&linear_replies);
-                    beside =
-                        reads.find(|(it, _)| ptr::eq(it.chunk, chunk) && ptr::eq(it.scan, columns));
-                }
-                None => {}
-            }
-            let known = |variant| {
-                beside.and_then(|(read, reply)| {
-                    reply.calls[read.variants.binary_search(variant).ok()?]
-                })
-            };
-            CountTask {
-                chunk,
-                variants,
-                samples,
-                enough,
-                scan,
-                known: variants.iter().map(known).collect(),
-            }
-        }));
-    let mut counts = with_registers(level, Counting(&counts, buffers))?.into_iter();
-    let mut logistic = with_registers(level, FirstReads(&logistic_reads, buffers))?.into_iter();
-    let mut linear = linear_replies.into_iter();
+    let work = FirstReads { counts: &counts, reads: &reads, buffers: &mut scratch.first_read };
+    let (counts, reads) = with_registers(level, work)?;
+    let (mut counts, mut reads) = (counts.into_iter(), reads.into_iter());
     let mut others = match others.is_empty() {
         true => Vec::new().into_iter(),
         false => tiled::answer(level, &others, &mut scratch.blocks)?.into_iter(),
@@ -130,9 +91,9 @@ pub(crate) fn answer(
         replies.push(match task.work() {
             Work::Count { .. } => Partials::Counts(counts.next()?),
             Work::Expand(_) => {
-                let reply = if design.is_linear() { linear.next()? } else { logistic.next()? };
-                unread.push(reply.unread);
-                Partials::Expansions(reply.expansions)
+                let FirstReply { expansions, is_read } = reads.next()?;
+                unread.push(Vec::from_iter((0..is_read.len()).filter(|&row| !is_read[row])));
+                Partials::Expansions(expansions)
             }
             Work::ExpandAt(points) => {
                 unread.push(Vec::from_iter(0..points.rows()));

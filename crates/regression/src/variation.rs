@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::elimination::Elimination;
-use crate::linalg::{PackedTriangle, add_scaled, dot};
+use crate::linalg::{BLOCK, PackedTriangle, dot};
 use crate::{CarrierLimit, CovariateRows, MIN_INDEPENDENT_SHARE};
 
 /// A smaller variance than this is taken for none. Derived: it is more than the kernels' rounding leaves
@@ -77,10 +77,11 @@ impl DosageRegression {
         let samples = included.iter().filter(|&&is| is).count();
         let new = Self { included, samples, site_covariates, rows, conditioning, factor };
         let mut gram = PackedTriangle::zeros(1 + new.columns());
-        for sample in (0..new.included.len()).filter(|&sample| new.included[sample]) {
-            let row = new.raw_products(&[(sample, 1.0)]);
-            for (i, &value) in row.iter().enumerate().filter(|&(_, &value)| value != 0.0) {
-                add_scaled(&mut gram.packed_mut()[i * (i + 1) / 2..][..=i], value, &row[..=i]);
+        let mut block = vec![[0.0; BLOCK]; gram.dimension()];
+        for first in (0..new.included.len()).step_by(BLOCK) {
+            new.raw_block(first, &mut block);
+            for (i, j) in (0..block.len()).flat_map(|i| (0..=i).map(move |j| (i, j))) {
+                gram[(i, j)] += dot(&block[i], &block[j]);
             }
         }
         let factor =
@@ -103,8 +104,29 @@ impl DosageRegression {
         !self.conditioning.is_empty()
     }
 
+    /// Writes the intercept, the site covariates and the conditioning variants for the samples from `first` on.
+    /// They are zero for a sample that is not included.
+    pub fn raw_block(&self, first: usize, columns: &mut [[f64; BLOCK]]) {
+        columns.as_flattened_mut().fill(0.0);
+        let mut row = vec![0.0; self.site_covariates];
+        let samples = (first..self.included.len()).take(BLOCK);
+        for sample in samples.filter(|&sample| self.included[sample]) {
+            row.fill(0.0);
+            (self.rows)(&[(sample, 1.0)], &mut row);
+            let conditioning = self.conditioning.iter().map(|column| &column[sample]);
+            let values = [&1.0].into_iter().chain(&row).chain(conditioning);
+            values.zip(&mut *columns).for_each(|(&value, column)| column[sample - first] = value);
+        }
+    }
+
+    /// Returns each column of the basis as a combination of the columns of [`Self::raw_block`].
+    pub fn basis_weights(&self) -> Vec<Vec<f64>> {
+        let unit = |column: usize| Vec::from_iter((0..=column).map(|it| f64::from(it == column)));
+        (1..=self.columns()).map(|column| self.factor.solve(&unit(column), &[])).collect()
+    }
+
     /// Returns the products of the basis with a column that is zero but for the included samples in `terms`.
-    pub fn products(&self, terms: &[(usize, f64)]) -> Vec<f64> {
+    fn products(&self, terms: &[(usize, f64)]) -> Vec<f64> {
         if self.columns() == 0 {
             return Vec::new();
         }

@@ -8,7 +8,8 @@ use cofit_core::Digest;
 use cofit_regression::Ancestry;
 use cofit_regression::linalg::total;
 
-use super::columns::{BLOCK, Columns, Dither, Format, Precision, RUN};
+use super::columns::{BLOCK, Dither, RUN};
+use super::members::Members;
 use super::planes::{ByteRange, ROUNDED_PLANES, SAMPLED_PLANE};
 
 /// The most regressions that are remembered in each of two generations. That is many more than a worker
@@ -24,13 +25,8 @@ pub(super) struct PreparedAncestry {
     pub negated: Vec<[f32; RUN]>,
     /// For each run of samples, what else the planes need of them.
     pub runs: Vec<SampleRun>,
-    /// The indicator of the members.
-    pub members: Columns,
-    member_count: f64,
-    /// The ancestry columns times the samples' factors, rounded. They give the slopes.
-    pub regressors: Columns,
-    /// The sum of each of the `regressors`, before and after its rounding.
-    regressor_totals: Vec<[f64; 2]>,
+    /// The members, whose columns give the slopes.
+    pub members: Arc<Members>,
     /// The least and the greatest value of each ancestry column.
     extremes: Vec<[f64; 2]>,
     /// The greatest length of a sample's values in those columns.
@@ -82,12 +78,9 @@ impl PreparedAncestry {
         let factor = |sample: usize| if is_halved(sample) { 0.5 } else { 1.0 };
         let value = |column: &[f64], sample: usize| column.get(sample).copied().unwrap_or(0.0);
 
-        let mut regressors =
-            Columns::zeros(columns.iter().map(|_| Format::Values(Precision::Word)), samples);
-        let mut regressor_totals = vec![[0.0; 2]; columns.len()];
         let (mut dither, mut negated, mut runs) =
             (Dither::new(key, "planes"), Vec::new(), Vec::new());
-        for (block, start) in (0..samples).step_by(BLOCK).enumerate() {
+        for start in (0..samples).step_by(BLOCK) {
             let dithers =
                 ROUNDED_PLANES.map(|plane| dither.next_block().map(|it| it + plane.offset()));
             let draws = dither.next_block();
@@ -102,13 +95,6 @@ impl PreparedAncestry {
                     drawn_dither: dithers[SAMPLED_PLANE][first - start],
                 });
             }
-            for (number, (column, totals)) in columns.iter().zip(&mut regressor_totals).enumerate()
-            {
-                let mut values = from_fn(|i| factor(start + i) * value(column, start + i));
-                totals[0] += total(&values);
-                regressors.set((block, number), &mut values, i16::MAX.into(), &mut dither);
-                totals[1] += total(&values);
-            }
         }
         let factors = Vec::from_iter((0..samples).filter(|&sample| members[sample]).map(factor));
         let widen = |[low, high]: [f64; 2], &value: &f64| [low.min(value), high.max(value)];
@@ -119,10 +105,7 @@ impl PreparedAncestry {
             samples,
             negated,
             runs,
-            members: Columns::indicator(members),
-            member_count,
-            regressors,
-            regressor_totals,
+            members: Members::shared(ancestry),
             extremes: columns.iter().map(|it| it.iter().fold([0.0; 2], widen)).collect(),
             longest_row: (0..samples).map(squared_length).fold(0.0, f64::max).sqrt(),
             mean_factor: total(&factors) / member_count.max(1.0),
@@ -132,7 +115,7 @@ impl PreparedAncestry {
 
     /// Returns the number of ancestry columns.
     pub(super) fn columns(&self) -> usize {
-        self.regressors.count()
+        self.extremes.len()
     }
 
     /// Regresses a variant's codes, with their mean in place of the missing ones.
@@ -145,7 +128,7 @@ impl PreparedAncestry {
         members: [f64; 2],
         regressors: impl Iterator<Item = [f64; 2]>,
     ) -> DosageFit {
-        let centred_mean = members[0] / (self.member_count - members[1]).max(1.0);
+        let centred_mean = members[0] / (self.members.count as f64 - members[1]).max(1.0);
         let mean = centred_mean + f64::from(denominator);
         let slope = |([product, uncalled], [exact, rounded]): ([f64; 2], &[f64; 2])| {
             (product - centred_mean * (rounded - uncalled) + mean * exact) as f32
@@ -153,7 +136,7 @@ impl PreparedAncestry {
         // With so few bits, a code less the intercept is exact in float32.
         let unit = f64::from(denominator.next_power_of_two()) / f64::from(1 << 20);
         let intercept = (mean * self.mean_factor / unit).round() * unit;
-        let slopes: Box<[f32]> = regressors.zip(&self.regressor_totals).map(slope).collect();
+        let slopes: Box<[f32]> = regressors.zip(&self.members.totals).map(slope).collect();
         let [below, above] = [-1.0, 1.0].map(|sign| self.reach(&slopes, sign));
         let bounds = [-intercept - above, 2.0 * f64::from(denominator) - intercept + below];
         DosageFit {
@@ -204,7 +187,6 @@ impl PreparedAncestry {
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
-        let columns = self.members.blocks.len() + self.regressors.blocks.len();
-        size_of_val(&self.negated[..]) + size_of_val(&self.runs[..]) + columns
+        size_of_val(&self.negated[..]) + size_of_val(&self.runs[..]) + self.members.memory_bytes()
     }
 }

@@ -4,6 +4,8 @@
 //! the errors independent and unbiased, so by Hoeffding's lemma each has tails like those of a normal
 //! variable with a standard deviation of half a step.
 
+use std::ops::Range;
+
 use bytemuck::{NoUninit, cast_slice, cast_slice_mut};
 use cofit_core::Digest;
 use memmap2::MmapMut;
@@ -124,11 +126,34 @@ impl Columns {
         self.layout.len()
     }
 
+    /// Returns the columns with all their numbers.
+    pub(super) fn all(&self) -> (&Self, Range<usize>) {
+        (self, 0..self.count())
+    }
+
+    /// Returns one block of a column of words, and its step.
+    pub(super) fn words(&self, (block, column): (usize, usize)) -> (&[i16], f64) {
+        let block = &self.blocks[block * self.stride..][..self.stride];
+        (&cast_slice(&block[self.layout[column].1..])[..BLOCK], cast_slice(block)[column])
+    }
+
+    /// Writes some samples' values in a column of words.
+    #[inline(always)]
+    pub(super) fn gather(&self, column: usize, samples: &[u32], to: &mut [f64]) {
+        let words: &[i16] =
+            cast_slice(self.blocks.get(self.layout[column].1..).unwrap_or_default());
+        let steps: &[f64] = cast_slice(&self.blocks).get(column..).unwrap_or_default();
+        let stride = self.stride / size_of::<f64>();
+        for (value, &sample) in to.iter_mut().zip(samples) {
+            let block = sample as usize / BLOCK * stride;
+            *value = f64::from(words[4 * block + sample as usize % BLOCK]) * steps[block];
+        }
+    }
+
     /// Returns one sample's value in a column of words.
     pub(super) fn word(&self, column: usize, sample: usize) -> f64 {
-        let block = &self.blocks[sample / BLOCK * self.stride..][..self.stride];
-        let word: i16 = cast_slice(&block[self.layout[column].1..])[sample % BLOCK];
-        f64::from(word) * cast_slice::<_, f64>(block)[column]
+        let (words, step) = self.words((sample / BLOCK, column));
+        f64::from(words[sample % BLOCK]) * step
     }
 
     /// Is like [`set`](Self::set), for one *digit* of an `exact` column. It rounds what the digits that are

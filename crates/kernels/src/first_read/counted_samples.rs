@@ -1,111 +1,178 @@
 //! A set of samples over which variants are counted, and the columns that measure their variation there.
+//!
+//! The sums over a set are those over all the ancestry's [`Members`], less those over the members whom it
+//! leaves out. A set of under half of them is summed directly. Which it is depends on the set alone, and so do
+//! its counts.
+
+use std::sync::Arc;
 
 use cofit_core::Digest;
-use cofit_regression::linalg::total;
-use cofit_regression::{DosageCounts, DosageRegression};
+use cofit_regression::linalg::{add_scaled, dot, total};
+use cofit_regression::{Ancestry, CarrierLimit, DosageCounts, DosageRegression};
 
-use super::columns::{BLOCK, Columns, Dither, Format, Precision};
-use super::product::Product;
-use super::survey::joined_squares;
+use super::columns::{BLOCK, Columns, Dither, Format, Precision, block_dot};
+use super::members::Members;
+use super::sample_list::{LIST_COLUMNS, SampleList};
+use crate::small_matrix::SmallMatrix;
 
 /// The digits of a basis that has conditioning variants. Derived: those may explain all of a variant, and
 /// three digits leave an error below 1e-9 of it. Site covariates explain little, so one digit serves them.
 const CONDITIONED_DIGITS: usize = 3;
+/// A set uses the members' columns only if its [`CountedSamples::max_error`] is then at most this. Derived:
+/// it is about ten times what its own basis would have, and errors are typically √samples times smaller.
+const MAX_SHARED_ERROR: f64 = 0.1;
 
 /// A set of samples that can be counted over.
 pub(crate) struct CountedSamples {
-    pub(super) indicator: Columns,
+    pub(super) members: Arc<Members>,
     pub(super) count: u32,
+    pub(super) indicator: Columns,
     /// The indicator in bits, of which the cache holds many scans'.
     pub(super) bits: Vec<u64>,
-    pub(super) regression: DosageRegression,
-    /// The `digits` of each column of the regression's basis in turn.
-    pub(super) basis: Columns,
-    digits: usize,
-    /// The sum of each rounded column of the basis.
-    basis_totals: Vec<f64>,
+    /// The members who are left out if the set `subtracts`, and otherwise its own samples. They have the
+    /// members' columns if the set shares those.
+    pub(super) list: SampleList,
+    pub(super) subtracts: bool,
+    pub(super) columns: SetColumns,
+    regression: DosageRegression,
 }
 
-/// Where one record's products with a set's columns are, for one plane.
-pub(super) struct SetProducts<'a> {
-    pub product: &'a Product<'a>,
-    /// The number of the indicator in `product`.
-    pub indicator: usize,
-    /// The number of the first column of the basis.
-    pub basis: usize,
+/// The rounded columns that span a set's regression.
+pub(super) struct SetColumns {
+    /// The `digits` of each of the set's own columns in turn.
+    pub own: Columns,
+    pub digits: usize,
+    /// The number of the members' columns that follow those.
+    pub shared: usize,
+    /// The sum of each column over the set.
+    totals: Vec<f64>,
+    /// Turns products with the columns into those with the regression's basis, unless they are that basis.
+    to_basis: Option<SmallMatrix>,
+    /// The most that their rounding changes a unit vector's products with the basis.
+    max_error: f64,
+}
+
+/// One record's sums over a set, of its called codes less some origin.
+#[derive(Default)]
+pub(super) struct SetSums {
+    pub missing: f64,
+    pub total: f64,
+    pub squares: f64,
+    /// The products with each of the [`SetColumns`].
+    pub products: Vec<f64>,
+    /// The sums of those columns over the samples without a call.
+    pub of_missing: Vec<f64>,
 }
 
 impl CountedSamples {
-    /// Takes the samples of `regression`.
-    pub(crate) fn new(regression: DosageRegression) -> Self {
-        let (chosen, columns) = (regression.included(), regression.columns());
-        let count = chosen.iter().filter(|&&is_chosen| is_chosen).count() as u32;
+    /// Takes the samples of `regression`, which must be members of `ancestry`. `ends_in_ancestry` says whether
+    /// its last site covariates are the ancestry's columns.
+    pub(crate) fn new(
+        regression: DosageRegression,
+        ancestry: &Ancestry,
+        ends_in_ancestry: bool,
+    ) -> Self {
+        let (chosen, members) = (regression.included(), Members::shared(ancestry));
+        let count = chosen.iter().filter(|&&is_chosen| is_chosen).count();
         let word = |flags: &[bool]| flags.iter().rfold(0, |word, &is| word << 1 | u64::from(is));
-        let bits = chosen.chunks(64).map(word).collect();
-
-        let digits = if regression.is_conditioned() { CONDITIONED_DIGITS } else { 1 };
-        let formats = (0..columns * digits).map(|_| Format::Values(Precision::Word));
-        let (mut basis, mut basis_totals) =
-            (Columns::zeros(formats, chosen.len()), vec![0.0; columns]);
-        // The dither is fixed, so that the same data always give the same verdicts.
-        let dither = &mut Dither::new(&Digest::default(), "basis");
-        for (block, chosen) in chosen.chunks(BLOCK).enumerate() {
-            let mut values = vec![[0.0; BLOCK]; columns];
-            for place in (0..chosen.len()).filter(|&place| chosen[place]) {
-                let row = regression.products(&[(block * BLOCK + place, 1.0)]);
-                values.iter_mut().zip(row).for_each(|(column, value)| column[place] = value);
-            }
-            for (column, exact) in values.iter().enumerate() {
-                let mut done = [0.0; BLOCK];
-                for digit in column * digits..(column + 1) * digits {
-                    basis.set_digit((block, digit), (exact, &mut done), i16::MAX.into(), dither);
-                }
-                basis_totals[column] += total(&done);
-            }
-        }
-        let indicator = Columns::indicator(chosen);
-        Self { indicator, count, bits, regression, basis, digits, basis_totals }
+        let can_share = ends_in_ancestry
+            && ancestry.halved.is_none()
+            && ancestry.columns.len() <= LIST_COLUMNS
+            && !regression.is_conditioned();
+        let shared = can_share.then(|| SetColumns::new(&regression, Some(&members)));
+        let shared = shared.filter(|it| it.max_error <= MAX_SHARED_ERROR);
+        let columns = shared.unwrap_or_else(|| SetColumns::new(&regression, None));
+        let subtracts = 2 * count >= members.count;
+        let list = SampleList::new(
+            chosen.len(),
+            |sample| members.flags[sample] && chosen[sample] != subtracts,
+            (columns.shared > 0).then_some(&members.columns),
+        );
+        let (indicator, bits) = (Columns::indicator(chosen), chosen.chunks(64).map(word).collect());
+        Self { members, count: count as u32, indicator, bits, list, subtracts, columns, regression }
     }
 
-    /// Returns the memory that the columns take.
+    /// Returns the memory that the set takes, with its share of the members'.
     pub(crate) fn memory_bytes(&self) -> usize {
-        self.indicator.blocks.len() + self.basis.blocks.len()
+        let columns = self.indicator.blocks.len() + self.columns.own.blocks.len();
+        columns + self.list.memory_bytes() + self.members.memory_bytes()
     }
 
-    /// Returns the calls, the dosage and the variation of the record in `lane`, from its codes alone.
-    ///
-    /// The products are those of its centred codes and of its missing calls, and the `squares` those of the
-    /// indicator with the two planes of squares.
-    pub(super) fn counts(
-        &self,
-        (lane, denominator): (usize, u16),
-        [centred, uncalled]: &[SetProducts; 2],
-        squares: [f64; 2],
-    ) -> DosageCounts {
-        let of = |plane: &SetProducts, column: usize| plane.product.sums(column)[lane];
-        let (one, sum) = (f64::from(denominator), of(centred, centred.indicator));
-        let called = f64::from(self.count) + of(uncalled, uncalled.indicator);
-        let mean = sum / called.max(1.0);
-        let mut of_missing = Vec::new();
-        let products = Vec::from_iter(self.basis_totals.iter().enumerate().map(|(column, all)| {
-            let digits = column * self.digits..(column + 1) * self.digits;
-            let [with_codes, less_uncalled] = [centred, uncalled]
-                .map(|plane| digits.clone().map(|it| of(plane, plane.basis + it)).sum::<f64>());
-            of_missing.extend(self.regression.is_conditioned().then_some(less_uncalled));
-            (with_codes - mean * (all + less_uncalled)) / one
-        }));
-        let squares = joined_squares(squares, self.count.into()) as f64 - mean * sum;
+    /// Returns a record's calls, dosage and variation, given the codes `origin` of its `sums` and `one` of a
+    /// dosage of 1. Its counted carriers are as many as the variation proves that the [`CarrierLimit`] allows.
+    pub(super) fn counts(&self, [origin, one]: [f64; 2], sums: &mut SetSums) -> DosageCounts {
+        let SetSums { missing, total, squares, ref mut products, ref mut of_missing } = *sums;
+        let called = f64::from(self.count) - missing;
+        let (mean, unit) = (total / called.max(1.0), one.recip());
+        for ((product, all), lacking) in
+            products.iter_mut().zip(&self.columns.totals).zip(&*of_missing)
+        {
+            *product = (*product - mean * (all - lacking)) * unit;
+        }
+        if let Some(to_basis) = &self.columns.to_basis {
+            to_basis.apply(products);
+        }
+        let squares = (squares - mean * total).max(0.0) / (one * one);
+        // The limit's regression leaves out the samples without a call, so it may explain more.
+        let explained = dot(products, products).sqrt() + self.columns.max_error * squares.sqrt();
+        let proved = if missing == 0.0 { 0.5 * (squares - explained * explained) } else { 0.0 };
         DosageCounts {
-            denominator: None,
             called: called as u32,
-            dosage: (sum + one * called) / one,
-            variation: self.regression.variation(
-                squares / (one * one),
-                &products,
-                called as usize,
-                &of_missing,
-            ),
+            dosage: ((total + origin * called) / one).clamp(0.0, 2.0 * called),
+            variation: self.regression.variation(squares, products, called as usize, of_missing),
+            counted_carriers: CarrierLimit::count_for(proved),
             ..DosageCounts::default()
         }
+    }
+}
+
+impl SetColumns {
+    /// Rounds the basis of `regression`, or else only its site covariates before the columns of the `members`.
+    fn new(regression: &DosageRegression, members: Option<&Members>) -> Self {
+        let (chosen, count) = (regression.included(), regression.columns());
+        let shared = members.map_or(0, |it| it.columns.count());
+        let digits = if regression.is_conditioned() { CONDITIONED_DIGITS } else { 1 };
+        let formats = (0..(count - shared) * digits).map(|_| Format::Values(Precision::Word));
+        let (mut own, mut totals) = (Columns::zeros(formats, chosen.len()), vec![0.0; count]);
+        let (weights, mut squared_errors) = (regression.basis_weights(), 0.0);
+        // The dither is fixed, so that the same data always give the same verdicts.
+        let dither = &mut Dither::new(&Digest::default(), "basis");
+        let (mut raw, mut errors) = (vec![[0.0; BLOCK]; 1 + count], vec![[0.0; BLOCK]; count]);
+        let combine = |weights: &[f64], columns: &[[f64; BLOCK]]| {
+            let mut sum = [0.0; BLOCK];
+            let terms = weights.iter().zip(columns).filter(|it| *it.0 != 0.0);
+            terms.for_each(|(&weight, column)| add_scaled(&mut sum, weight, column));
+            sum
+        };
+        for block in 0..if count == 0 { 0 } else { chosen.len().div_ceil(BLOCK) } {
+            regression.raw_block(block * BLOCK, &mut raw);
+            for column in 0..count {
+                let exact =
+                    if shared > 0 { raw[1 + column] } else { combine(&weights[column], &raw) };
+                let mut rounded = [0.0; BLOCK];
+                if let Some((members, number)) = members.zip(column.checked_sub(count - shared)) {
+                    let (words, step) = members.columns.words((block, number));
+                    rounded = std::array::from_fn(|i| raw[0][i] * f64::from(words[i]) * step);
+                } else {
+                    for digit in column * digits..(column + 1) * digits {
+                        own.set_digit(
+                            (block, digit),
+                            (&exact, &mut rounded),
+                            i16::MAX.into(),
+                            dither,
+                        );
+                    }
+                }
+                totals[column] += total(&rounded);
+                errors[column] = std::array::from_fn(|i| rounded[i] - exact[i]);
+            }
+            for (weights, &error) in weights.iter().zip(&errors) {
+                let error = if shared > 0 { combine(&weights[1..], &errors) } else { error };
+                squared_errors += block_dot(&error, &error);
+            }
+        }
+        let to_basis =
+            (shared > 0).then(|| SmallMatrix::from_fn([count; 2], |i, j| weights[i][1 + j]));
+        Self { own, digits, shared, totals, to_basis, max_error: squared_errors.sqrt() }
     }
 }

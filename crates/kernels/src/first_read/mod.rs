@@ -16,6 +16,7 @@ mod counts;
 mod expansion;
 mod group;
 mod linear;
+mod members;
 mod missing;
 mod panel;
 mod places;
@@ -24,19 +25,22 @@ mod product;
 mod read;
 mod recipe;
 mod records;
+mod sample_list;
 mod scan;
+mod sparse_counts;
 mod sums;
 mod survey;
 mod task;
 mod uncalled;
+mod words;
 
 use std::ops::Range;
 
 pub(crate) use self::centring::Centring;
 pub(crate) use self::counted_samples::CountedSamples;
-pub(crate) use self::counts::{CountTask, Counting};
+pub(crate) use self::counts::CountTask;
 use self::records::DecodedSpan;
-pub(crate) use self::task::{FirstReadColumns, FirstReadTask, FirstReads, Preparation};
+pub(crate) use self::task::{FirstReadColumns, FirstReadTask, FirstReads, FirstReply, Preparation};
 use crate::simd::register::{Aligned, Register};
 
 /// One thread's working memory.

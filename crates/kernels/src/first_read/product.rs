@@ -53,7 +53,12 @@ impl<V: Register> Planes<'_, V> {
     pub(super) fn with_missing(&self, records: &[DenseRecord]) -> Self {
         let first = records.iter().position(|record| record.has_missing);
         let skipped = first.map_or(self.registers.len(), |lane| lane / V::LANES);
-        let registers = self.registers.start + skipped..self.registers.end;
+        self.only(self.registers.start + skipped..self.registers.end)
+    }
+
+    /// Returns some of the registers.
+    pub(super) fn only(&self, registers: Range<usize>) -> Self {
+        let skipped = registers.start - self.registers.start;
         Self { buffers: &self.buffers[skipped * self.stride..], registers, ..*self }
     }
 }

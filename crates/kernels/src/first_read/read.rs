@@ -12,7 +12,7 @@ use super::product::Planes;
 use super::records::{DenseRecord, SPAN};
 use super::scan::ScanColumns;
 use super::sums::GroupSums;
-use super::survey::{Extent, Survey};
+use super::survey::{Purpose, Survey};
 use super::task::{FirstReadTask, FirstReply};
 use super::{Buffers, sweeps};
 use crate::simd::register::Register;
@@ -45,13 +45,8 @@ fn fits<V: Register>(
     let known: Option<Vec<_>> =
         records.iter().map(|record| ancestry.recall(record.checksum)).collect();
     known.or_else(|| {
-        let survey = Survey::of::<V>(
-            records,
-            ancestry.samples,
-            (&[], Extent::default()),
-            Some(ancestry),
-            buffers,
-        )?;
+        let purpose = Purpose { ancestry: Some(ancestry), ..Purpose::default() };
+        let survey = Survey::of::<V>(records, ancestry.samples, purpose, buffers)?;
         let fits = survey.fits().collect();
         survey.finish(buffers);
         Some(fits)

@@ -7,9 +7,9 @@ use cofit_genotypes::Chunk;
 use cofit_regression::{Design, DosageCounts, Expansions, NullPoint, SiteBasis};
 
 use super::centring::Centring;
-use super::counted_samples::CountedSamples;
-use super::group::{Group, Request, Row, group};
-use super::linear::{self, LinearColumns};
+use super::counts::{CountTask, count};
+use super::group::{Request, Row, group};
+use super::linear::{self, LinearColumns, LinearReads};
 use super::records::DenseRecord;
 use super::scan::ScanColumns;
 use super::{Buffers, read};
@@ -74,86 +74,75 @@ pub(crate) struct FirstReadTask<'a, S> {
     pub variants: &'a [VariantIndex],
     /// One for each variant.
     pub points: &'a [NullPoint],
-    /// The analysed samples, if a linear read should count the variants on its way. No dosage may be halved.
-    pub counted: Option<&'a CountedSamples>,
 }
 
 /// A reply to a [`FirstReadTask`].
 pub(crate) struct FirstReply {
     pub expansions: Expansions,
-    /// The rows that are still zeros, in ascending order, because the planes cannot serve them.
-    pub unread: Vec<usize>,
-    /// Each row's counts, without its carriers, if the read has counted them on its way.
-    pub calls: Vec<Option<DosageCounts>>,
+    /// Says for each row whether it has been filled in. The planes cannot serve the others.
+    pub is_read: Vec<bool>,
 }
 
-/// The work of some first reads, which gives `None` if a record does not decode.
-pub(crate) struct FirstReads<'a>(
-    pub &'a [FirstReadTask<'a, FirstReadColumns>],
-    pub &'a mut Buffers,
-);
+impl FirstReply {
+    pub(super) fn zeros<S>(task: &FirstReadTask<S>) -> Self {
+        let rows = task.variants.len();
+        Self { expansions: Expansions::zeros(rows, task.columns), is_read: vec![false; rows] }
+    }
+}
+
+/// The work of some counts and first reads, which gives `None` if a record does not decode.
+pub(crate) struct FirstReads<'a> {
+    pub counts: &'a [CountTask<'a>],
+    pub reads: &'a [FirstReadTask<'a, FirstReadColumns>],
+    pub buffers: &'a mut Buffers,
+}
 
 impl OnRegisters for FirstReads<'_> {
-    type Output = Option<Vec<FirstReply>>;
+    type Output = Option<(Vec<Vec<DosageCounts>>, Vec<FirstReply>)>;
 
     fn run<V: Register>(self) -> Self::Output {
-        let (Self(tasks, buffers), mut linear, mut logistic) = (self, Vec::new(), Vec::new());
-        for task in tasks {
+        let (Self { counts, reads, buffers }, mut linear, mut logistic) =
+            (self, Vec::new(), Vec::new());
+        for task in reads {
             match task.scan {
                 FirstReadColumns::Linear(scan) => linear.push(task.of(scan)),
                 FirstReadColumns::Logistic(scan) => logistic.push(task.of(scan)),
             }
         }
-        let requests = linear.iter().map(|task| task.request(task.scan.key(), |_| true));
-        let (groups, mut linear_replies) = plan(&linear, requests, linear::can_read);
-        for group in groups {
-            linear::read::<V>(&linear, &group, &mut linear_replies, buffers)?;
+        // The counts come first, because they give a logistic read its regressions.
+        let mut linear = LinearReads::new(&linear);
+        let counts = count::<V>(counts, &mut linear, buffers)?;
+        let mut linear = linear.finish::<V>(buffers)?.into_iter();
+
+        let requests =
+            logistic.iter().map(|it| it.request(it.scan.ancestry.key, |row| !it.points[row].exact));
+        let mut replies = Vec::from_iter(logistic.iter().map(FirstReply::zeros));
+        for group in group(&Vec::from_iter(requests), |_| true).0 {
+            read::read_group::<V>(&logistic, &group, &mut replies, buffers)?;
+            for &(Row { request, row }, _) in group.readers.iter().flatten() {
+                replies[request].is_read[row] = true;
+            }
         }
-        let requests = logistic.iter().map(|it| it.request(it.scan.ancestry.key, |at| !at.exact));
-        let (groups, mut logistic_replies) = plan(&logistic, requests, |_| true);
-        for group in groups {
-            read::read_group::<V>(&logistic, &group, &mut logistic_replies, buffers)?;
-        }
-        let [mut linear, mut logistic] = [linear_replies, logistic_replies].map(Vec::into_iter);
+        let mut logistic = replies.into_iter();
         let reply = |task: &FirstReadTask<_>| match task.scan {
             FirstReadColumns::Linear(_) => linear.next(),
             FirstReadColumns::Logistic(_) => logistic.next(),
         };
-        tasks.iter().map(reply).collect()
+        Some((counts, reads.iter().map(reply).collect::<Option<_>>()?))
     }
 }
 
 impl<'a, S> FirstReadTask<'a, S> {
     /// Returns the same task with another view of its scan.
     fn of<T>(&self, scan: &'a T) -> FirstReadTask<'a, T> {
-        let Self { chunk, columns, variants, points, counted, .. } = *self;
-        FirstReadTask { chunk, scan, columns, variants, points, counted }
+        let Self { chunk, columns, variants, points, .. } = *self;
+        FirstReadTask { chunk, scan, columns, variants, points }
     }
 
-    /// Asks for the rows whose points the planes with this `key` can serve.
-    fn request(&self, key: Digest, serves: fn(&NullPoint) -> bool) -> Request<'a> {
-        let rows = self.variants.iter().copied().enumerate();
-        let variants = rows.filter(|&(row, _)| serves(&self.points[row])).collect();
+    /// Asks the planes with this `key` for the rows that are `wanted` by their numbers.
+    pub(super) fn request(&self, key: Digest, wanted: impl Fn(usize) -> bool) -> Request<'a> {
+        let variants =
+            self.variants.iter().copied().enumerate().filter(|it| wanted(it.0)).collect();
         Request { chunk: self.chunk, key, scan: std::ptr::from_ref(self.scan).addr(), variants }
     }
-}
-
-/// Groups the tasks' requests. Also returns a reply of zeros for each task, which lists its rows that are in
-/// no group.
-fn plan<'a, S>(
-    tasks: &[FirstReadTask<S>],
-    requests: impl Iterator<Item = Request<'a>>,
-    can_read: fn(&DenseRecord) -> bool,
-) -> (Vec<Group<'a>>, Vec<FirstReply>) {
-    let (groups, _) = group(&Vec::from_iter(requests), can_read);
-    let mut is_read = Vec::from_iter(tasks.iter().map(|task| vec![false; task.variants.len()]));
-    for &(Row { request, row }, _) in groups.iter().flat_map(|group| &group.readers).flatten() {
-        is_read[request][row] = true;
-    }
-    let reply = |(task, is_read): (&FirstReadTask<S>, Vec<bool>)| FirstReply {
-        expansions: Expansions::zeros(is_read.len(), task.columns),
-        calls: vec![None; is_read.len()],
-        unread: (0..is_read.len()).filter(|&row| !is_read[row]).collect(),
-    };
-    (groups, tasks.iter().zip(is_read).map(reply).collect())
 }

@@ -1,5 +1,6 @@
 //! Checks the first read and its counts against exact sums, and that company never changes a bit.
 
+mod counts;
 mod second_read;
 mod site;
 
@@ -254,62 +255,6 @@ fn an_early_read_changes_no_bit() {
         }
     }
     assert!(early_rows > 500, "{early_rows}");
-}
-
-#[test]
-fn counts_are_those_of_the_reference() {
-    let (site, mut designs) = hard_site(0.0005, &mut Rng::with_seed(2));
-    let chunk = &site.chunks()[0];
-    let (mut decoded, mut lead) = Default::default();
-    let is_common =
-        |&it: &u32| !chunk.has_missing(it) && chunk.carriers(it) > chunk.sample_count() / 8;
-    chunk.decode(chunk.variants().find(is_common).unwrap(), &mut decoded).unwrap();
-    decoded.to_f64(&mut lead);
-    for design in &mut designs {
-        (design.site_covariate_count, design.conditioning) = (1, vec![lead.clone()]);
-    }
-    for (level, design) in
-        LEVELS.into_iter().flat_map(|level| designs[2..4].iter().map(move |it| (level, it)))
-    {
-        let [fast, plain] = [Engine::Tiled(level), Engine::Reference]
-            .map(|it| PreparedDesign::with_engine(it, design.clone()));
-        let groups = [SampleGroup::All, SampleGroup::Males, SampleGroup::Females];
-        for (group, enough) in groups
-            .into_iter()
-            .take(if design.males.is_some() { 3 } else { 1 })
-            .flat_map(|it| [(it, 10), (it, u32::MAX)])
-        {
-            let task = Task::new(variants_of(chunk), Work::Count { group, enough });
-            let [Partials::Counts(fast), Partials::Counts(plain)] =
-                [&fast, &plain].map(|it| answer(chunk, it, &task))
-            else {
-                panic!()
-            };
-            for (fast, plain) in fast.iter().zip(plain) {
-                let [fast_counts, plain_counts] = [*fast, plain].map(|it| {
-                    [
-                        it.called,
-                        it.away_from_zero.min(enough),
-                        it.away_from_two.min(enough),
-                        it.counted_carriers,
-                    ]
-                });
-                assert_eq!(fast_counts, plain_counts);
-                let [found, exact] =
-                    [fast.variation, plain.variation].map(|it| [it.adjusted, it.conditioned]);
-                // Float dosages are rounded to 14 bits.
-                let is_near =
-                    |i: usize| (found[i] - exact[i]).abs() <= 1e-3 * exact[i].sqrt().max(exact[i]);
-                assert!((0..2).all(is_near), "{found:?} {exact:?}");
-                assert!(
-                    (fast.dosage - plain.dosage).abs() < 1e-9,
-                    "{} {}",
-                    fast.dosage,
-                    plain.dosage
-                );
-            }
-        }
-    }
 }
 
 #[test]

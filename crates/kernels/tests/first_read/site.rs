@@ -20,10 +20,10 @@ pub(crate) struct Site {
     /// Each person's share of one of two ancestries.
     origins: Vec<f64>,
     pub components: Vec<Vec<f64>>,
-    others: [Vec<f64>; 2],
+    pub others: [Vec<f64>; 2],
     males: Vec<bool>,
     /// Whether each person has the principal components.
-    members: Vec<bool>,
+    pub members: Vec<bool>,
     /// Each variant's dosages.
     pub variants: Vec<Dosages>,
 }
@@ -107,6 +107,16 @@ impl Site {
     pub(crate) fn design(&self, kind: ScanKind, rng: &mut Rng) -> Design {
         let share = if kind.components > 1 { 0.93 } else { 0.8 };
         let analysed = Vec::from_iter(self.members.iter().map(|&is| is && rng.f64() < share));
+        self.design_among(kind, analysed, rng)
+    }
+
+    /// Returns a scan of the `analysed` people, who must be members.
+    pub(crate) fn design_among(
+        &self,
+        kind: ScanKind,
+        analysed: Vec<bool>,
+        rng: &mut Rng,
+    ) -> Design {
         let among = |all: &Vec<f64>| {
             Vec::from_iter(
                 all.iter().zip(&analysed).filter(|(_, is)| **is).map(|(&value, _)| value),

@@ -27,6 +27,8 @@ const MIN_UNIT_SE: f64 = 2e-3;
 
 /// Everything that the first read needs of one linear scan.
 pub(crate) struct LinearColumns {
+    /// The key of the ancestry, which the scans of one read have in common.
+    pub(super) key: Digest,
     pub(super) columns: Columns,
     /// The residuals, and then the sources of `rows` that are neither constant nor `shared`. Each is
     /// multiplied by the factors.
@@ -148,6 +150,7 @@ impl LinearColumns {
                 [sd.max(weight * column.sd), slack + weight * column.slack]
             });
         Self {
+            key: design.ancestry.key,
             basis_errors,
             columns,
             rounded,
@@ -159,11 +162,6 @@ impl LinearColumns {
             summary: basis.summary.clone(),
             centring: Centring::new(design, &basis.summary),
         }
-    }
-
-    /// Returns what the scans of one read must have in common.
-    pub(in crate::first_read) fn key(&self) -> Digest {
-        self.shared.as_ref().map_or(Digest::default(), |shared| shared.all.key)
     }
 
     pub(in crate::first_read) fn memory_bytes(&self) -> usize {

@@ -8,113 +8,151 @@ mod columns;
 mod row;
 mod shared;
 
+use std::ptr;
+
 use cofit_regression::linalg::add_scaled;
 
 pub(crate) use self::columns::LinearColumns;
 use self::row::RowSums;
-use super::columns::BLOCK;
-use super::counted_samples::SetProducts;
-use super::group::{Group, Row};
+use super::Buffers;
+use super::columns::Columns;
+use super::counts::CountTask;
+use super::group::{Group, Row, group};
 use super::product::{MAX_SHORT_WORD, PlaneSlot, Planes, Product};
-use super::records::{DenseRecord, SPAN};
-use super::survey::{
-    CENTRED, SQUARES, Thresholds, UNCALLED, WORD_REGISTERS, cut_squares, joined_squares,
-};
-use super::task::{FirstReadTask, FirstReply};
-use super::{Buffers, sweeps};
+use super::records::DenseRecord;
+use super::survey::{Purpose, Survey};
+use super::task::{FirstReadColumns, FirstReadTask, FirstReply};
+use super::words::{CENTRED, SQUARES, UNCALLED, joined_squares};
 use crate::simd::register::{Aligned, Register};
 
 /// The largest denominator of a record that is read here. A larger one would cost every digit a bit.
 const MAX_DENOMINATOR: u16 = MAX_SHORT_WORD;
-/// The number of registers that hold all planes of one register of variants.
-const PLANE_REGISTERS: usize = WORD_REGISTERS;
 
 /// Returns whether the record's codes are its dosages exactly, and are small enough.
 pub(super) fn can_read(record: &DenseRecord) -> bool {
     !record.has_fractions() && record.denominator <= MAX_DENOMINATOR
 }
 
-/// Reads a group's records and fills in its rows. Returns `None` if a record does not decode.
-pub(super) fn read<V: Register>(
-    tasks: &[FirstReadTask<LinearColumns>],
-    group: &Group,
-    replies: &mut [FirstReply],
-    Buffers { span, planes: buffer, spare, .. }: &mut Buffers,
-) -> Option<()> {
-    let scans = Vec::from_iter(group.readers.iter().map(|rows| tasks[rows[0].0.request].scan));
-    let mut records = group.records.clone();
-    let registers = Vec::from_iter(records.chunks(V::LANES).map(Thresholds::<V>::new));
-    let lanes = registers.len() * V::LANES;
-    let centred = PlaneSlot { has_short_words: true, ..CENTRED };
-    let [mut called, mut uncalled] =
-        [centred, UNCALLED].map(|it| PlaneSums::new(it, &scans, lanes));
-    let squares = SQUARES.map(|plane| {
-        let columns = scans.iter().map(|scan| (&scan.columns, scan.factor_columns[1]));
-        called.product.push(plane, columns.map(|(all, column)| (all, column..column + 1)))
-    });
-    let sets = Vec::from_iter(group.readers.iter().map(|rows| tasks[rows[0].0.request].counted));
-    let bases = [&mut called, &mut uncalled].map(|sums| {
-        sums.product
-            .push(sums.plane, sets.iter().flatten().map(|it| (&it.basis, 0..it.basis.count())))
-    });
-    called.product = called.product.start(spare);
-    uncalled.product = uncalled.product.start(spare);
-    buffer.grow::<V>(registers.len() * PLANE_REGISTERS);
+/// For each scan, the rows that it wants and their records' numbers.
+type Readers = Vec<Vec<(Row, usize)>>;
 
-    let samples = tasks[0].chunk.sample_count() as usize;
-    for start in (0..samples).step_by(SPAN) {
-        let end = samples.min(start + SPAN);
-        for (sweep, lanes) in sweeps::<V>(records.len(), scans.len()) {
-            let records = &mut records[lanes];
-            span.decode::<V>(records, end - start)?;
-            for block in start / BLOCK..end.div_ceil(BLOCK) {
-                let buffers = buffer.view_mut().chunks_exact_mut(PLANE_REGISTERS);
-                for (register, (thresholds, buffer)) in
-                    registers[sweep.clone()].iter().zip(buffers).enumerate()
-                {
-                    thresholds.cut((span, register, block), [false; 2], buffer);
-                    cut_squares(buffer);
+/// Some linear tasks, and their replies so far.
+pub(super) struct LinearReads<'a> {
+    tasks: &'a [FirstReadTask<'a, LinearColumns>],
+    replies: Vec<FirstReply>,
+}
+
+impl<'a> LinearReads<'a> {
+    pub(super) fn new(tasks: &'a [FirstReadTask<'a, LinearColumns>]) -> Self {
+        Self { tasks, replies: tasks.iter().map(FirstReply::zeros).collect() }
+    }
+
+    /// Returns the rows that can be read while a `group` of the `counts` is surveyed.
+    pub(super) fn beside(&self, counts: &[CountTask], group: &Group) -> Readers {
+        let of_scan = |rows: &Vec<(Row, usize)>| {
+            let Some(FirstReadColumns::Linear(scan)) = counts[rows[0].0.request].scan else {
+                return None;
+            };
+            let mut found = Vec::new();
+            for (request, task) in
+                self.tasks.iter().enumerate().filter(|it| ptr::eq(it.1.scan, scan))
+            {
+                found.extend(rows.iter().filter_map(|&(counted, lane)| {
+                    let count = &counts[counted.request];
+                    let row = task.variants.binary_search(&count.variants[counted.row]).ok()?;
+                    let is_wanted =
+                        ptr::eq(task.chunk, count.chunk) && !self.replies[request].is_read[row];
+                    (is_wanted && can_read(&group.records[lane]))
+                        .then_some((Row { request, row }, lane))
+                }));
+            }
+            Some(found).filter(|found| !found.is_empty())
+        };
+        group.readers.iter().filter_map(of_scan).collect()
+    }
+
+    pub(super) fn scans(&self, readers: &Readers) -> Vec<&'a LinearColumns> {
+        readers.iter().map(|rows| self.tasks[rows[0].0.request].scan).collect()
+    }
+
+    /// Fills in the rows of the `readers`, whose scans have these `sums` with the `records`.
+    pub(super) fn fill(&mut self, sums: &LinearSums, records: &[DenseRecord], readers: &Readers) {
+        let ([called, uncalled], [of_called, of_uncalled, products]) =
+            (&sums.planes, &mut <[Vec<f64>; 3]>::default());
+        for (reader, rows) in readers.iter().enumerate() {
+            called.write(reader, of_called);
+            uncalled.write(reader, of_uncalled);
+            for &(Row { request, row }, lane) in rows {
+                let (task, reply) = (&self.tasks[request], &mut self.replies[request]);
+                if std::mem::replace(&mut reply.is_read[row], true) {
+                    continue;
                 }
-                let (buffers, registers) = (buffer.view(), sweep.clone());
-                let planes = Planes::<V> { buffers, stride: PLANE_REGISTERS, block, registers };
-                called.add(&planes);
-                uncalled.add(&planes.with_missing(records));
+                let squares =
+                    sums.squares.each_ref().map(|it| called.product.sums(it[reader])[lane]);
+                let sums = RowSums {
+                    called: &of_called[lane..],
+                    uncalled: &of_uncalled[lane..],
+                    stride: called.lanes,
+                    squares: joined_squares(squares, task.scan.factor_totals[1]),
+                };
+                let (mean, reply) = (task.points[row].mean, &mut reply.expansions);
+                sums.expand(task.scan, &records[lane], (mean, products), reply.row_mut(row));
+                task.scan.centring.apply(mean, reply.row_mut(row));
             }
         }
     }
 
-    let [of_called, of_uncalled, products] = &mut <[Vec<f64>; 3]>::default();
-    for (reader, rows) in group.readers.iter().enumerate() {
-        called.write(reader, of_called);
-        uncalled.write(reader, of_uncalled);
-        let place = sets[..reader].iter().flatten().count();
-        let counted = sets[reader].map(|set| {
-            let of = |sums: usize| {
-                let PlaneSums { product, firsts, .. } = [&called, &uncalled][sums];
-                SetProducts { product, indicator: firsts[reader], basis: bases[sums][place] }
-            };
-            (set, [of(0), of(1)])
-        });
-        for &(Row { request, row }, lane) in rows {
-            let squares = squares.each_ref().map(|it| called.product.sums(it[reader])[lane]);
-            let scan = scans[reader];
-            let sums = RowSums {
-                called: &of_called[lane..],
-                uncalled: &of_uncalled[lane..],
-                stride: lanes,
-                squares: joined_squares(squares, scan.factor_totals[1]),
-            };
-            let (mean, reply) = (tasks[request].points[row].mean, &mut replies[request].expansions);
-            sums.expand(scan, &records[lane], (mean, products), reply.row_mut(row));
-            scan.centring.apply(mean, reply.row_mut(row));
-            replies[request].calls[row] = counted.as_ref().map(|(set, products)| {
-                set.counts((lane, records[lane].denominator), products, squares)
-            });
+    /// Reads all other rows that the planes can serve. Returns `None` if a record does not decode.
+    pub(super) fn finish<V: Register>(mut self, buffers: &mut Buffers) -> Option<Vec<FirstReply>> {
+        let tasks = self.tasks.iter().zip(&self.replies);
+        let requests =
+            tasks.map(|(task, reply)| task.request(task.scan.key, |row| !reply.is_read[row]));
+        for Group { records, readers } in group(&Vec::from_iter(requests), can_read).0 {
+            let purpose = Purpose { linear: &self.scans(&readers), ..Purpose::default() };
+            let samples = self.tasks[0].chunk.sample_count() as usize;
+            let survey = Survey::of::<V>(&records, samples, purpose, buffers)?;
+            self.fill(survey.linear.as_ref()?, &records, &readers);
+            survey.finish(buffers);
         }
+        Some(self.replies)
     }
-    uncalled.product.finish(spare);
-    called.product.finish(spare);
-    Some(())
+}
+
+/// The running sums of some scans that have the same key.
+pub(super) struct LinearSums<'a> {
+    /// The sums of the centred codes, and of the missing calls.
+    planes: [PlaneSums<'a>; 2],
+    /// For each plane of squares, each scan's column in the first product.
+    squares: [Vec<usize>; 2],
+}
+
+impl<'a> LinearSums<'a> {
+    /// Returns zeros for this many records, which must fill whole registers.
+    pub(super) fn new(
+        scans: &'a [&'a LinearColumns],
+        lanes: usize,
+        spare: &mut Vec<Aligned>,
+    ) -> Self {
+        // A record that has longer words is not read, so its sums do not matter.
+        let centred = PlaneSlot { has_short_words: true, ..CENTRED };
+        let mut planes = [centred, UNCALLED].map(|it| PlaneSums::new(it, scans, lanes));
+        let squares = SQUARES.map(|plane| {
+            let columns = scans.iter().map(|scan| (&scan.columns, scan.factor_columns[1]));
+            planes[0].product.push(plane, columns.map(|(all, column)| (all, column..column + 1)))
+        });
+        let planes = planes.map(|sums| PlaneSums { product: sums.product.start(spare), ..sums });
+        Self { planes, squares }
+    }
+
+    /// Adds one block, given all its registers and those that lack calls.
+    pub(super) fn add<V: Register>(&mut self, planes: [&Planes<V>; 2]) {
+        self.planes.iter_mut().zip(planes).for_each(|(sums, planes)| sums.add(planes));
+    }
+
+    /// Gives the memory back.
+    pub(super) fn finish(self, spare: &mut Vec<Aligned>) {
+        self.planes.into_iter().rev().for_each(|sums| sums.product.finish(spare));
+    }
 }
 
 /// One plane's running products with all the columns of some scans, which have the same key.
@@ -137,14 +175,16 @@ impl<'a> PlaneSums<'a> {
         let finest = shared().max_by_key(|it| it.digits);
         let digits = finest.into_iter().flat_map(|it| &it.all.digits[..it.digits]);
         let sets = scans.iter().map(|scan| &scan.columns).chain(digits);
-        let firsts = product.push(plane, sets.map(|set| (set, 0..set.count())));
-        let left_out = shared().map(|it| it.zeros(lanes)).collect();
+        let firsts = product.push(plane, sets.map(Columns::all));
+        let zeros = |scan: &&LinearColumns| scan.shared.as_ref().map(|it| it.zeros(lanes));
+        let left_out = scans.iter().map(|scan| zeros(scan).unwrap_or_default()).collect();
         Self { plane, scans, lanes, product, firsts, left_out }
     }
 
     fn add<V: Register>(&mut self, planes: &Planes<V>) {
         self.product.add(planes);
-        for (shared, sums) in self.scans.iter().flat_map(|it| &it.shared).zip(&mut self.left_out) {
+        for (scan, sums) in self.scans.iter().zip(&mut self.left_out) {
+            let Some(shared) = &scan.shared else { continue };
             shared.add_left_out((self.plane, planes), self.lanes, sums);
         }
     }

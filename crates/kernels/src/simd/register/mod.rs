@@ -76,6 +76,8 @@ pub(crate) trait Register: Pod {
     /// Converts the lower and the upper half of the lanes.
     fn f32_to_f64(&self) -> [Self; 2];
 
+    /// Takes the low 16 bits of each lane from `self`, and the high ones from `high`.
+    fn blend_words(self, high: Self) -> Self;
     /// Puts the low 16 bits of the two registers' lanes side by side.
     fn pack_words(words: [Self; 2]) -> Self;
     /// Adds to each lane the products of its two signed 16-bit halves in `a` and `b`.

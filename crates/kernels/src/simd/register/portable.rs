@@ -57,6 +57,7 @@ impl Register for Portable {
     lanewise! {
         and: [u32; 4], |a, b| a & b;
         clear_in: [u32; 4], |a, b| !a & b;
+        blend_words: [u32; 4], |a, b| a & 0xffff | b & 0xffff_0000;
         add_i32: [i32; 4], |a, b| a.wrapping_add(b);
         sub_i16: [i16; 8], |a, b| a.wrapping_sub(b);
         mul_low_i16: [i16; 8], |a, b| a.wrapping_mul(b);

@@ -161,6 +161,11 @@ impl Register for Vnni {
     }
 
     #[inline(always)]
+    fn blend_words(self, high: Self) -> Self {
+        Self(unsafe { _mm512_mask_blend_epi16(0xaaaa_aaaa, self.0, high.0) })
+    }
+
+    #[inline(always)]
     fn equals_i16(self, other: Self) -> Self {
         Self(unsafe { _mm512_movm_epi16(_mm512_cmpeq_epi16_mask(self.0, other.0)) })
     }
@@ -270,6 +275,7 @@ impl Register for Avx2 {
     instructions! {
         and(other) _mm256_and_si256;
         clear_in(other) _mm256_andnot_si256;
+        blend_words(other) _mm256_blend_epi16::<0xaa>;
         add_i32(other) _mm256_add_epi32;
         sub_i16(other) _mm256_sub_epi16;
         mul_low_i16(other) _mm256_mullo_epi16;

@@ -1,0 +1,70 @@
+//! Holds an ancestry's members and its rounded columns, once for all scans that share it.
+//!
+//! A record's sums over the members depend on no scan. They give its regression on the ancestry columns.
+//! They also give each scan's counts, once the members whom that scan leaves out are subtracted.
+
+use std::array::from_fn;
+use std::sync::{Arc, Mutex, Weak};
+
+use cofit_core::Digest;
+use cofit_regression::Ancestry;
+use cofit_regression::linalg::total;
+
+use super::columns::{BLOCK, Columns, Dither, Format, Precision};
+use super::sample_list::{LIST_COLUMNS, SampleList};
+
+/// The members of an ancestry.
+pub(super) struct Members {
+    pub key: Digest,
+    /// Says for each sample in the store whether it is a member.
+    pub flags: Vec<bool>,
+    pub count: usize,
+    /// The ancestry columns, rounded to words. They are halved where the dosages are.
+    pub columns: Columns,
+    /// The sum of each of the `columns`, before and after its rounding.
+    pub totals: Vec<[f64; 2]>,
+    /// The members, with the `columns`.
+    pub list: SampleList,
+    /// Each sample's values in the first of the `columns`. It is empty if there is none.
+    pub rows: Vec<[f32; LIST_COLUMNS]>,
+}
+
+impl Members {
+    /// Prepares the members, unless some design in this process already has. The ancestry's vectors must have
+    /// one entry for each sample.
+    pub(super) fn shared(ancestry: &Ancestry) -> Arc<Self> {
+        static IN_USE: Mutex<Vec<Weak<Members>>> = Mutex::new(Vec::new());
+        crate::find_or_add(&IN_USE, |one| one.key == ancestry.key, || Self::new(ancestry))
+    }
+
+    fn new(Ancestry { key, members, columns: exact, halved }: &Ancestry) -> Self {
+        let samples = members.len();
+        let is_halved = |at: usize| halved.as_ref().and_then(|all| all.get(at)) == Some(&true);
+        let formats = exact.iter().map(|_| Format::Values(Precision::Word));
+        let (mut columns, mut totals) =
+            (Columns::zeros(formats, samples), vec![[0.0; 2]; exact.len()]);
+        let mut rows = vec![[0.0; LIST_COLUMNS]; if exact.is_empty() { 0 } else { samples }];
+        let dither = &mut Dither::new(key, "regressors");
+        for (block, start) in (0..samples).step_by(BLOCK).enumerate() {
+            for (number, (exact, totals)) in exact.iter().zip(&mut totals).enumerate() {
+                let factor = |at: usize| if is_halved(at) { 0.5 } else { 1.0 };
+                let mut values =
+                    from_fn(|i| factor(start + i) * exact.get(start + i).unwrap_or(&0.0));
+                totals[0] += total(&values);
+                columns.set((block, number), &mut values, i16::MAX.into(), dither);
+                totals[1] += total(&values);
+                let rows = rows[start..].iter_mut().filter_map(|row| row.get_mut(number));
+                rows.zip(values).for_each(|(slot, value)| *slot = value as f32);
+            }
+        }
+        let list = SampleList::new(samples, |sample| members[sample], [&columns]);
+        let count = members.iter().filter(|&&is| is).count();
+        Self { key: *key, flags: members.clone(), count, columns, totals, list, rows }
+    }
+
+    /// Returns one holder's share of the memory.
+    pub(super) fn memory_bytes(self: &Arc<Self>) -> usize {
+        let columns = self.columns.blocks.len() + size_of_val(&self.rows[..]);
+        (self.flags.len() + columns + self.list.memory_bytes()) / Arc::strong_count(self)
+    }
+}

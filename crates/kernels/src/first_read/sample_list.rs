@@ -1,0 +1,225 @@
+//! Multiplies a plane of words by some columns, over a list of samples.
+//!
+//! A lane holds two samples of one variant: an even one and the next. A list pairs any even sample of a
+//! block with any odd one, so its cost follows its length, wherever its samples lie.
+
+use std::array::from_fn;
+use std::ops::Range;
+
+use super::columns::{BLOCK, Columns};
+use super::product::{PlaneSlot, Planes};
+use crate::simd::register::{Aligned, Register, prefetch_line};
+
+/// The number of columns whose sums stay in registers together.
+pub(super) const LIST_COLUMNS: usize = 8;
+/// The place after a plane's last register, which must hold zeros. It stands for nobody.
+pub(super) const NOBODY: usize = BLOCK / 2;
+/// The number of sums that need no column: the words, and the two parts of their squares.
+const MOMENTS: usize = 3;
+
+/// Some of the store's samples, with their values in some columns of words.
+pub(super) struct SampleList {
+    /// For each step, the places in its block's plane of its even and its odd sample.
+    places: Vec<[u8; 2]>,
+    /// Where each block's steps start, and where the last one's end.
+    starts: Vec<usize>,
+    panels: Vec<ListedColumns>,
+}
+
+/// The listed samples' values in up to [`LIST_COLUMNS`] columns.
+struct ListedColumns {
+    /// For each step, both samples' words.
+    words: Vec<[[i16; 2]; LIST_COLUMNS]>,
+    /// For each block, what a word of 1 stands for.
+    units: Vec<[f64; LIST_COLUMNS]>,
+}
+
+impl SampleList {
+    /// Lists those of the store's `samples` that are `chosen`. Each set of `columns` starts a new panel.
+    pub(super) fn new<'a>(
+        samples: usize,
+        chosen: impl Fn(usize) -> bool,
+        columns: impl IntoIterator<Item = &'a Columns>,
+    ) -> Self {
+        let (mut places, mut starts) = (Vec::new(), vec![0]);
+        for first in (0..samples).step_by(BLOCK) {
+            let (mut listed, mut counts) = ([[NOBODY as u8; 2]; BLOCK / 2], [0; 2]);
+            for place in (0..BLOCK.min(samples - first)).filter(|place| chosen(first + place)) {
+                listed[counts[place % 2]][place % 2] = (place / 2) as u8;
+                counts[place % 2] += 1;
+            }
+            places.extend(&listed[..counts[0].max(counts[1])]);
+            starts.push(places.len());
+        }
+        let mut list = Self { places, starts, panels: Vec::new() };
+        for all in columns {
+            for first in (0..all.count()).step_by(LIST_COLUMNS) {
+                list.panels.push(list.panel(all, first..all.count().min(first + LIST_COLUMNS)));
+            }
+        }
+        list
+    }
+
+    fn steps(&self, block: usize) -> Range<usize> {
+        self.starts[block]..self.starts[block + 1]
+    }
+
+    fn panel(&self, all: &Columns, numbers: Range<usize>) -> ListedColumns {
+        let mut words = vec![[[0; 2]; LIST_COLUMNS]; self.places.len()];
+        let mut units = vec![[0.0; LIST_COLUMNS]; self.starts.len() - 1];
+        for (block, units) in units.iter_mut().enumerate() {
+            for (column, number) in numbers.clone().enumerate() {
+                let values;
+                (values, units[column]) = all.words((block, number));
+                for step in self.steps(block) {
+                    let word =
+                        |odd: usize| values.get(2 * usize::from(self.places[step][odd]) + odd);
+                    words[step][column] = from_fn(|odd| word(odd).copied().unwrap_or(0));
+                }
+            }
+        }
+        ListedColumns { words, units }
+    }
+
+    pub(super) fn memory_bytes(&self) -> usize {
+        let of_panel = |it: &ListedColumns| size_of_val(&it.words[..]) + size_of_val(&it.units[..]);
+        size_of_val(&self.places[..]) + self.panels.iter().map(of_panel).sum::<usize>()
+    }
+}
+
+/// One plane's running sums over a list.
+pub(super) struct ListSums<'a> {
+    list: &'a SampleList,
+    panels: &'a [ListedColumns],
+    plane: PlaneSlot,
+    /// The number of lanes in a register.
+    width: usize,
+    /// The sums in float64, by register of variants, sum and lane.
+    sums: Aligned,
+}
+
+impl<'a> ListSums<'a> {
+    /// Returns zeros for this many `registers` of variants. The list's columns may be left out.
+    pub(super) fn new<V: Register>(
+        (list, has_columns): (&'a SampleList, bool),
+        plane: PlaneSlot,
+        registers: usize,
+        spare: &mut Vec<Aligned>,
+    ) -> Self {
+        let (panels, sums) =
+            (if has_columns { &list.panels[..] } else { &[] }, spare.pop().unwrap_or_default());
+        let mut new = Self { list, panels, plane, width: V::LANES, sums };
+        new.sums.clear();
+        new.sums.grow::<f64>(registers * new.count() * V::LANES);
+        new
+    }
+
+    /// Returns the number of sums that one variant has.
+    fn count(&self) -> usize {
+        MOMENTS + LIST_COLUMNS * self.panels.len()
+    }
+
+    /// Gives the memory back.
+    pub(super) fn finish(self, spare: &mut Vec<Aligned>) {
+        spare.push(self.sums);
+    }
+
+    /// Returns the sums of the record in `lane`.
+    pub(super) fn of(&self, lane: usize) -> LaneSums<'_> {
+        let first = lane / self.width * self.count() * self.width + lane % self.width;
+        LaneSums { sums: &self.sums.view()[first..], stride: self.width }
+    }
+
+    /// Adds one block.
+    pub(super) fn add<V: Register>(&mut self, planes: &Planes<V>) {
+        if planes.registers.is_empty() || self.list.steps(planes.block).is_empty() {
+        } else if self.panels.is_empty() {
+            self.add_panel::<V, MOMENTS, 0>(0, planes);
+        } else {
+            self.add_panel::<V, MOMENTS, LIST_COLUMNS>(0, planes);
+            (1..self.panels.len()).for_each(|it| self.add_panel::<V, 0, LIST_COLUMNS>(it, planes));
+        }
+    }
+
+    /// Adds `M` moments and `C` columns, which are each all or none.
+    fn add_panel<V: Register, const M: usize, const C: usize>(
+        &mut self,
+        panel: usize,
+        planes: &Planes<V>,
+    ) {
+        let (steps, count) = (self.list.steps(planes.block), self.count());
+        let places = &self.list.places[steps.clone()];
+        let (words, units) = match self.panels.get(panel) {
+            Some(it) => (&it.words[steps], &it.units[planes.block]),
+            None => (&[[[0; 2]; LIST_COLUMNS]; BLOCK / 2][..places.len()], &[0.0; LIST_COLUMNS]),
+        };
+        let (offset, all_sums) = (self.plane.offset, self.sums.view_mut::<V>().as_chunks_mut().0);
+        V::enabled(
+            #[inline(always)]
+            || {
+                prefetch_line(places.as_ptr_range().end, 64);
+                prefetch_line(units, 2 * size_of_val(units));
+                let [ones, byte, low_bits] = [0x0001_0001, 0x0100_0100, 0x00ff_00ff].map(V::splat);
+                for (number, register) in planes.registers.clone().enumerate() {
+                    // With room for any byte, the places need no check.
+                    let plane = &planes.buffers[number * planes.stride + offset..][..1 << u8::BITS];
+                    let (mut moments, mut products) = ([V::zeroed(); MOMENTS], [V::zeroed(); C]);
+                    for (&[even, odd], values) in places.iter().zip(words) {
+                        let pair = plane[usize::from(even)].blend_words(plane[usize::from(odd)]);
+                        if M > 0 {
+                            // A block's squares would overflow, so one factor is split into bytes.
+                            moments[0] = moments[0].dot_words(pair, ones);
+                            moments[1] = moments[1].dot_words(pair, pair.mul_high_i16(byte));
+                            moments[2] = moments[2].dot_words(pair, pair.and(low_bits));
+                        }
+                        if C > 0 {
+                            prefetch_line(values, size_of_val(words));
+                        }
+                        for column in 0..C {
+                            let value = V::splat(bytemuck::cast(values[column]));
+                            products[column] = products[column].dot_words(pair, value);
+                        }
+                    }
+                    let sums: &mut [[V; 2]] = &mut all_sums[register * count..][..count];
+                    for moment in 0..M {
+                        add_to(&mut sums[moment], moments[moment], 1.0);
+                    }
+                    let sums = &mut sums[MOMENTS + panel * LIST_COLUMNS..][..C];
+                    for column in 0..C {
+                        add_to(&mut sums[column], products[column], units[column]);
+                    }
+                }
+            },
+        );
+    }
+}
+
+#[inline(always)]
+fn add_to<V: Register>(sums: &mut [V; 2], integers: V, unit: f64) {
+    let ([low, high], unit) = (integers.i32_to_f64(), V::splat_f64(unit));
+    *sums = [low.fma_f64(unit, sums[0]), high.fma_f64(unit, sums[1])];
+}
+
+/// One record's sums over a list.
+#[derive(Clone, Copy)]
+pub(super) struct LaneSums<'a> {
+    sums: &'a [f64],
+    stride: usize,
+}
+
+impl LaneSums<'_> {
+    /// Returns the exact sum of the plane's words.
+    pub(super) fn total(self) -> f64 {
+        self.sums[0]
+    }
+
+    /// Returns the exact sum of their squares.
+    pub(super) fn squares(self) -> i64 {
+        ((self.sums[self.stride] as i64) << 8) + self.sums[2 * self.stride] as i64
+    }
+
+    /// Returns their product with a column. Each panel has [`LIST_COLUMNS`] numbers.
+    pub(super) fn product(self, column: usize) -> f64 {
+        self.sums[(MOMENTS + column) * self.stride]
+    }
+}
