@@ -58,7 +58,8 @@ pub use files::{
 };
 pub use input_digest::input_digest;
 pub use model::{
-    ResolvedModel, columns, columns_with_site_pcs, count_left_out, has_level, levels, values,
+    ResolvedModel, columns, columns_with_site_pcs, count_left_out, has_level, has_levels, levels,
+    values,
 };
 pub use offsets::OffsetsCopy;
 pub use own_components::is_principal_component;

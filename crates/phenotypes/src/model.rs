@@ -344,12 +344,30 @@ pub(crate) fn indicator(
     samples: &[String],
     level: &ColumnValue,
 ) -> Result<Vec<f64>, TableError> {
-    let wanted = table.requested_label(&level.column, &level.label);
-    let is = |label: Option<String>| match label {
-        Some(_) => f64::from(label == wanted),
-        None => f64::NAN,
-    };
-    Ok(table.labels(&level.column, samples)?.into_iter().map(is).collect())
+    let [has] = has_levels(table, samples, &level.column, [&level.label])?;
+    Ok(has)
+}
+
+/// Does what [`has_level`] does for each of the `levels`, and reads the column only once.
+///
+/// # Errors
+///
+/// Returns a [`TableError`] if the column cannot be read.
+pub fn has_levels<const N: usize>(
+    table: &PhenotypeTable,
+    samples: &[String],
+    column: &str,
+    levels: [&str; N],
+) -> Result<[Vec<f64>; N], TableError> {
+    let labels = table.labels(column, samples)?;
+    Ok(levels.map(|level| {
+        let wanted = table.requested_label(column, level);
+        let is = |label: &Option<String>| match label {
+            Some(_) => f64::from(*label == wanted),
+            None => f64::NAN,
+        };
+        labels.iter().map(is).collect()
+    }))
 }
 
 fn keep(analysed: &mut [bool], conditions: impl IntoIterator<Item = bool>) {

@@ -4,7 +4,7 @@
 //! so the sites vote on each label. The votes also show which label each sex usually has.
 
 use cofit_core::SiteWarning;
-use cofit_phenotypes::{PhenotypeTable, has_level};
+use cofit_phenotypes::{PhenotypeTable, has_levels};
 use serde::{Deserialize, Serialize};
 
 use crate::{Survey, XCalls};
@@ -81,9 +81,8 @@ impl SexColumn {
         withdrawn: &[bool],
         males: &[Option<bool>],
     ) -> Self {
-        let count = |label| {
+        let count = |has_label: Vec<f64>| {
             let mut counts = [0; 2];
-            let has_label = has_level(table, samples, name, label).unwrap_or_default();
             for (sample, (has, is_male)) in has_label.into_iter().zip(males).enumerate() {
                 let is_counted = has == 1.0 && withdrawn.get(sample) != Some(&true);
                 if let Some(is_male) = is_male.filter(|_| is_counted) {
@@ -92,7 +91,8 @@ impl SexColumn {
             }
             counts
         };
-        Self { name: name.into(), counts: LABELS.map(count) }
+        let have_labels = has_levels(table, samples, name, LABELS).unwrap_or_default();
+        Self { name: name.into(), counts: have_labels.map(count) }
     }
 
     /// Returns each label that anybody has, with its numbers of people whose X is female and male.

@@ -283,6 +283,11 @@ impl WorkerPool {
         model
     }
 
+    /// Sends `model` to the present workers before any task needs it.
+    pub fn send_ahead(&self, model: &Arc<SharedModel>) {
+        drop(self.events.send(PoolEvent::SendAhead(Arc::downgrade(model))));
+    }
+
     /// Returns the model with this key, if it has been built for this link or for an earlier one.
     pub fn find_model(&self, key: ModelKey) -> Option<Arc<SharedModel>> {
         self.models().take(key)

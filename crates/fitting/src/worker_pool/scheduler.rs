@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use cofit_core::Digest;
@@ -18,7 +18,6 @@ use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::WORKERS_DISAGREE;
 use super::loans::{Loans, is_worth_a_loan};
 use super::manifest::{ManifestTest, SiteManifest};
 use super::model_registry::ModelRegistry;
@@ -27,6 +26,7 @@ use super::queue::{Lane, TaskGroup, TaskId, TaskQueue};
 use super::stand_ins::StandIns;
 use super::task::{PendingTask, TaskKind, next_request};
 use super::worker_state::{InFlightRequest, WorkerState, compare_speeds, share_stores};
+use super::{SharedModel, WORKERS_DISAGREE};
 use cofit_importer::worker_link::WorkerId;
 use cofit_importer::{StoreIdentity, StoreImporter};
 use cofit_transport::blocking::run_blocking;
@@ -57,6 +57,8 @@ type StoreVerdict = oneshot::Receiver<Result<(), String>>;
 pub(super) enum PoolEvent {
     /// A job has submitted tasks.
     Tasks(Vec<PendingTask>),
+    /// Tasks will soon need this model at every worker.
+    SendAhead(Weak<SharedModel>),
     /// A worker has connected, and can be reached through this sender.
     Joined(WorkerId, Sender, Box<WorkerHello>),
     /// A worker has answered a request.
@@ -176,6 +178,11 @@ impl Scheduler {
             self.loans.forward(&mut self.workers, now);
             self.dispatch(now);
             let mut wake = next_check;
+            for worker in self.workers.values_mut() {
+                if !worker.send_models_ahead() {
+                    wake = wake.min(now + DESIGN_PAUSE);
+                }
+            }
             if now >= next_loans {
                 self.lend_to_idle_workers(now);
                 next_loans = now + LOAN_INTERVAL;
@@ -195,6 +202,9 @@ impl Scheduler {
     fn handle(&mut self, event: PoolEvent, now: Instant) {
         match event {
             PoolEvent::Tasks(tasks) => tasks.into_iter().for_each(|task| self.enqueue(task, now)),
+            PoolEvent::SendAhead(model) => {
+                self.workers.values_mut().for_each(|it| it.models_ahead.push_back(model.clone()));
+            }
             PoolEvent::Joined(worker, sender, hello) => {
                 let WorkerHello { name, threads, store: StoreIdentity { inventory, .. }, .. } =
                     &*hello;

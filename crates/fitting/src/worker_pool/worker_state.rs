@@ -1,7 +1,8 @@
 //! What the scheduler knows about one connected worker.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+use std::sync::Weak;
 use std::time::Duration;
 
 use cofit_core::{CHUNK_VARIANTS, VariantIndex};
@@ -27,6 +28,8 @@ const MAX_REQUEST_BYTES: usize = 16 << 20;
 /// A task is divided if it takes more than this with its reply. Every worker is taken to have room for one.
 pub(super) const MAX_TASK_BYTES: usize = 4 << 20;
 
+/// A model is sent ahead only while less than this waits on the link, since a look-up's request waits behind it.
+const MAX_BYTES_AHEAD: usize = 4 << 20;
 /// The number of the last chunk that a variant list can have.
 const MAX_CHUNK_NUMBER: u32 = VariantIndex::MAX / CHUNK_VARIANTS;
 
@@ -52,6 +55,8 @@ pub(super) struct WorkerState {
     pub store_checks: BTreeMap<RequestId, oneshot::Sender<Result<(), String>>>,
     /// The parts of models that the worker has been sent, and has not been told to forget.
     pub parts: BTreeSet<PartId>,
+    /// The models that it is to be sent as its link allows, before any task needs them.
+    pub models_ahead: VecDeque<Weak<SharedModel>>,
     /// The designs whose variants the worker has been told to expect.
     pub expected: BTreeSet<PartId>,
     share: Option<StoreShare>,
@@ -111,6 +116,7 @@ impl WorkerState {
             store: hello.store,
             store_checks: BTreeMap::new(),
             parts: BTreeSet::new(),
+            models_ahead: VecDeque::new(),
             expected: BTreeSet::new(),
             share: None,
             read_ahead: 0..0,
@@ -267,6 +273,19 @@ impl WorkerState {
             }
         }
         metrics::counter!("cofit_designs_sent_total").increment(1);
+        true
+    }
+
+    /// Sends the models ahead for which the link has room, and returns whether none is left.
+    pub(super) fn send_models_ahead(&mut self) -> bool {
+        while let Some(next) = self.models_ahead.front() {
+            if let Some(model) = next.upgrade()
+                && (self.sender.backlog_bytes() >= MAX_BYTES_AHEAD || !self.provide(&model))
+            {
+                return false;
+            }
+            self.models_ahead.pop_front();
+        }
         true
     }
 

@@ -133,12 +133,70 @@ fn site_ratios(columns: &Columns) -> impl Iterator<Item = f64> {
 
 /// Returns how many times as much `values` span, together with their `pooled_mean`, as the closest half
 /// of them. Values that are equal but for rounding count once, since most people can have the code.
-fn range_ratio(mut values: Vec<f64>, pooled_mean: Option<f64>) -> f64 {
-    values.sort_by(f64::total_cmp);
+///
+/// It may return 1 for any ratio below [`MIN_EXTREME_RATIO`].
+fn range_ratio(values: Vec<f64>, pooled_mean: Option<f64>) -> f64 {
+    if is_spread_out(&values, pooled_mean) { 1.0 } else { exact_range_ratio(values, pooled_mean) }
+}
+
+/// Returns true only if the values' [`range_ratio`] is below [`MIN_EXTREME_RATIO`]. It needs no sorting, and
+/// settles most continuous covariates.
+///
+/// A greater ratio means that half of the distinct values lie in two neighbouring coarse bins. The occupied
+/// fine bins show that there are too many distinct values for that.
+fn is_spread_out(values: &[f64], pooled_mean: Option<f64>) -> bool {
+    const COARSE_BINS: usize = 1 << 12;
+    const FINE_BINS: usize = 1 << 20;
+    const _: () = assert!(COARSE_BINS as f64 * 1.1 < MIN_EXTREME_RATIO);
+    let widen = |(low, high): (f64, f64), &value: &f64| (low.min(value), high.max(value));
+    let (low, high) =
+        values.iter().chain(&pooled_mean).fold((f64::INFINITY, f64::NEG_INFINITY), widen);
+    let (width, size) = ((high - low) / FINE_BINS as f64, low.abs().max(high.abs()));
+    if !width.is_normal() || are_tied(size, size + 0.5 * width) {
+        return false;
+    }
+    let (mut counts, mut is_occupied) = (vec![0; COARSE_BINS], vec![0u64; FINE_BINS / 64]);
+    let per_width = width.recip();
+    for value in values {
+        let bin = (((value - low) * per_width) as usize).min(FINE_BINS - 1);
+        counts[bin / (FINE_BINS / COARSE_BINS)] += 1;
+        is_occupied[bin / 64] |= 1 << (bin % 64);
+    }
+    // Values that count as one lie within half a bin of the first of them, and so in at most two bins.
+    let distinct = is_occupied.iter().map(|bits| bits.count_ones()).sum::<u32>() / 2;
+    distinct > 2 && counts.windows(2).all(|pair| pair[0] + pair[1] < distinct / 2)
+}
+
+fn exact_range_ratio(mut values: Vec<f64>, pooled_mean: Option<f64>) -> f64 {
+    values.sort_unstable_by(f64::total_cmp);
     values.dedup_by(|a, b| are_tied(*a, *b));
     let [lowest, .., highest] = values[..] else { return 1.0 };
     let mean = pooled_mean.unwrap_or(lowest);
     let half = ((values.len() - 1) / 2).max(1);
     let span = highest.max(mean) - lowest.min(mean);
     values.windows(half + 1).map(|some| span / (some[half] - some[0])).fold(1.0, f64::max)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_values_without_extreme_ones_count_as_spread_out() {
+        let mut settled = 0;
+        for (count, origin) in [(9, 0.0), (500, 0.0), (20_000, -3.0), (20_000, 2e9)] {
+            for (power, codes) in (0..40).flat_map(|power| [(power, 1), (power, count * 2)]) {
+                let code = origin + 1.4f64.powi(power);
+                let usual = (0..count).map(|index| origin + f64::from(index).sin().powi(3));
+                let values = Vec::from_iter(usual.chain((0..codes).map(|_| code)));
+                for mean in [None, Some(code * 3.0)] {
+                    if is_spread_out(&values, mean) {
+                        assert!(exact_range_ratio(values.clone(), mean) < MIN_EXTREME_RATIO);
+                        settled += 1;
+                    }
+                }
+            }
+        }
+        assert!(settled > 40, "{settled}");
+    }
 }

@@ -163,8 +163,8 @@ struct GatewayState {
     first_carriers: jobs::distant_copies::CarrierCache,
     reads: hung_reads::RunningReads,
     recent_records: keeper::RecentRecords,
-    /// Lets one model be built at a time, because building takes several times the model's memory.
-    model_build_lock: Mutex<()>,
+    /// Lets [`MAX_COMPUTING_PLANS`] models be built at once, each of which takes several times its own memory.
+    model_permits: Semaphore,
     /// Held while the site computes one scan's statistics of heterogeneity.
     heterogeneity_lock: tokio::sync::Mutex<()>,
     polygenic_fits: polygenic::PolygenicFits,
@@ -245,7 +245,7 @@ impl Gateway {
             coordinators_memory: Arc::default(),
             quality: QualityState::default(),
             recent_records: Default::default(),
-            model_build_lock: Mutex::default(),
+            model_permits: Semaphore::new(MAX_COMPUTING_PLANS),
             heterogeneity_lock: Default::default(),
             polygenic_fits: Default::default(),
             traits_lock: Mutex::default(),

@@ -36,6 +36,12 @@ impl ModelCache {
         self.cell(choice).get_or_init(|| build).await.clone()
     }
 
+    /// Returns whether the model of this `choice` has been built, or has failed to.
+    pub(super) fn has(&self, choice: ModelChoice) -> bool {
+        let cells = self.0.lock().expect("no holder panicked");
+        cells.iter().any(|(other, cell)| *other == choice && cell.initialized())
+    }
+
     fn cell(&self, choice: ModelChoice) -> Arc<ModelCell> {
         let mut cells = self.0.lock().expect("no holder panicked");
         // The pinned planes may hold somebody who has withdrawn.

@@ -11,14 +11,26 @@ use super::absent_sites::{self, counted_groups};
 use super::diploid::diploid_people;
 use super::planes::Planes;
 use super::{DeclineReason, GatewayState, VerifiedPlan, admitted_columns, frozen_genotypes};
+use crate::blocking::block_in_place_future;
 use crate::gateway::inputs::Inputs;
 use crate::gateway::models::{ModelChoice, ReservedModel};
 use crate::gateway::site_pcs::SitePcSource;
 use crate::gateway::worker_pool::SharedModel;
 use cofit_worker::model_inputs::{ModelInputs, covariates_mut};
 
+/// Returns the plan's model of this `choice`, which the first caller builds.
+pub(super) async fn get(
+    site: &GatewayState,
+    plan: &VerifiedPlan,
+    choice: ModelChoice,
+) -> Result<ReservedModel, DeclineReason> {
+    // Few jobs build a model, so the others should not carry that large future.
+    let build = async { Box::pin(block_in_place_future(build(site, plan, choice))).await };
+    plan.models.get(choice, build).await
+}
+
 /// Builds the site's model from the signed plan and the admitted columns, unless it exists already.
-pub(super) async fn build(
+async fn build(
     site: &GatewayState,
     plan: &VerifiedPlan,
     choice: ModelChoice,
@@ -44,14 +56,14 @@ pub(super) async fn build(
             true => super::missing_calls::find(site, &manifest, &[&variants]).await?,
             false => Arc::default(),
         };
-    let _one_at_a_time;
+    let _permit;
     let mut columns;
     // Lost polygenic offsets take long to fit again, and other scans must not wait for that.
     if plan.admitted.details.0.source_scan.is_some() {
         columns = admitted_columns::get(site, plan, &manifest).await?;
-        _one_at_a_time = site.model_build_lock.lock().await;
+        _permit = site.model_permits.acquire().await;
     } else {
-        _one_at_a_time = site.model_build_lock.lock().await;
+        _permit = site.model_permits.acquire().await;
         columns = admitted_columns::get(site, plan, &manifest).await?;
     }
     let (null, segment) = match choice.segment {

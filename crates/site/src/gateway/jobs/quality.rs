@@ -58,9 +58,9 @@ pub(super) async fn check(
         return Err("it may not check its data under this plan".into());
     }
     let manifest = frozen_genotypes(site, &scan.freeze).await?;
-    let one_at_a_time = site.model_build_lock.lock().await;
+    let permit = site.model_permits.acquire().await;
     let columns = admitted_columns::get(site, plan, &manifest).await?;
-    drop(one_at_a_time);
+    drop(permit);
     let _reservation = scan.link.reserve(columns.size_bytes());
     site.check_consent(&manifest, &columns.analysed)?;
     let survey = site.update_findings(&manifest, scan.layout(), |_| {}).await.survey;
@@ -148,7 +148,7 @@ async fn own_effect(
         let coding = plan.scan.request.analysis.options.coding;
         score.add(beta, &Vec::from_iter(dosages.map(|dosage| coding.apply(dosage))));
     }
-    let _one_at_a_time = site.model_build_lock.lock().await;
+    let _permit = site.model_permits.acquire().await;
     OwnEffect::estimate(&score, columns, &plan.admitted.null_model)
 }
 
