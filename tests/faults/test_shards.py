@@ -106,6 +106,45 @@ def test_others_stand_in_for_a_dead_shard_also_after_the_gateway_restarts(cluste
     cluster.start(site.workers[0])
 
 
+def test_a_lost_shard_is_rebuilt_on_another_disk_until_its_worker_returns(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=3000, variants=1000, format="bed")
+    with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=2) as cluster:
+        whole = cluster.scan(*MODEL).read_text()
+        site = WatchedSite(cluster, "site01", shards=[[0, 2], [1, 2]])
+        rebuilt = cluster.state / f"{site.workers[1]}-shard/rebuilt"
+        cluster.kill(site.workers[0])
+        assert cluster.scan(*MODEL).read_text() == whole
+        copies = {path: path.read_bytes() for path in sorted(rebuilt.iterdir())}
+        assert len(copies) == 4
+
+        def clear_memory():
+            cluster.kill(site.workers[1])
+            until(lambda: site.metric("cofit_workers") == 0, "the stand-in to leave")
+            cluster.start(site.workers[1])
+            until(lambda: site.metric("cofit_workers") == 1, "the stand-in to return")
+
+        # A copy that is damaged, cut short or another chunk's is made again.
+        (first, a), (second, b), (third, _), (_, d) = copies.items()
+        first.write_bytes(a[:4000] + bytes(byte ^ 1 for byte in a[4000:]))
+        second.write_bytes(b[: len(b) // 2])
+        third.write_bytes(d)
+        clear_memory()
+        assert cluster.scan(*MODEL).read_text() == whole
+        assert {path: path.read_bytes() for path in rebuilt.iterdir()} == copies
+
+        # Files that give other dosages show that nothing is read from them any more.
+        clear_memory()
+        (bed,) = (data / "sites/site01").glob("*.bed")
+        original = bed.read_bytes()
+        bed.write_bytes(original[:3] + original[:2:-1])
+        assert cluster.scan(*MODEL).read_text() == whole
+        bed.write_bytes(original)
+
+        cluster.start(site.workers[0])
+        until(lambda: not any(rebuilt.iterdir()), "the copies to be deleted")
+        assert cluster.scan(*MODEL).read_text() == whole
+
+
 def test_a_stand_in_whose_files_have_changed_gives_no_row(tmp_path):
     data = synth(tmp_path / "data", sites=3, people=3000, variants=1000, format="bed")
     with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=2) as cluster:

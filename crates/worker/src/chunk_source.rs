@@ -1,7 +1,7 @@
 //! Reads a worker's chunks: from its store, or from the site's genotype files while it stands in for
 //! an absent shard.
 //!
-//! Chunks from the files are not written to the disk, so standing in needs no spare room.
+//! A chunk from the files is kept beside the store if the disk has room, so the files are read only once.
 
 use std::sync::mpsc::{self, SendError};
 use std::sync::{Arc, Mutex};
@@ -52,9 +52,12 @@ impl ChunkSource {
         if self.stores(chunk) {
             return Ok(self.store.read(chunk.number, wanted)?.hiding(chunk.hidden));
         }
+        let PinnedChunk { number, digest, hidden } = chunk;
+        if let Some(rebuilt) = self.store.read_rebuilt(number, digest, wanted) {
+            return Ok(rebuilt.hiding(hidden));
+        }
         let importer = self.importer.as_ref();
         let importer = importer.ok_or("this worker's store lacks that version of the chunk")?;
-        let PinnedChunk { number, digest, hidden } = chunk;
         loop {
             let (reply, answer) = mpsc::channel();
             self.send(importer, (ChunkRequest { number, digest, wanted: wanted.into() }, reply));

@@ -240,6 +240,11 @@ impl Worker {
                     }
                     continue;
                 }
+                ToWorker::StandIn(digests) => {
+                    let store = context.source.store.clone();
+                    running.spawn(run_blocking(move || store.retain_rebuilt(&digests)));
+                    continue;
+                }
                 ToWorker::Release(chunk) => {
                     borrowed.remove(&chunk);
                     continue;

@@ -149,6 +149,8 @@ pub enum ToWorker {
     /// Asks, before a freeze, whether the worker's store is that of its present inputs. The response has
     /// no outputs, or says what is wrong. A worker whose store has been replaced closes the link instead.
     CheckStore(RequestId),
+    /// Gives the digests of the chunks for which the worker now stands in. It deletes any others that it has rebuilt.
+    StandIn(Vec<Digest>),
 }
 
 /// Says whether somebody is waiting for a task's result. Each kind has its own queue at the gateway,

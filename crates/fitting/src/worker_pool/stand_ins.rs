@@ -1,15 +1,16 @@
 //! Decides which workers stand in for the chunks that no responsive worker stores.
 //!
 //! A worker that has the site's genotype files can read any chunk from them, more slowly than from a
-//! store. It verifies each against the manifest, so standing in changes no result.
+//! store. It verifies each against the manifest, so standing in changes no result. It keeps the chunk on its
+//! own disk until the absent worker returns, so a chunk should stay with one stand-in.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cofit_core::durable;
 use cofit_core::format::Stored;
+use cofit_core::{Digest, durable};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -17,6 +18,7 @@ use super::manifest::SiteManifest;
 use super::worker_state::WorkerState;
 use cofit_importer::worker_link::WorkerId;
 use cofit_transport::blocking::run_blocking;
+use cofit_worker::messages::ToWorker;
 
 /// Others stand in up to this long after the workers have changed. Most restarts are quicker, and
 /// opening the files takes a pass over all variants. The value is a choice.
@@ -85,12 +87,19 @@ impl StandIns {
         }
         let manifest = manifest.or_else(|| self.remembered.clone())?;
         share_out(workers, &manifest, now);
+        for worker in workers.values().filter(|it| !it.is_hung(now)) {
+            let digests = worker.stands_in_for.iter().map(|chunk| chunk.digest).collect();
+            worker.sender.send(&ToWorker::StandIn(digests));
+        }
         Some(manifest)
     }
 }
 
 /// Gives each chunk that no responsive worker stores to one that has the files, in proportion to
 /// their threads.
+///
+/// The method is weighted rendezvous hashing (Thaler and Ravishankar 1998) on the workers' names. So a chunk
+/// moves only if its stand-in leaves or a new one wins it, also across restarts.
 fn share_out(workers: &mut BTreeMap<WorkerId, WorkerState>, manifest: &SiteManifest, now: Instant) {
     workers.values_mut().for_each(|worker| worker.stands_in_for.clear());
     let mut responsive = Vec::from_iter(workers.values_mut().filter(|it| !it.is_hung(now)));
@@ -105,11 +114,20 @@ fn share_out(workers: &mut BTreeMap<WorkerId, WorkerState>, manifest: &SiteManif
     }
     tracing::warn!(
         "no worker that answers has {chunks} of the chunks, so {count} others read them from the \
-         genotype files, which is slower; start the absent worker again"
+         genotype files, which is slower the first time; start the absent worker again"
     );
-    let turns = |(index, it): (usize, &&mut WorkerState)| vec![index; it.threads as usize];
-    let turns = Vec::from_iter(responsive.iter().enumerate().flat_map(turns));
-    for (chunk, &index) in lacking.into_iter().zip(turns.iter().cycle()) {
-        responsive[index].stands_in_for.insert(chunk);
+    let word = |digest: Digest| u64::from_le_bytes(digest.0.as_chunks().0[0]);
+    let seeds = responsive.iter().map(|it| word(Digest::of("cofit stand-in", &it.name)));
+    let seeds = Vec::from_iter(seeds);
+    for chunk in lacking {
+        let key = word(Digest::of_bytes("cofit stand-in's chunk", &chunk.number.to_le_bytes()));
+        let score = |index: usize| {
+            // An odd factor and the leading bits of the product make a multiply-shift hash.
+            let uniform = (seeds[index] | 1).wrapping_mul(key) as f64 / u64::MAX as f64;
+            uniform.ln() / f64::from(responsive[index].threads)
+        };
+        let scores = (0..count).map(|index| (score(index), index));
+        let (_, best) = scores.max_by(|a, b| a.0.total_cmp(&b.0)).expect("there is a stand-in");
+        responsive[best].stands_in_for.insert(chunk);
     }
 }

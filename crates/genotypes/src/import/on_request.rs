@@ -24,10 +24,10 @@ pub struct ChunkRequest {
 
 impl Import<'_> {
     /// Opens the files and answers each of the `requests`, as if `store` had had its chunk. The answer
-    /// goes to `reply`, with the rest of its request. Nothing is written to the store.
+    /// goes to `reply`, with the rest of its request.
     ///
-    /// A chunk's first request reads all of it, to verify its table. Later ones read only the variants
-    /// that they want, and verify those against that table.
+    /// A request reads all of its chunk, and keeps it for [`Store::read_rebuilt`]. If the disk cannot take
+    /// it, later requests read only the variants that they want, and verify those against its table.
     ///
     /// # Errors
     ///
@@ -51,7 +51,9 @@ impl Import<'_> {
                 let chunk = store.adopt_some(number, digest, table, is_wanted, &encoded);
                 let changed = ImportError::FilesChanged { store: self.store.into(), chunk: number };
                 let chunk = chunk.ok_or(changed)?;
-                tables().insert(digest, table.to_vec());
+                if known.is_none() && store.keep_rebuilt(digest, &encoded).is_err() {
+                    tables().insert(digest, table.to_vec());
+                }
                 Ok(chunk)
             };
             requests.par_bridge().for_each(|(request, rest)| reply(rest, read(request)));

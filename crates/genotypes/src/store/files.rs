@@ -39,8 +39,9 @@ pub(super) fn lock(dir: &Path) -> Result<File, StoreError> {
     Ok(file)
 }
 
-/// Removes the checkpoint, and every data file except that of `generation`.
+/// Removes the checkpoint, the rebuilt chunks of other shards, and every data file except that of `generation`.
 pub(super) fn remove_all_but(dir: &Path, generation: Option<u64>) -> Result<(), StoreError> {
+    fs::remove_dir_all(super::rebuilt::folder(dir)).ok();
     let keep = generation.map(|generation| data_path(dir, generation));
     for entry in fs::read_dir(dir).map_err(StoreError::io(dir))? {
         let path = entry.map_err(StoreError::io(dir))?.path();

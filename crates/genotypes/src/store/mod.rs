@@ -10,6 +10,7 @@ mod files;
 mod frequency;
 mod index;
 mod reader;
+mod rebuilt;
 mod recode;
 mod repair;
 mod writer;

@@ -22,7 +22,7 @@ const MAX_JOINED_READ_BYTES: usize = 128 << 10;
 /// All data that it returns has been verified against the inventory that it was opened with. It
 /// keeps no file open, so it immediately sees a repair, or a new import of the same genotypes.
 pub struct Store {
-    dir: Arc<Path>,
+    pub(super) dir: Arc<Path>,
     inventory: Inventory,
     /// The current layout, and a version number that increases whenever the layout is reloaded.
     layout: Mutex<(DataLayout, u64)>,
@@ -30,7 +30,7 @@ pub struct Store {
 }
 
 /// A chunk whose table has been read and verified.
-struct OpenChunk {
+pub(super) struct OpenChunk {
     file: File,
     records_offset: u64,
     table: Vec<u8>,
@@ -75,6 +75,16 @@ impl Store {
     /// Fails as [`summary`](Self::summary) does, and also if a wanted variant is not in the chunk
     /// or its record is damaged.
     pub fn read(&self, chunk: u32, wanted: &[VariantIndex]) -> Result<Chunk, StoreError> {
+        let is_wanted = self.flag_variants(chunk, wanted)?;
+        self.retry_after_reimport(|| self.read_records(chunk, self.open_chunk(chunk)?, &is_wanted))
+    }
+
+    /// Returns whether each of a chunk's variants is `wanted`.
+    pub(super) fn flag_variants(
+        &self,
+        chunk: u32,
+        wanted: &[VariantIndex],
+    ) -> Result<Vec<bool>, StoreError> {
         let variants = self.inventory.variants_of(chunk);
         let mut is_wanted = vec![false; variants.len()];
         for &variant in wanted {
@@ -83,7 +93,7 @@ impl Store {
             }
             is_wanted[(variant - variants.start) as usize] = true;
         }
-        self.retry_after_reimport(|| self.read_records(chunk, &is_wanted))
+        Ok(is_wanted)
     }
 
     /// Frees the buffers of dropped chunks, which are otherwise kept for later reads.
@@ -158,8 +168,13 @@ impl Store {
         Some(Chunk { store, number: chunk, sample_count, entries, spans, bytes, spare_buffers })
     }
 
-    fn read_records(&self, chunk: u32, is_wanted: &[bool]) -> Result<Chunk, StoreError> {
-        let OpenChunk { file, records_offset: mut offset, entries, .. } = self.open_chunk(chunk)?;
+    pub(super) fn read_records(
+        &self,
+        chunk: u32,
+        open: OpenChunk,
+        is_wanted: &[bool],
+    ) -> Result<Chunk, StoreError> {
+        let OpenChunk { file, records_offset: mut offset, entries, .. } = open;
         let wanted = entries.iter().zip(is_wanted).filter(|&(_, &wanted)| wanted);
         let length: u64 = wanted.map(|(entry, _)| u64::from(entry.length)).sum();
         // The table of an imputed chunk came from a worker, so its lengths are checked before any
@@ -211,11 +226,20 @@ impl Store {
             (data_path(&self.dir, layout.generation), layout.offsets[position])
         };
         let file = File::open(path).map_err(|error| self.unreadable(chunk, error))?;
+        self.open_at(chunk, self.inventory.chunks[position].1, file, offset)
+    }
+
+    /// Reads the table at `offset` in `file`, and verifies it against `digest`.
+    pub(super) fn open_at(
+        &self,
+        chunk: u32,
+        digest: Digest,
+        file: File,
+        offset: u64,
+    ) -> Result<OpenChunk, StoreError> {
         let mut table = vec![0; self.inventory.variants_of(chunk).len() * TableEntry::BYTES];
         file.read_exact_at(&mut table, offset).map_err(|error| self.unreadable(chunk, error))?;
-        if table_digest(chunk, self.inventory.sample_ids.len(), &table)
-            != self.inventory.chunks[position].1
-        {
+        if table_digest(chunk, self.inventory.sample_ids.len(), &table) != digest {
             return Err(self.corrupt(chunk, "it does not match the index".into()));
         }
         let entries = table.as_chunks().0.iter().map(TableEntry::parse).collect();

@@ -1,5 +1,6 @@
 //! Shows in virtual time what becomes of tasks whose workers fail or leave.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cofit_protocol::site::MissingChunks;
@@ -76,6 +77,32 @@ async fn a_lost_shard_is_reported_and_holds_up_only_the_jobs_that_need_it() {
     sleep(Duration::from_millis(1)).await;
     assert_eq!(*pool.missing_chunks().borrow(), MissingChunks::default());
     assert!(timeout(HOUR, pool.awaits_missing_chunk(|_| true)).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn stand_ins_share_a_lost_shard_evenly_and_keep_their_shares_when_another_is_lost() {
+    let pool = start_pool();
+    let mut links =
+        Vec::from_iter((0..5).map(|id| join(&pool, id.into(), shard(id, 5, 5000), true)));
+    let mut shares_without = async |lost: u64| {
+        drop(pool.events.send(PoolEvent::Left(WorkerId(lost))));
+        sleep(HOUR).await;
+        let mut shares = Vec::new();
+        for [_, link] in &mut links[..3] {
+            let mut share = BTreeSet::new();
+            while let Ok(message) = timeout(Duration::ZERO, link.receiver.recv()).await {
+                if let ToWorker::StandIn(digests) = message.unwrap() {
+                    share = BTreeSet::from_iter(digests);
+                }
+            }
+            shares.push(share);
+        }
+        shares
+    };
+    let (first, second) = (shares_without(4).await, shares_without(3).await);
+    assert!(first.iter().all(|share| (200..300).contains(&share.len())));
+    assert!(first.iter().zip(&second).all(|(before, after)| before.is_subset(after)));
+    assert_eq!(second.iter().map(BTreeSet::len).sum::<usize>(), 2000);
 }
 
 #[tokio::test(start_paused = true)]

@@ -123,7 +123,7 @@ pub(super) fn shard(index: u32, shards: u32, chunks: u32) -> Inventory {
         sample_ids: (0..PEOPLE).map(|it| it.to_string()).collect(),
         chunks: (index..chunks)
             .step_by(shards as usize)
-            .map(|it| (it, Digest::default()))
+            .map(|it| (it, Digest::of("chunk", &it)))
             .collect(),
         family_ids: Vec::new(),
         importer_version: IMPORTER_VERSION,
