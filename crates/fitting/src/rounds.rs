@@ -182,9 +182,9 @@ impl Rounds {
         self.link.reply(Reply::Upload { round: self.round, masked });
         self.round += 1;
         if let Ok(total) = total.await {
-            match self.masking.unmask(&total) {
-                Ok(total) => {
-                    self.saved.note(digest, self.masking.transcript(), &total);
+            match self.masking.unmask_for_saving(&total) {
+                Ok((total, bytes)) => {
+                    self.saved.note(digest, self.masking.transcript(), bytes);
                     return total;
                 }
                 Err(error) => {

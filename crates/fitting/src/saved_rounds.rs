@@ -217,9 +217,10 @@ impl SavedRounds {
         Some(mine.total_from_bytes(&round.total).filter(|_| is_same).ok_or(CannotResume))
     }
 
-    /// Notes a live round whose total has passed its check. `mine` is the digest of the plaintext.
-    pub(crate) fn note(&mut self, mine: Digest, transcript: Digest, total: &Contribution) {
-        self.newest = Some(Round { mine, transcript, total: total.to_bytes() });
+    /// Notes a live round whose total has passed its check. `mine` is the digest of the plaintext, and
+    /// `total` has the bytes that the masking gives for saving.
+    pub(crate) fn note(&mut self, mine: Digest, transcript: Digest, total: Vec<u8>) {
+        self.newest = Some(Round { mine, transcript, total });
     }
 
     /// Appends the round that was noted last. After a failure the job saves nothing more.
@@ -250,7 +251,11 @@ mod tests {
     }
 
     fn run(saved: &mut SavedRounds, mine: i64, total: i64) {
-        saved.note(words(mine).digest(), Digest([total as u8; 32]), &words(total));
+        saved.note(
+            words(mine).digest(),
+            Digest([total as u8; 32]),
+            total.to_le_bytes().repeat(100),
+        );
         saved.save();
     }
 

@@ -58,20 +58,8 @@ impl Contribution {
         Digest(hasher.finalize().into())
     }
 
-    /// Returns a total's values without its shape, for a site to keep on its own disk.
-    pub fn to_bytes(&self) -> Vec<u8> {
-        match self {
-            Self::Words(words) => cast_slice(words).to_vec(),
-            Self::Reals(reals) => cast_slice(reals).to_vec(),
-            Self::Residues(Residues { values, widths, checksum }) => {
-                let packed = Layout::of(widths).pack(values, widths);
-                [&checksum.to_le_bytes(), cast_slice(&packed)].concat()
-            }
-        }
-    }
-
-    /// Reverses [`Self::to_bytes`] for the total of this contribution's round, or returns `None` if the
-    /// bytes do not fit its shape.
+    /// Returns the total of this contribution's round from its [saved bytes](crate::MaskingSession::unmask_for_saving),
+    /// or `None` if they do not fit its shape.
     pub fn total_from_bytes(&self, bytes: &[u8]) -> Option<Self> {
         let (total, length) = match self {
             Self::Words(words) => (Self::Words(pod_collect_to_vec(bytes)), 8 * words.len()),

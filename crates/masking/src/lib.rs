@@ -63,3 +63,9 @@ pub use session::MaskingSession;
 
 const _: () =
     assert!(cfg!(target_endian = "little"), "limbs are sent in their in-memory byte order");
+
+/// Runs `work` with the processor's widest vectors. The bound `FnOnce` lets the closure be inlined.
+#[inline(always)]
+fn vectorised<T>(work: impl FnOnce() -> T) -> T {
+    pulp::Arch::new().dispatch(work)
+}

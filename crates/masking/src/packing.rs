@@ -5,6 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::vectorised;
+
 /// The number of fields of each width from 1 to 64 that occurs, in ascending order of width. Each
 /// width starts a new limb.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +41,18 @@ impl Layout {
     /// Returns the number of limbs that the fields take.
     pub(crate) fn limbs(&self) -> usize {
         self.0.iter().map(limbs_of).sum()
+    }
+
+    /// Returns the limbs that [`Self::pack`] would give without the last `count` of the widest fields.
+    pub(crate) fn without_last(&self, count: usize, mut limbs: Vec<u64>) -> Vec<u64> {
+        let Some((&(width, all), narrower)) = self.0.split_last() else { return limbs };
+        let start = narrower.iter().map(limbs_of).sum::<usize>();
+        let bits = usize::from(width) * (all as usize - count);
+        limbs.truncate(start + bits.div_ceil(64));
+        if let Some(last) = limbs.get_mut(start + bits / 64) {
+            *last = low_bits(*last, (bits % 64) as u8);
+        }
+        limbs
     }
 
     /// Returns a function that gives the place of each next field, in bits, from its width.
@@ -103,15 +117,31 @@ impl Layout {
 
 /// Adds `terms` to `totals`, each field modulo its own width. `carry` goes from one limb to the next,
 /// within a field, and is returned for the limbs that follow.
-#[inline]
-pub(crate) fn add(totals: &mut [u64], terms: &[u64], top_bits: &[u64], mut carry: bool) -> bool {
-    for ((total, term), top) in totals.iter_mut().zip(terms).zip(top_bits) {
-        // Every limb has a top bit, which stops the carry that comes in.
-        let (sum, carries) = (*total & !top).overflowing_add(term & !top);
-        *total = (sum + u64::from(carry)) ^ ((*total ^ term) & top);
-        carry = carries;
-    }
-    carry
+pub(crate) fn add(totals: &mut [u64], terms: &[u64], top_bits: &[u64], carry: bool) -> bool {
+    const TILE_LIMBS: usize = 128;
+    let mut carries = [u64::from(carry); TILE_LIMBS + 1];
+    let others = terms.chunks(TILE_LIMBS).zip(top_bits.chunks(TILE_LIMBS));
+    vectorised(
+        #[inline(always)]
+        || {
+            for (totals, (terms, tops)) in totals.chunks_mut(TILE_LIMBS).zip(others) {
+                // Every limb has a top bit, which stops the carry that comes in. So the carries that go out
+                // can all be computed first, and no limb waits for another.
+                let count = totals.len().min(terms.len()).min(tops.len());
+                for at in 0..count {
+                    let [total, term] = [totals[at] & !tops[at], terms[at] & !tops[at]];
+                    carries[at + 1] = u64::from(total > !term);
+                }
+                for at in 0..count {
+                    let (total, term, top) = (totals[at], terms[at], tops[at]);
+                    let sum = (total & !top).wrapping_add(term & !top).wrapping_add(carries[at]);
+                    totals[at] = sum ^ ((total ^ term) & top);
+                }
+                carries[0] = carries[count];
+            }
+        },
+    );
+    carries[0] == 1
 }
 
 #[cfg(test)]
@@ -137,6 +167,11 @@ mod tests {
             prop_assert_eq!(&total, &layout.pack(&sums, &widths));
             let expected = sums.iter().zip(&widths).map(|(&sum, &width)| low_bits(sum, width));
             prop_assert!(layout.unpack(&total, &widths).into_iter().eq(expected));
+
+            let all_widths = [&widths[..], &[widths.iter().copied().fold(1, u8::max); 3]].concat();
+            let longer = Layout::of(&all_widths);
+            let limbs = longer.pack(&[&sums[..], &[u64::MAX; 3]].concat(), &all_widths);
+            prop_assert_eq!(longer.without_last(3, limbs), total);
         }
     }
 }

@@ -6,6 +6,7 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
+use bytemuck::cast_slice;
 use cofit_core::Digest;
 use cofit_core::defence::{Defence, PlaintextVector, record_plaintext};
 use cofit_core::sum::Fields;
@@ -88,6 +89,15 @@ impl MaskingSession {
     /// Fails if no upload is waiting for a total, or if the total has the wrong shape, check word
     /// or tag. Each round allows one attempt, so that a forger gets only one guess at the tag.
     pub fn unmask(&mut self, total: &Masked) -> Result<Contribution, MaskError> {
+        self.unmask_for_saving(total).map(|(opened, _)| opened)
+    }
+
+    /// Does what [`Self::unmask`] does, and has the same errors. It also returns the total's values without
+    /// their shape, from which [`Contribution::total_from_bytes`] makes it again.
+    pub fn unmask_for_saving(
+        &mut self,
+        total: &Masked,
+    ) -> Result<(Contribution, Vec<u8>), MaskError> {
         let shape = self.pending_shape.take().ok_or(MaskError::NoPendingUpload)?;
         if total.shape() != shape {
             return Err(MaskError::Shape);
@@ -99,15 +109,24 @@ impl MaskingSession {
         let mut plain = total.clone();
         self.apply_group_mask(&mut plain, Sign::Minus, header);
         let (opened, differences) = match &shape.kind {
-            WordKind::Residues(layout) => self.open_fields(plain, layout),
-            kind => self.open(plain, kind),
+            WordKind::Residues(layout) => self.open_fields(&mut plain, layout),
+            kind => self.open(&mut plain, kind),
         };
         if differences != 0 && Defence::Tag.is_enabled() {
             return Err(MaskError::Tag);
         }
         let total = Digest::of_bytes("cofit 1 total", total.bytes());
         self.transcript = Digest::of("cofit 1 transcript", &(header, total));
-        Ok(opened)
+        let bytes = match (&opened, &shape.kind) {
+            (Contribution::Words(words), _) => cast_slice(words).to_vec(),
+            (Contribution::Reals(reals), _) => cast_slice(reals).to_vec(),
+            (Contribution::Residues(total), WordKind::Residues(layout)) => {
+                let limbs = layout.without_last(FIELD_TAG_SUMS, plain.into_body());
+                [&total.checksum.to_le_bytes(), cast_slice(&limbs)].concat()
+            }
+            (Contribution::Residues(_), _) => unreachable!("only packed fields open as residues"),
+        };
+        Ok((opened, bytes))
     }
 
     /// Makes the transcript the header of a new round.
@@ -132,7 +151,7 @@ impl MaskingSession {
     }
 
     /// Returns a total's words, and bits that are all zero if they match their tag.
-    fn open(&self, mut plain: Masked, kind: &WordKind) -> (Contribution, u64) {
+    fn open(&self, plain: &mut Masked, kind: &WordKind) -> (Contribution, u64) {
         let parts = plain.parts();
         let expected = tag_of(parts.body, kind, &self.keys.group_key, self.transcript);
         let differences = differences(&expected, parts.tag);
@@ -140,8 +159,8 @@ impl MaskingSession {
             self.record_plaintext(true, parts.body);
         }
         let opened = match kind {
-            WordKind::Reals => Contribution::Reals(fixed_point::decode_all(&plain.into_body())),
-            _ => Contribution::Words(cast_words(plain.into_body())),
+            WordKind::Reals => Contribution::Reals(fixed_point::decode_all(parts.body)),
+            _ => Contribution::Words(cast_slice(parts.body).to_vec()),
         };
         (opened, differences)
     }
@@ -168,7 +187,7 @@ impl MaskingSession {
     }
 
     /// Does what [`Self::open`] does, for packed fields.
-    fn open_fields(&mut self, mut plain: Masked, layout: &Layout) -> (Contribution, u64) {
+    fn open_fields(&mut self, plain: &mut Masked, layout: &Layout) -> (Contribution, u64) {
         let (parts, mut widths) = (plain.parts(), std::mem::take(&mut self.pending_widths));
         let mut values = layout.unpack(parts.body, &widths);
         let count = widths.len() - FIELD_TAG_SUMS;
@@ -187,7 +206,7 @@ impl MaskingSession {
     /// recorded by themselves, because the exact integers behind them say more.
     pub fn record_plaintext<T: bytemuck::Pod>(&self, is_total: bool, limbs: &[T]) {
         let (header, site_index) = (self.transcript, self.keys.site_index);
-        let limbs = || bytemuck::cast_slice(limbs).to_vec();
+        let limbs = || cast_slice(limbs).to_vec();
         record_plaintext(|| PlaintextVector {
             header,
             site_index,

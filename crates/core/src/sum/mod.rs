@@ -9,7 +9,7 @@ mod fields;
 mod local;
 mod lockstep;
 
-pub use fields::{FieldPart, Fields, Forecast};
+pub use fields::{FieldPart, Fields, Forecast, ProvedRun};
 pub use local::{LocalSum, local_sums};
 pub use lockstep::{SharedSum, in_lockstep, side_by_side};
 

@@ -43,8 +43,11 @@ fn upload_bytes(sites: usize, parts: &[Vec<(i64, Forecast)>]) -> Vec<usize> {
         sizes.push(wire.len());
         let total: Masked = postcard::from_bytes(&wire).unwrap();
         let sites = sums.iter_mut().zip(&mut job);
-        let results =
-            Vec::from_iter(sites.map(|(sum, job)| sum.accept(job.unmask(&total).unwrap())));
+        let results = Vec::from_iter(sites.map(|(sum, job)| {
+            let (opened, saved) = job.unmask_for_saving(&total).unwrap();
+            assert_eq!(sum.contribution().total_from_bytes(&saved).as_ref(), Some(&opened));
+            sum.accept(opened)
+        }));
         assert!(results.iter().all(|result| *result == results[0]));
         if let Some(totals) = &results[0] {
             assert!(totals.iter().eq(parts.iter().flatten().map(|(total, _)| total)));
