@@ -3,6 +3,7 @@
 A paused worker holds the first batches in flight, so no test depends on the machine's speed.
 """
 
+import json
 import re
 import sqlite3
 from contextlib import closing, contextmanager
@@ -13,6 +14,7 @@ from oracle import read_results
 
 from .cluster import NO_ADMISSION, Cluster, audit_files, synth, until
 from .cohorts import read_phenotypes, write_phenotypes
+from .test_cancel import add_analyst
 
 WORKER, VARIANTS, BATCH = "site01-worker-1", 16_384, 512
 EVERY_BATCH = list(range(0, VARIANTS, BATCH))
@@ -177,3 +179,26 @@ def test_a_long_scans_jobs_take_several_batches_and_give_the_same_rows(tmp_path)
         part = read_results(cluster.scan("--pheno", "disease", "--covar", "age", "--region", "1"))
     assert len(whole) == 140 * BATCH and len(part) > 8 * BATCH
     assert whole[: len(part)] == part
+
+
+def test_two_analysts_scans_share_large_jobs_and_give_the_rows_of_a_lone_scan(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=600, variants=260 * BATCH, format="bed")
+    model = ("--pheno", "height", "--covar", "age", "--json")
+    with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=1, threads=12) as cluster:
+        alone = cluster.scan(*model[:-1]).read_text()
+        other = add_analyst(cluster, cluster.state / "charter.toml", "other")
+        cluster.signal(WORKER, SIGSTOP)
+        first = start(cluster, "disease")
+        until(lambda: jobs_of(cluster, first), "a full window")
+        scans = []
+        for profile in [cluster.profile, other] * 3:
+            submitted = cluster.run("scan", "submit", *model, "--profile", profile)
+            scans.append(json.loads(submitted.stdout)["id"])
+            until(lambda: cluster.scan_status(scans[-1])["people"], "its plan")
+        cluster.run("scan", "cancel", first)
+        cluster.signal(WORKER, SIGCONT)
+        for scan in scans[-2:]:
+            cluster.wait(scan)
+            assert cluster.results(scan).read_text() == alone
+        jobs = map(MEMBER.findall, audit_log(cluster).splitlines())
+        assert sorted(scans * 4) in (sorted(scan for scan, _ in job) for job in jobs)

@@ -9,6 +9,7 @@ from e2e.settings import amend
 
 from .shards import WatchedSite
 
+CHUNK = 128
 MODEL = ("--pheno", "disease", "--covar", "age,sex")
 
 
@@ -145,6 +146,37 @@ def test_a_lost_shard_is_rebuilt_on_another_disk_until_its_worker_returns(tmp_pa
         assert cluster.scan(*MODEL).read_text() == whole
 
 
+def of_odd_chunks(export):
+    return [row for index, row in enumerate(export.splitlines()[1:]) if index // CHUNK % 2]
+
+
+def partial_rows(cluster, scan):
+    rows = cluster.results(scan).read_text().splitlines()[1:]
+    return [row for row in rows if "\tREFUSED\t" not in row]
+
+
+def test_only_the_rows_of_a_lost_shard_wait_for_it_and_not_beyond_the_timeout(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=3000, variants=1000, format="bed")
+    with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=2) as cluster:
+        whole = cluster.scan(*MODEL).read_text()
+        site = WatchedSite(cluster, "site01", shards=[[0, 2], [1, 2]])
+        (bed,) = (data / "sites/site01").glob("*.bed")
+        aside = bed.rename(tmp_path / "aside")
+        cluster.kill(site.workers[0])
+        # The scan then needs a new epoch, although a site is not ready.
+        cluster.kill("site02-gateway")
+        cluster.start("site02-gateway")
+        scan = cluster.submit(*MODEL, "--site-timeout", "30s")
+        status = cluster.outcome(scan)
+        assert status["state"] == "incomplete" and "site01" in status["reason"]
+        assert partial_rows(cluster, scan) == of_odd_chunks(whole)
+        aside.rename(bed)
+        cluster.start(site.workers[0])
+        cluster.run("scan", "resume", scan)
+        cluster.wait(scan)
+        assert cluster.results(scan).read_text() == whole
+
+
 def test_a_stand_in_whose_files_have_changed_gives_no_row(tmp_path):
     data = synth(tmp_path / "data", sites=3, people=3000, variants=1000, format="bed")
     with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=2) as cluster:
@@ -156,7 +188,8 @@ def test_a_stand_in_whose_files_have_changed_gives_no_row(tmp_path):
         cluster.kill(site.workers[0])
         scan = cluster.submit(*MODEL)
         until(lambda: "a request to a worker failed" in cluster.log("site01-gateway"), "a failure")
-        assert cluster.scan_status(scan)["published"] == 0
+        until(lambda: cluster.scan_status(scan)["published"] >= len(of_odd_chunks(whole)), "rows")
+        assert partial_rows(cluster, scan) == of_odd_chunks(whole)
         bed.write_bytes(original)
         cluster.start(site.workers[0])
         cluster.wait(scan)

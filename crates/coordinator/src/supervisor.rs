@@ -76,7 +76,7 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
 fn pass_keys(registry: &ScanRegistry, scans: &[ScanId]) -> BTreeMap<ScanId, impl Ord + use<>> {
     let key = |scan: &RegisteredScan| {
         let request = &scan.request.body;
-        (scan.analyst.clone(), request.sites.clone(), request.freeze, request.is_look_up(u32::MAX))
+        (request.sites.clone(), request.freeze, request.is_look_up(u32::MAX))
     };
     scans.iter().filter_map(|id| Some((id.clone(), key(registry.scans.get(id)?)))).collect()
 }

@@ -169,8 +169,10 @@ impl Job {
     }
 }
 
-/// The most parts in one batch job.
+/// The most scans for which a batch is taken at once, and which a worker reads ahead together.
 pub const MAX_GROUP_MEMBERS: usize = 64;
+/// The most parts in one batch job. A scan has one for each of the job's batches.
+pub const MAX_JOB_PARTS: usize = 128;
 
 /// One scan's part of a batch job.
 #[derive(Clone, Serialize, Deserialize)]
@@ -307,6 +309,9 @@ pub enum Reply {
     /// The gateway has no memory for a batch job's rows at present. The job should start again later, or
     /// in smaller parts. This gives the room for each member's rows, if they had the gateway to themselves.
     NoRoom(Vec<crate::room::RowRoom>),
+    /// A batch job has finished all but an eighth of its rows, and the site has freed their memory. The job
+    /// goes on, and this answers no round.
+    FewRowsLeft,
     /// A batch job has variants in one of the site's [`MissingChunks`]. Jobs without such variants can go on.
     LacksChunks,
 }

@@ -38,10 +38,12 @@ impl ScanDriver {
 
         let batches = 0..self.freeze.record.eligibility.variants().div_ceil(BATCH_VARIANTS);
         let source = member.clone();
+        let has_work = |&batch: &u32| member.variants_to_fit(batch).next().is_some();
+        let batches = BTreeSet::from_iter(batches.filter(has_work));
+        let left = self.request().variants.count().saturating_sub(progress.published);
         let work = ScanWork {
-            batches: batches
-                .filter(|&batch| member.variants_to_fit(batch).next().is_some())
-                .collect(),
+            variants_per_batch: left as f64 / batches.len().max(1) as f64,
+            batches,
             variants_of: Box::new(move |batch| source.variants_to_fit(batch).collect()),
             row_bytes: Box::new(move |budget| admitted.null_model.expected_row_bytes(budget)),
             priority: self.scan.priority,

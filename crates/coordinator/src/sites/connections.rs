@@ -1,6 +1,6 @@
 //! Holds the connection to each site, and routes the messages that arrive on it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex};
@@ -51,7 +51,7 @@ pub(crate) struct SiteConnection {
     /// The replies that exchanges are waiting for on this connection.
     pub debts: Mutex<Debts>,
     worker_threads: AtomicU32,
-    pub missing_chunks: Mutex<MissingChunks>,
+    missing_chunks: Mutex<MissingChunks>,
     are_workers_silent: AtomicBool,
     has_overdue_read: AtomicBool,
     is_computing: AtomicBool,
@@ -96,6 +96,11 @@ pub(crate) struct ConnectionId(u64);
 impl SiteConnection {
     pub(crate) fn is_open(&self) -> bool {
         self.is_open.load(Relaxed)
+    }
+
+    /// Returns the threads of the site's workers, whether or not those can read all of its genotypes.
+    fn working_threads(&self) -> u32 {
+        self.worker_threads.load(Relaxed).max(lock(&self.missing_chunks).threads)
     }
 }
 
@@ -285,15 +290,24 @@ impl SiteConnections {
     /// Waits until all of `sites` are connected and have workers, and returns their connections in
     /// site order.
     pub(crate) async fn ready_connections(&self, sites: &SiteSet) -> Vec<Arc<SiteConnection>> {
+        self.connections_once(sites, |connection| connection.worker_threads.load(Relaxed) > 0).await
+    }
+
+    /// Does the same, but also takes a site whose workers can read only some of its genotypes.
+    pub(super) async fn working_connections(&self, sites: &SiteSet) -> Vec<Arc<SiteConnection>> {
+        self.connections_once(sites, |connection| connection.working_threads() > 0).await
+    }
+
+    async fn connections_once(
+        &self,
+        sites: &SiteSet,
+        is_ready: impl Fn(&SiteConnection) -> bool,
+    ) -> Vec<Arc<SiteConnection>> {
         let mut connections = self.connections.subscribe();
         loop {
             let ready: Option<Vec<_>> = {
                 let connections = connections.borrow_and_update();
-                let ready = |site| {
-                    connections
-                        .get(site)
-                        .filter(|connection| connection.worker_threads.load(Relaxed) > 0)
-                };
+                let ready = |site| connections.get(site).filter(|connection| is_ready(connection));
                 sites.iter().map(|site| ready(site).cloned()).collect()
             };
             if let Some(ready) = ready {
@@ -321,6 +335,17 @@ impl SiteConnections {
         let reported = |site| counters.get(site).and_then(|site| *lock(&site.room));
         let rooms = sites.iter().map(|site| reported(site).unwrap_or(Room::ASSUMED));
         rooms.min().unwrap_or(Room::ASSUMED)
+    }
+
+    /// Returns the most worker threads at any of `sites`, and the chunks that any of them cannot read.
+    pub(crate) fn workers_of(&self, sites: &SiteSet) -> (u32, BTreeSet<u32>) {
+        let (connections, mut threads, mut missing) =
+            (self.connections.borrow(), 0, BTreeSet::new());
+        for connection in sites.iter().filter_map(|site| connections.get(site)) {
+            threads = threads.max(connection.working_threads());
+            missing.extend(&lock(&connection.missing_chunks).chunks);
+        }
+        (threads, missing)
     }
 
     pub(crate) fn connected_sites(&self) -> usize {

@@ -20,7 +20,7 @@ use cofit_protocol::{Certified, CharterChain, JobRecord};
 use cofit_transport::Live;
 
 use super::debts::{Purpose, Queue};
-use super::exchange::{Exchange, ExchangeError, sanitise};
+use super::exchange::{Callback, Exchange, ExchangeError, sanitise};
 use super::overruns::JobOverruns;
 use super::{SharedJobContext, SiteConnections};
 use crate::lock;
@@ -67,6 +67,8 @@ pub(crate) struct JobAttempts<'a> {
     contexts: Vec<&'a SharedJobContext>,
     uploaded: &'a UploadedBytes,
     pub history: AttemptHistory,
+    /// Is called in each attempt at a batch job, once the sites have finished all but a few of its rows.
+    pub on_few_rows_left: Option<Callback>,
 }
 
 /// What a job's earlier attempts came to.
@@ -127,6 +129,9 @@ pub(crate) enum JobFailure {
     /// A batch job did not fit in a gateway, which has this room for each member's rows. No scan fails for it.
     #[error("a site has no memory for a job's rows")]
     NoRoom(Vec<RowRoom>),
+    /// Some of a batch job's variants are out of this site's reach. No scan fails for it.
+    #[error("site {0} lacks the worker that has some of a job's variants")]
+    LacksChunks(SiteName),
 }
 
 impl JobFailure {
@@ -164,6 +169,8 @@ impl<'a> JobAttempts<'a> {
     ) -> Self {
         let contexts: Vec<_> = contexts.into_iter().collect();
         let mut scans: Vec<_> = contexts.iter().filter_map(|context| context.scan).collect();
+        // A scan has one part for each of a job's batches, and those follow each other.
+        scans.dedup();
         let queue = match &job {
             Job::Batch { .. } => Some(Queue::Batches(sites.clone())),
             Job::History(job) => {
@@ -187,7 +194,8 @@ impl<'a> JobAttempts<'a> {
             _ => None,
         };
         let purpose = Arc::new(Purpose::Job { scans, queue });
-        Self { sites, job, purpose, contexts, uploaded, history: AttemptHistory::default() }
+        let (history, on_few_rows_left) = Default::default();
+        Self { sites, job, purpose, contexts, uploaded, history, on_few_rows_left }
     }
 
     /// Gives their own planes to the members that a site has declined for want of the pinned ones.
@@ -247,12 +255,11 @@ impl EpochManager {
                 attempts.history.wait_while_busy().await;
                 JobFailure::NoRoom(rooms)
             }
-            ExchangeError::LacksChunks(site) => {
-                tracing::debug!(%site, "a job needs a worker that is absent");
+            ExchangeError::LacksChunks(site) if matches!(attempts.job, Job::Batch { .. }) => {
                 attempts.history.wait_while_busy().await;
-                return Ok(None);
+                JobFailure::LacksChunks(site)
             }
-            ExchangeError::Busy | ExchangeError::NoRoom(_) => {
+            ExchangeError::Busy | ExchangeError::NoRoom(_) | ExchangeError::LacksChunks(_) => {
                 attempts.history.wait_while_busy().await;
                 return Ok(None);
             }
@@ -300,7 +307,7 @@ impl EpochManager {
     /// Relays the key exchange. Every site gets all the offers, and then the key shares that
     /// the earlier sites made for it.
     async fn agree_keys(&self, sites: &SiteSet) -> Result<ActiveEpoch, ExchangeError> {
-        let connections = self.site_connections.ready_connections(sites).await;
+        let connections = self.site_connections.working_connections(sites).await;
         let purpose = Arc::new(Purpose::Keys(sites.clone()));
         let mut key_exchange = Exchange::open(&self.site_connections, connections.into(), purpose);
         let id = EpochId::from(key_exchange.id);
@@ -342,6 +349,7 @@ impl EpochManager {
     ) -> Result<Vec<CertifiedOutput<R>>, ExchangeError> {
         let resume = attempts.history.saved.take();
         let mut exchange = self.start(epoch, attempts, resume);
+        exchange.on_few_rows_left.clone_from(&attempts.on_few_rows_left);
         let id = JobId::from(exchange.id);
         let mut saved = resume.unwrap_or(Resumption { first: id, rounds: 0 });
         match Self::run_rounds(&mut exchange, attempts, &mut saved.rounds).await {

@@ -1,5 +1,6 @@
 //! Sends messages to a fixed set of site connections, and collects one reply from each.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cofit_core::SiteName;
@@ -12,6 +13,9 @@ use super::connections::{RoutedReply, SiteConnection, SiteConnections};
 use super::debts::{DebtId, Purpose, Receipt};
 use crate::lock;
 
+/// A function that tells the owner of a job about its progress.
+pub(crate) type Callback = Arc<dyn Fn() + Send + Sync>;
+
 /// The messages and replies of one job or key exchange. Dropping it tells the sites that its id has
 /// ended.
 pub(crate) struct Exchange {
@@ -21,6 +25,10 @@ pub(crate) struct Exchange {
     pub repeats: Vec<bool>,
     /// Whether another attempt will need the rounds that the sites have saved.
     pub will_resume: bool,
+    /// Is called once every site has said that few of the job's rows are left.
+    pub on_few_rows_left: Option<Callback>,
+    /// The indices of the sites that have said so.
+    with_few_rows_left: BTreeSet<usize>,
     site_connections: Arc<SiteConnections>,
     replies: mpsc::UnboundedReceiver<RoutedReply>,
     /// Whether each site's reply is outstanding, in site order.
@@ -69,6 +77,8 @@ impl Exchange {
             connections,
             repeats,
             will_resume: false,
+            on_few_rows_left: None,
+            with_few_rows_left: BTreeSet::new(),
             site_connections,
             replies,
             awaited,
@@ -128,6 +138,11 @@ impl Exchange {
                 Reply::LacksChunks => return Err(ExchangeError::LacksChunks(site.clone())),
                 Reply::GaveWay => return Err(ExchangeError::GaveWay),
                 Reply::CannotResume => return Err(ExchangeError::CannotResume),
+                Reply::FewRowsLeft => {
+                    self.with_few_rows_left.insert(site_index);
+                    let is_unanimous = self.with_few_rows_left.len() == self.connections.len();
+                    self.on_few_rows_left.take_if(|_| is_unanimous).inspect(|notify| notify());
+                }
                 Reply::AwaitsOthers(awaits_others) => {
                     self.set_owed(site_index, self.awaited[site_index] && !awaits_others);
                 }

@@ -19,4 +19,5 @@ pub(crate) use debts::{Queue, Receipt};
 pub(crate) use epoch::{
     AttemptHistory, CertifiedOutput, EpochManager, JobAttempts, JobFailure, UploadedBytes,
 };
+pub(crate) use exchange::Callback;
 pub(crate) use job_context::SharedJobContext;

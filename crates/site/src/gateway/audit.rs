@@ -135,6 +135,7 @@ fn update_metrics(message: &FromSite) {
         Reply::CheckFailed(_) => counter!("cofit_jobs_total", "outcome" => "broken").increment(1),
         Reply::KeyShares(_)
         | Reply::AwaitsOthers(_)
+        | Reply::FewRowsLeft
         | Reply::GaveWay
         | Reply::CannotResume
         | Reply::Busy
@@ -204,6 +205,7 @@ fn describe(message: &FromSite) -> String {
             )
         }
         Reply::LacksChunks => "that the job needs a worker that is absent".into(),
+        Reply::FewRowsLeft => "that few of the job's rows are left".into(),
         Reply::GaveWay => "that another job goes first".into(),
         Reply::CannotResume => "that it cannot go on from its saved rounds".into(),
         Reply::Declined(reason) => format!("a refusal: {reason}"),

@@ -13,7 +13,9 @@ use cofit_protocol::{Batch, Certified, Selection};
 use super::{GroupMember, MemberId};
 use crate::keepers::NewBatch;
 use crate::relays::RelayedAttempt;
-use crate::sites::{AttemptHistory, CertifiedOutput, JobAttempts, JobFailure, UploadedBytes};
+use crate::sites::{
+    AttemptHistory, Callback, CertifiedOutput, JobAttempts, JobFailure, UploadedBytes,
+};
 use crate::{Coordinator, lock};
 
 /// A relay's count of a site's bytes in one job is ignored above this, so that no sum overflows.
@@ -49,13 +51,14 @@ pub(super) async fn attempt(
     budget: IterationBudget,
     history: &mut AttemptHistory,
     relay: Option<RelayedAttempt>,
+    on_few_rows_left: Callback,
 ) -> AttemptOutcome {
     if let Some(first) = parts.iter().find_map(|part| part.variants.iter().next()) {
         crate::pause::point("batch", first).await;
     }
     let fitted = match relay {
         Some(relay) => fit_at_relay(coordinator, sites, parts, history, relay).await,
-        None => fit_here(coordinator, sites, parts, budget, history).await?,
+        None => fit_here(coordinator, sites, parts, budget, history, on_few_rows_left).await?,
     };
     let Some((fitted, batches)) = fitted else { return Ok(None) };
     coordinator.keepers.store(sites, &batches).await?;
@@ -71,11 +74,13 @@ async fn fit_here(
     parts: &[JobPart],
     budget: IterationBudget,
     history: &mut AttemptHistory,
+    on_few_rows_left: Callback,
 ) -> Result<Option<FittedJob>, JobFailure> {
     let job = Job::Batch { parts: parts.iter().map(JobPart::on_wire).collect(), budget };
     let uploaded = UploadedBytes::default();
     let plans = parts.iter().map(|part| &*part.member.plan);
     let mut attempts = JobAttempts::new(sites, job, plans, &uploaded);
+    attempts.on_few_rows_left = Some(on_few_rows_left);
     std::mem::swap(&mut attempts.history, history);
     let outcome = coordinator.epochs.attempt_each::<Batch>(&mut attempts).await;
     *history = attempts.history;

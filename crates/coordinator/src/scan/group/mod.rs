@@ -50,8 +50,11 @@ struct SchedulerHandle {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct MemberId(u64);
 
-/// The analyst and the freeze that the scans of one pass have in common.
-type PassKey = (String, Digest);
+/// Names a scan's pass, and the analyst towards whose share of it the scan counts.
+struct PassKey {
+    freeze: Digest,
+    analyst: String,
+}
 
 /// A scan's place in a pass. Dropping it removes the scan, and the others carry on.
 pub(super) struct Registration {
@@ -84,7 +87,8 @@ impl BatchSchedulers {
         *slot = Arc::downgrade(&scheduler);
         let id = MemberId(scheduler.registrations.fetch_add(1, Relaxed));
         let registration = Registration { scheduler, id };
-        registration.send(Event::Reserve((driver.scan.analyst.clone(), driver.request().freeze)));
+        let key = PassKey { freeze: driver.request().freeze, analyst: driver.scan.analyst.clone() };
+        registration.send(Event::Reserve(key));
         registration
     }
 }

@@ -27,7 +27,7 @@ use crate::{Coordinator, lock};
 
 /// How often the scheduler reads the scans' priorities and the sites' worker threads.
 const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(500);
-/// How long a new pass waits for the next scan's admission to end. A null fit at full size takes a
+/// How long an analyst's new scans wait for the next one's admission to end. A null fit at full size takes a
 /// few seconds, and several times that when thirty run at once.
 const MAX_ADMISSION_WAIT: Duration = Duration::from_secs(20);
 /// The same for look-ups, which have little to gain from sharing.
@@ -60,6 +60,8 @@ pub(super) struct Scheduler {
     /// The jobs that have had an attempt, and whose rows are not yet in the ledger.
     jobs: BTreeMap<JobSerial, StartedJob>,
     attempts: JoinSet<(JobSerial, AttemptHistory, AttemptOutcome)>,
+    /// Carries the jobs whose attempts have only a few rows left.
+    nearly_finished: (mpsc::UnboundedSender<JobSerial>, mpsc::UnboundedReceiver<JobSerial>),
     /// The jobs that wait for the next commit.
     fitted: Vec<(JobSerial, Vec<FittedPart>)>,
     /// The commit in progress. It returns its jobs, and the scans that it could not write.
@@ -108,6 +110,7 @@ impl Scheduler {
             scans: BTreeMap::new(),
             jobs: BTreeMap::new(),
             attempts: JoinSet::new(),
+            nearly_finished: mpsc::unbounded_channel(),
             fitted: Vec::new(),
             commit: JoinSet::new(),
         }
@@ -125,6 +128,8 @@ impl Scheduler {
                 Some(committed) = self.commit.join_next() => {
                     output_of(committed).into_iter().for_each(|committed| self.end_commit(committed));
                 }
+                // This comes before the attempt's end, so it is never taken for a later attempt's.
+                Some(job) = self.nearly_finished.1.recv() => self.schedule.note_few_rows_left(job),
                 Some(attempt) = self.attempts.join_next() => {
                     if let Some((serial, history, outcome)) = output_of(attempt) {
                         self.end_attempt(serial, history, outcome);
@@ -158,10 +163,11 @@ impl Scheduler {
 
     fn adjust(&mut self) {
         let Coordinator { site_connections, view, relays, .. } = &*self.coordinator;
-        let threads = self.sites.iter().map(|site| site_connections.health(site).worker_threads);
+        let (threads, missing_chunks) = site_connections.workers_of(&self.sites);
+        self.schedule.set_missing_chunks(missing_chunks);
         let may_relay = !self.is_for_look_ups && self.scans.values().any(|scan| scan.has_model);
         let usable = if may_relay { relays.count(&self.sites) } else { 0 };
-        self.schedule.set_capacity(threads.max().unwrap_or(0) as usize, usable);
+        self.schedule.set_capacity(threads as usize, usable);
         relays.take_back(&self.sites, self.own_jobs.max_relayed_age(Instant::now()));
         let registry = view.registry.borrow();
         for (&id, scan) in &self.scans {
@@ -240,9 +246,12 @@ impl Scheduler {
         let part =
             |(id, variants)| JobPart { id, member: self.scans[&id].member.clone(), variants };
         let parts: Vec<_> = parts.into_iter().map(part).collect();
+        let nearly_finished = self.nearly_finished.0.clone();
+        let notify = Arc::new(move || nearly_finished.send(serial).unwrap_or_default());
         let last_attempt = self.attempts.spawn(async move {
             let outcome =
-                job::attempt(&coordinator, &sites, &parts, budget, &mut history, relay).await;
+                job::attempt(&coordinator, &sites, &parts, budget, &mut history, relay, notify)
+                    .await;
             (serial, history, outcome)
         });
         self.jobs.insert(
@@ -265,6 +274,10 @@ impl Scheduler {
             }
             Ok(None) if job.is_relayed => AttemptEnd::Returned,
             Ok(None) => AttemptEnd::Interrupted,
+            Err(JobFailure::LacksChunks(_)) => {
+                self.adjust();
+                AttemptEnd::Returned
+            }
             Err(failure) => AttemptEnd::Failed(failure),
         };
         self.schedule.end_attempt(serial, end, Instant::now());

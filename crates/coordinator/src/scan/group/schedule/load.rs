@@ -1,54 +1,61 @@
-//! Counts jobs and their bytes, by kind.
+//! Counts the places and the bytes that jobs take in the window, by kind.
 
-use std::iter::Sum;
+use super::work::JobWork;
+
+/// A job that has few rows left counts for one part in this many. Derived: a gateway keeps about 800 bytes
+/// for an unfinished row, and under 100 for a finished one.
+const FINISHING_DIVISOR: usize = 8;
 
 /// A kind of job that has its own limit, so that slow jobs of one kind leave room for the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Lane {
-    /// The first pass over a batch.
+    /// The first pass over some batches.
     Batches,
+    /// The same, once the sites have finished all but a few hard rows.
+    Finishing,
     /// The deferred variants of one scan.
     Deferred,
     /// The halves of jobs that kept failing.
     Halves,
+    /// The variants that were set aside while a site's workers could not read them.
+    Parked,
 }
 
-/// Counts some jobs, and the bytes that a site is expected to upload for them, in each [`Lane`].
+/// Counts the places and the bytes of some jobs in each [`Lane`].
 #[derive(Clone, Copy, Default)]
 pub(super) struct Load {
-    jobs: [usize; 3],
-    bytes: [usize; 3],
+    places: [usize; 5],
+    bytes: [usize; 5],
 }
 
 impl Load {
-    pub(super) fn add(&mut self, lane: Lane, bytes: usize) {
-        self.jobs[lane as usize] += 1;
-        self.bytes[lane as usize] += bytes;
+    pub(super) fn add(&mut self, lane: Lane, work: &JobWork) {
+        self.places[lane as usize] += work.places;
+        self.bytes[lane as usize] += work.bytes;
     }
 
-    pub(super) fn remove(&mut self, lane: Lane, bytes: usize) {
-        self.jobs[lane as usize] -= 1;
-        self.bytes[lane as usize] -= bytes;
+    pub(super) fn remove(&mut self, lane: Lane, work: &JobWork) {
+        self.places[lane as usize] -= work.places;
+        self.bytes[lane as usize] -= work.bytes;
     }
 
-    pub(super) fn jobs(&self, lane: Lane) -> usize {
-        self.jobs[lane as usize]
+    /// Returns the places of a lane. Those of the batches include the share of the finishing ones.
+    pub(super) fn places(&self, lane: Lane) -> usize {
+        Self::of_lane(&self.places, lane)
     }
 
+    /// Returns the bytes of a lane, as [`Self::places`] does.
     pub(super) fn bytes_in(&self, lane: Lane) -> usize {
-        self.bytes[lane as usize]
+        Self::of_lane(&self.bytes, lane)
     }
 
+    /// Returns the bytes of all jobs but the parked ones, of which any number may be waiting.
     pub(super) fn bytes(&self) -> usize {
-        self.bytes.iter().sum()
+        [Lane::Batches, Lane::Deferred, Lane::Halves].map(|lane| self.bytes_in(lane)).iter().sum()
     }
-}
 
-impl Sum for Load {
-    fn sum<I: Iterator<Item = Self>>(loads: I) -> Self {
-        loads.fold(Self::default(), |a, b| Self {
-            jobs: std::array::from_fn(|lane| a.jobs[lane] + b.jobs[lane]),
-            bytes: std::array::from_fn(|lane| a.bytes[lane] + b.bytes[lane]),
-        })
+    fn of_lane(counts: &[usize; 5], lane: Lane) -> usize {
+        let finishing = if lane == Lane::Batches { counts[Lane::Finishing as usize] } else { 0 };
+        counts[lane as usize] + finishing / FINISHING_DIVISOR
     }
 }

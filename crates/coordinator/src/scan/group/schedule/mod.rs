@@ -2,15 +2,17 @@
 //!
 //! [`Schedule`] is a state machine with no task, link, ledger or clock. Its methods take events and
 //! the time, and [`Schedule::poll`] returns what to do next. It keeps one [`pass`] over the genome
-//! for each analyst, and starts as many jobs as the [`window`] allows. A job counts towards the window
+//! for each freeze, and starts as many jobs as the [`window`] allows. A job counts towards the window
 //! until its rows are in the ledger, so that a slow ledger applies backpressure.
 //!
 //! No variant holds up another:
 //!
-//! - A variant that exhausts its job's budget of rounds is deferred to the next [`Stage`].
+//! - A variant that exhausts its job's budget of rounds is deferred to the next [`stage`].
 //! - A job whose computation keeps failing is halved, first by scans and then by variants. A variant
 //!   that still fails alone is refused: its scan ends without that row, and can be resumed.
 //! - A job that is too large for a gateway's memory is dissolved, and its variants are deferred to smaller ones.
+//! - A job that has only a few hard rows left gives back most of its share of the window.
+//! - Variants that a site's remaining workers cannot read are *parked* outside the window, until they can.
 //!
 //! `journal/hard-rows.md` gives the reasons.
 
@@ -18,21 +20,23 @@ mod load;
 mod pass;
 mod stage;
 mod window;
+mod work;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use cofit_core::VariantIndex;
+use cofit_core::{Digest, VariantIndex};
+use cofit_protocol::BATCH_VARIANTS;
 use cofit_protocol::room::RowRoom;
 use cofit_protocol::site::IterationBudget;
-use cofit_protocol::{BATCH_VARIANTS, Selection};
 use tokio::time::Instant;
 
 use self::load::{Lane, Load};
-use self::pass::Pass;
 pub(in crate::scan) use self::pass::ScanWork;
-use self::stage::Stage;
+use self::pass::{Pass, weight_of_part};
 use self::window::{BatchWindow, Limits};
+use self::work::JobWork;
+pub(super) use self::work::Parts;
 use super::{MemberId, PassKey};
 use crate::sites::JobFailure;
 
@@ -47,9 +51,6 @@ const MAX_BATCHES_TRIED_ALONE: u64 = 16;
 /// Identifies a job within its schedule, through all of its attempts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct JobSerial(pub u64);
-
-/// The variants of each member of a job.
-pub(super) type Parts = Vec<(MemberId, Selection)>;
 
 /// Something that the owner of a [`Schedule`] must do.
 #[derive(Debug)]
@@ -89,7 +90,8 @@ pub(super) enum AttemptEnd {
     Fitted,
     /// The job should run again, as after its epoch has ended.
     Interrupted,
-    /// A relay did not finish the job, which says nothing about this coordinator's links.
+    /// A relay did not finish the job, or a site lacks some of its chunks. That says nothing about this
+    /// coordinator's links.
     Returned,
     /// An immediate retry would not help.
     Failed(JobFailure),
@@ -100,7 +102,8 @@ pub(super) struct Schedule {
     /// How long a new pass waits for the next scan's admission to end.
     admission_wait: Duration,
     window: BatchWindow,
-    passes: BTreeMap<PassKey, Pass>,
+    /// The pass of each freeze.
+    passes: BTreeMap<Digest, Pass>,
     /// The pass of each scan, from when it begins its admission.
     scans: BTreeMap<MemberId, PassKey>,
     /// The jobs whose rows are not yet in the ledger.
@@ -108,56 +111,26 @@ pub(super) struct Schedule {
     last_serial: u64,
     /// The jobs that wait for an attempt.
     waiting: BTreeSet<JobSerial>,
+    /// The chunks that some site cannot read at present.
+    missing_chunks: BTreeSet<u32>,
+    /// The jobs that wait for some of those, each with its chunks.
+    parked: BTreeMap<JobSerial, BTreeSet<u32>>,
+    /// Counts all jobs.
+    load: Load,
     /// Counts the jobs that are in an attempt.
     running: Load,
     actions: VecDeque<Action>,
 }
 
-/// What a job computes.
-struct JobWork {
-    stage: Stage,
-    parts: Parts,
-    /// The bytes that a site is expected to upload for it.
-    upload_bytes: usize,
-    /// The bytes for which it counts in the window. They are more if a gateway has little room for its rows.
-    bytes: usize,
-}
-
 struct Job {
-    pass: PassKey,
+    freeze: Digest,
     lane: Lane,
     work: JobWork,
+    /// What each part counts for in its analyst's share.
+    part_weight: usize,
     is_running: bool,
     /// Whether a site has declined the job without naming a member.
     was_declined: bool,
-}
-
-impl JobWork {
-    fn rows(&self) -> u64 {
-        self.parts.iter().map(|(_, variants)| variants.count()).sum()
-    }
-
-    fn members(&self) -> impl Iterator<Item = MemberId> {
-        self.parts.iter().map(|&(id, _)| id)
-    }
-
-    /// Divides work of two rows or more by its scans or, if it has only one, by its variants.
-    fn halves(&self) -> [Self; 2] {
-        let halves = match &self.parts[..] {
-            [(id, variants)] => {
-                let variants = Vec::from_iter(variants.iter());
-                let halves = <[_; 2]>::from(variants.split_at(variants.len() / 2));
-                halves.map(|half| vec![(*id, half.iter().copied().collect())])
-            }
-            parts => <[_; 2]>::from(parts.split_at(parts.len() / 2)).map(<[_]>::to_vec),
-        };
-        halves.map(|parts| Self {
-            stage: self.stage,
-            parts,
-            upload_bytes: self.upload_bytes / 2,
-            bytes: self.bytes / 2,
-        })
-    }
 }
 
 impl Schedule {
@@ -171,6 +144,9 @@ impl Schedule {
             jobs: BTreeMap::new(),
             last_serial: 0,
             waiting: BTreeSet::new(),
+            missing_chunks: BTreeSet::new(),
+            parked: BTreeMap::new(),
+            load: Load::default(),
             running: Load::default(),
             actions: VecDeque::new(),
         }
@@ -178,14 +154,14 @@ impl Schedule {
 
     /// Notes a scan that is being admitted, so that a new pass waits for it.
     pub(super) fn reserve(&mut self, id: MemberId, pass: PassKey) {
-        self.passes.entry(pass.clone()).or_default().reserve(id);
+        self.passes.entry(pass.freeze).or_default().reserve(id, pass.analyst.clone());
         self.scans.insert(id, pass);
     }
 
     /// Adds a reserved scan to its pass.
     pub(super) fn join(&mut self, id: MemberId, work: ScanWork, now: Instant) {
-        let Some(pass) = self.pass_of(id) else { return };
-        pass.join(id, work, now);
+        let Some(PassKey { analyst, freeze }) = self.scans.get(&id) else { return };
+        self.passes.entry(*freeze).or_default().join(id, analyst, work, now);
         self.review(id);
     }
 
@@ -210,33 +186,48 @@ impl Schedule {
         (self.window.worker_threads, self.window.relays) = (worker_threads, relays);
     }
 
+    /// Sets the chunks that some site cannot read, and lets the parked jobs run that have others.
+    pub(super) fn set_missing_chunks(&mut self, chunks: BTreeSet<u32>) {
+        if chunks != self.missing_chunks {
+            let released = self.parked.extract_if(.., |_, own| !own.is_subset(&chunks));
+            self.waiting.extend(released.map(|(serial, _)| serial));
+            self.missing_chunks = chunks;
+        }
+    }
+
     /// Returns whether a scan is in a job whose rows are not yet in the ledger.
     pub(super) fn has_job(&self, id: MemberId) -> bool {
-        let pass = self.scans.get(&id).and_then(|pass| self.passes.get(pass));
+        let pass = self.scans.get(&id).and_then(|key| self.passes.get(&key.freeze));
         pass.is_some_and(|pass| pass.has_job(id))
     }
 
     /// Returns the next thing to do. Call it until it returns `None`, after every event and whenever
     /// some time has passed.
     pub(super) fn poll(&mut self, now: Instant) -> Option<Action> {
-        if let Some(action) = self.actions.pop_front() {
-            return Some(action);
-        }
         let limits = self.window.limits(now);
-        loop {
+        while self.actions.is_empty() {
             if let Some(serial) = self.next_waiting(limits) {
-                return Some(self.start_attempt(serial));
+                self.start_attempt(serial);
+            } else {
+                let (freeze, lane, work) = self.next_work(limits, now)?;
+                self.add_job(freeze, lane, work);
             }
-            let (pass, lane, work) = self.next_work(limits, now)?;
-            self.add_job(pass, lane, work);
         }
+        self.actions.pop_front()
+    }
+
+    /// Notes that the sites have finished all but a few rows in the present attempt at a job.
+    pub(super) fn note_few_rows_left(&mut self, serial: JobSerial) {
+        self.move_running_job(serial, Lane::Batches, Lane::Finishing);
     }
 
     /// Takes the outcome of an [`Action::Attempt`].
     pub(super) fn end_attempt(&mut self, serial: JobSerial, end: AttemptEnd, now: Instant) {
+        // Another attempt needs all of the job's memory again, and a slow ledger must fill the window.
+        self.move_running_job(serial, Lane::Finishing, Lane::Batches);
         let Some(job) = self.jobs.get_mut(&serial) else { return };
         job.is_running = false;
-        self.running.remove(job.lane, 0);
+        self.running.remove(job.lane, &job.work);
         match end {
             AttemptEnd::Fitted => {}
             AttemptEnd::Returned => drop(self.waiting.insert(serial)),
@@ -264,16 +255,17 @@ impl Schedule {
         now: Instant,
     ) {
         let Some(Job { lane, work, .. }) = self.remove_job(serial) else { return };
-        self.window.count_finished(now);
+        self.window.count_finished(work.places, now);
         if lane == Lane::Batches {
             self.window.count_uploads(work.upload_bytes, round_bytes);
         }
         for (id, deferred) in deferred {
             if let Some(pass) = self.pass_of(id) {
-                pass.note_published(id, work.stage, &deferred);
+                pass.note_published(id, work.stage, &deferred, now);
             }
-            self.review(id);
         }
+        // A scan may have several parts, and has not finished if any of them has deferred a variant.
+        BTreeSet::from_iter(work.members()).into_iter().for_each(|id| self.review(id));
     }
 
     /// Notes that the ledger did not answer a commit. The jobs' own traffic may have starved the
@@ -283,7 +275,7 @@ impl Schedule {
     }
 
     fn pass_of(&mut self, id: MemberId) -> Option<&mut Pass> {
-        self.passes.get_mut(self.scans.get(&id)?)
+        self.passes.get_mut(&self.scans.get(&id)?.freeze)
     }
 
     /// Ends a scan if it has nothing left to fit, and frees its slot if it has no batch left.
@@ -304,64 +296,97 @@ impl Schedule {
     }
 
     /// Adds a job to those that wait for an attempt.
-    fn add_job(&mut self, pass: PassKey, lane: Lane, work: JobWork) {
-        self.passes.entry(pass.clone()).or_default().add_job(lane, &work);
+    fn add_job(&mut self, freeze: Digest, lane: Lane, work: JobWork) -> JobSerial {
+        let part_weight = if lane == Lane::Parked { 0 } else { weight_of_part(&work) };
+        self.passes.entry(freeze).or_default().add_job(&work, part_weight);
+        self.load.add(lane, &work);
         self.last_serial += 1;
         let serial = JobSerial(self.last_serial);
-        self.jobs.insert(serial, Job { pass, lane, work, is_running: false, was_declined: false });
+        let job = Job { freeze, lane, work, part_weight, is_running: false, was_declined: false };
+        self.jobs.insert(serial, job);
         self.waiting.insert(serial);
+        serial
     }
 
     fn remove_job(&mut self, serial: JobSerial) -> Option<Job> {
         let job = self.jobs.remove(&serial)?;
         self.waiting.remove(&serial);
+        self.parked.remove(&serial);
+        self.load.remove(job.lane, &job.work);
         if job.is_running {
-            self.running.remove(job.lane, 0);
+            self.running.remove(job.lane, &job.work);
         }
         self.actions.push_back(Action::Forget(serial));
-        self.passes.get_mut(&job.pass)?.remove_job(job.lane, &job.work);
+        self.passes.get_mut(&job.freeze)?.remove_job(&job.work, job.part_weight);
         Some(job)
+    }
+
+    /// Moves a job to another lane, if it is running in the lane `from`.
+    fn move_running_job(&mut self, serial: JobSerial, from: Lane, to: Lane) {
+        let job = self.jobs.get_mut(&serial).filter(|job| job.is_running && job.lane == from);
+        let Some(job) = job else { return };
+        job.lane = to;
+        for load in [&mut self.load, &mut self.running] {
+            load.remove(from, &job.work);
+            load.add(to, &job.work);
+        }
     }
 
     /// Chooses among the jobs that wait. The oldest goes first, so that some finish between restarts.
     /// Of the halves the smallest does, so that a fault of every variant is noticed soon.
     fn next_waiting(&self, limits: Limits) -> Option<JobSerial> {
         let waiting = self.waiting.iter().map(|&serial| (serial, &self.jobs[&serial]));
-        let with_room = waiting.filter(|(_, job)| limits.may_run(job.lane, &self.running));
+        let with_room =
+            waiting.filter(|(_, job)| limits.may_run(job.lane, &self.running, &self.load));
         let rank = |job: &Job| (job.lane == Lane::Halves).then(|| job.work.rows());
         with_room.min_by_key(|(_, job)| rank(job)).map(|(serial, _)| serial)
     }
 
-    /// Takes new work from the analyst who has the least in flight, so that analysts get equal shares.
-    fn next_work(&mut self, limits: Limits, now: Instant) -> Option<(PassKey, Lane, JobWork)> {
-        let load: Load = self.passes.values().map(|pass| pass.load).sum();
-        if load.bytes() >= limits.bytes {
+    /// Takes new work from the pass that has the least in flight.
+    fn next_work(&mut self, limits: Limits, now: Instant) -> Option<(Digest, Lane, JobWork)> {
+        if self.load.bytes() >= limits.bytes {
             return None;
         }
         let mut passes: Vec<_> = self.passes.iter_mut().collect();
-        passes.sort_by_key(|(_, pass)| pass.load.bytes());
-        passes.into_iter().find_map(|(key, pass)| {
-            if let Some(work) = pass.next_deferred(limits.has_room_for_deferred(&load)) {
-                return Some((key.clone(), Lane::Deferred, work));
+        passes.sort_by_cached_key(|(_, pass)| pass.weight_in_flight());
+        passes.into_iter().find_map(|(&freeze, pass)| {
+            if let Some(work) = pass.next_deferred(limits.room_for_deferred(&self.load), now) {
+                return Some((freeze, Lane::Deferred, work));
             }
-            let may_start = limits.has_room_for_batch(&load)
-                && !pass.awaits_admission(self.admission_wait, now);
-            Some((key.clone(), Lane::Batches, may_start.then(|| pass.next_batch(now))??))
+            let take = || pass.next_batches(limits.job_size(), self.admission_wait, now);
+            Some((freeze, Lane::Batches, limits.has_room_for_batch(&self.load).then(take)??))
         })
     }
 
-    fn start_attempt(&mut self, serial: JobSerial) -> Action {
-        self.waiting.remove(&serial);
+    /// Begins an attempt at a job that waits, or replaces the job if some of its chunks are missing.
+    fn start_attempt(&mut self, serial: JobSerial) {
         let job = self.jobs.get_mut(&serial).expect("a job that waits is listed");
         job.work.parts.retain(|(id, _)| self.scans.contains_key(id));
+        if !self.missing_chunks.is_empty() && !job.work.chunks().is_disjoint(&self.missing_chunks) {
+            return self.park_missing_variants(serial);
+        }
+        self.waiting.remove(&serial);
         job.is_running = true;
-        self.running.add(job.lane, 0);
-        Action::Attempt {
+        self.running.add(job.lane, &job.work);
+        self.actions.push_back(Action::Attempt {
             job: serial,
             budget: job.work.stage.budget(),
             parts: job.work.parts.clone(),
             confirms_failure: job.lane != Lane::Halves || job.work.rows() == 1,
+        });
+    }
+
+    /// Replaces a job by one that can run now, and a parked one for the variants in missing chunks.
+    fn park_missing_variants(&mut self, serial: JobSerial) {
+        let Some(Job { freeze, lane, work, .. }) = self.remove_job(serial) else { return };
+        let [readable, missing] = work.divided_at(&self.missing_chunks);
+        if !readable.parts.is_empty() {
+            self.add_job(freeze, lane, readable);
         }
+        let chunks = missing.chunks();
+        let parked = self.add_job(freeze, Lane::Parked, missing);
+        self.waiting.remove(&parked);
+        self.parked.insert(parked, chunks);
     }
 
     /// Ends the scans that a failure concerns. The job waits to run again for any others.
@@ -387,8 +412,8 @@ impl Schedule {
     /// Notes a gateway's room for the rows of each of a job's members. If the job is then too large, its
     /// variants go into new jobs. Otherwise it only has to run again.
     fn make_room(&mut self, serial: JobSerial, rooms: &[RowRoom]) {
-        let Job { pass, work, .. } = &self.jobs[&serial];
-        if self.passes.get_mut(pass).is_some_and(|pass| !pass.fits_in(work, rooms))
+        let Job { freeze, work, .. } = &self.jobs[&serial];
+        if self.passes.get_mut(freeze).is_some_and(|pass| !pass.fits_in(work, rooms))
             && let Some(Job { work, .. }) = self.remove_job(serial)
         {
             for (id, variants) in work.parts {
@@ -409,11 +434,11 @@ impl Schedule {
 
     /// Replaces a job whose computation keeps failing by its halves, or refuses its only row.
     fn halve_or_refuse(&mut self, serial: JobSerial, failure: JobFailure) {
-        let Some(Job { pass, work, .. }) = self.remove_job(serial) else { return };
+        let Some(Job { freeze, work, .. }) = self.remove_job(serial) else { return };
         if work.rows() > 1 {
             for half in work.halves() {
                 if half.members().any(|id| self.scans.contains_key(&id)) {
-                    self.add_job(pass.clone(), Lane::Halves, half);
+                    self.add_job(freeze, Lane::Halves, half);
                 }
             }
             return;

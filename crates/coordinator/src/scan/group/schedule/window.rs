@@ -16,7 +16,7 @@ use super::load::{Lane, Load};
 const TARGET_LATENCY: Duration = Duration::from_secs(3);
 /// The smallest window in normal operation, before the allowance for worker threads. It is chosen,
 /// not derived: `journal/shared-pass.md` gives the reasons and the measurements.
-const MIN_WINDOW_JOBS: usize = 16;
+const MIN_WINDOW_PLACES: usize = 16;
 /// How long the minimum window takes to grow back after it was narrowed.
 const RESTART_RECOVERY_TIME: Duration = Duration::from_secs(60);
 /// The restarts of jobs within this time have one cause. They all follow the closing of one link.
@@ -33,42 +33,85 @@ const INITIAL_UPLOAD_FACTOR: f64 = 4.0;
 const UPLOAD_AVERAGING_BYTES: f64 = 8e6;
 /// A gateway does not keep earlier rounds, so a job counts as at most this many of its largest.
 const MAX_COUNTED_ROUNDS: usize = 3;
-/// The most batches in flight, however small they are.
-const MAX_BATCH_JOBS: usize = 1024;
+/// The most places in the window, however small their batches are.
+const MAX_PLACES: usize = 1024;
 /// The most jobs of deferred variants in flight, beyond which only a scan that has none gets another.
 /// They mostly wait for their many round trips.
 const MAX_DEFERRED_JOBS: usize = 32;
+/// While fewer are in flight, a job takes deferred variants that have waited long, however few they are.
+const MAX_SMALL_DEFERRED_JOBS: usize = 8;
 /// The most halves of failed jobs that run at once.
 const MAX_RUNNING_HALVES: usize = 16;
+/// The most places of one job. Its rounds cost the nodes the same whatever they carry, but each visit to
+/// the workers waits for the slowest of more chunks. Tuned in `journal/larger-jobs.md`.
+const MAX_JOB_PLACES: usize = 4;
+/// Jobs grow only as far as this many still fit in the window's bytes. With fewer, the slowest site's workers
+/// run dry between them. Tuned in the same journal entry.
+const MIN_JOBS_IN_BYTES: usize = 24;
+/// Beside batches, parked jobs take one part in this many of the window. They all read the chunks of one or
+/// two workers, and would leave the others idle.
+const PARKED_DIVISOR: usize = 8;
 
 /// The size of the window at one moment.
 #[derive(Clone, Copy)]
 pub(super) struct Limits {
-    /// The number of batches that may be in flight.
-    jobs: usize,
+    /// The [places](super::work::JobWork::places) that batches may take.
+    places: usize,
     /// The limit on the estimated bytes of all jobs in flight.
     pub bytes: usize,
 }
 
+/// How far a job may grow by taking further batches.
+#[derive(Clone, Copy)]
+pub(super) struct JobSize {
+    pub places: usize,
+    pub bytes: usize,
+}
+
+/// Says which deferred variants may have a new job.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum DeferredRoom {
+    /// Only a job's worth, or a scan's last ones, and only if the scan has no such job.
+    Scarce,
+    /// A job's worth, or a scan's last ones.
+    Usual,
+    /// Also those that have waited long.
+    Ample,
+}
+
 impl Limits {
     pub(super) fn has_room_for_batch(self, load: &Load) -> bool {
-        load.jobs(Lane::Batches) < self.jobs.min(MAX_BATCH_JOBS)
+        load.places(Lane::Batches) < self.places.min(MAX_PLACES)
     }
 
-    /// Returns whether a scan that has a job of deferred variants may have another. Half of the bytes
-    /// are left to the batches.
-    pub(super) fn has_room_for_deferred(self, load: &Load) -> bool {
-        load.jobs(Lane::Deferred) < self.jobs.min(MAX_DEFERRED_JOBS)
-            && load.bytes_in(Lane::Deferred) < self.bytes / 2
+    pub(super) fn job_size(self) -> JobSize {
+        let places = (self.places / MIN_WINDOW_PLACES).clamp(1, MAX_JOB_PLACES);
+        JobSize { places, bytes: self.bytes / MIN_JOBS_IN_BYTES }
     }
 
-    /// Returns whether a job in `lane` may begin an attempt beside those that are `running`.
-    pub(super) fn may_run(self, lane: Lane, running: &Load) -> bool {
+    /// Returns the room for deferred variants. Half of the bytes are left to the batches.
+    pub(super) fn room_for_deferred(self, load: &Load) -> DeferredRoom {
+        match load.places(Lane::Deferred) {
+            _ if load.bytes_in(Lane::Deferred) >= self.bytes / 2 => DeferredRoom::Scarce,
+            jobs if jobs >= self.places.min(MAX_DEFERRED_JOBS) => DeferredRoom::Scarce,
+            jobs if jobs >= MAX_SMALL_DEFERRED_JOBS => DeferredRoom::Usual,
+            _ => DeferredRoom::Ample,
+        }
+    }
+
+    /// Returns whether a job in `lane` may begin an attempt beside those that are `running`, of all the
+    /// jobs in `load`.
+    pub(super) fn may_run(self, lane: Lane, running: &Load, load: &Load) -> bool {
+        let fits_in = |divisor: usize| {
+            running.places(lane) * divisor < self.places.min(MAX_PLACES)
+                && running.bytes_in(lane) * divisor < self.bytes
+        };
         match lane {
             // Only a window that restarts have narrowed makes one scan's last rows wait for another's.
-            Lane::Deferred if self.jobs >= MIN_WINDOW_JOBS => true,
-            Lane::Batches | Lane::Deferred => running.jobs(lane) < self.jobs,
-            Lane::Halves => running.jobs(lane) < MAX_RUNNING_HALVES,
+            Lane::Deferred if self.places >= MIN_WINDOW_PLACES => true,
+            Lane::Halves => running.places(lane) < MAX_RUNNING_HALVES,
+            Lane::Parked if load.places(Lane::Batches) > 0 => fits_in(PARKED_DIVISOR),
+            _ => fits_in(1),
         }
     }
 }
@@ -80,6 +123,7 @@ pub(super) struct BatchWindow {
     pub worker_threads: usize,
     /// The number of other coordinators that take jobs, each of which has a link to fill.
     pub relays: usize,
+    /// When each place was given up by a job that had finished.
     finished: VecDeque<Instant>,
     /// The ratio of recent batches' uploads to their estimates, once there are any.
     upload_factor: Option<f64>,
@@ -95,8 +139,8 @@ impl BatchWindow {
         Self { narrowed: setback.map(|at| (at, 0)), ..Self::default() }
     }
 
-    pub(super) fn count_finished(&mut self, now: Instant) {
-        self.finished.push_back(now);
+    pub(super) fn count_finished(&mut self, places: usize, now: Instant) {
+        self.finished.extend(std::iter::repeat_n(now, places));
     }
 
     /// Notes that a batch with an estimate of `expected` bytes had rounds of these sizes.
@@ -128,15 +172,15 @@ impl BatchWindow {
 
     pub(super) fn limits(&mut self, now: Instant) -> Limits {
         let factor = self.upload_factor.unwrap_or(INITIAL_UPLOAD_FACTOR).max(1.0);
-        Limits { jobs: self.size(now), bytes: (MAX_BYTES_IN_FLIGHT as f64 / factor) as usize }
+        Limits { places: self.size(now), bytes: (MAX_BYTES_IN_FLIGHT as f64 / factor) as usize }
     }
 
-    /// Returns the number of jobs that may be in flight.
+    /// Returns the number of places.
     ///
     /// The minimum keeps workers busy when batches are slow, but makes each batch take longer. If
     /// batches took longer than epochs last, none would finish, so repeated restarts suspend the minimum.
     fn size(&mut self, now: Instant) -> usize {
-        let minimum = MIN_WINDOW_JOBS * (1 + self.relays) + self.thread_allowance();
+        let minimum = MIN_WINDOW_PLACES * (1 + self.relays) + self.thread_allowance();
         let minimum = match self.narrowed.map(|(at, before)| (now - at, before)) {
             Some((since, before)) if since < 2 * TARGET_LATENCY => before,
             Some((since, _)) if since < RESTART_RECOVERY_TIME => {
@@ -147,7 +191,7 @@ impl BatchWindow {
         self.recently_finished(now).max(minimum).max(2)
     }
 
-    /// Returns the jobs that keep the largest site's threads busy. A batch is at the workers for only
+    /// Returns the places that keep the largest site's threads busy. A batch is at the workers for only
     /// a part of its time, and waits for the slowest shard of any site for the rest. Tuned at
     /// full size in `journal/the-whole-week.md`, and for uneven workers in `journal/worker-pool.md`.
     fn thread_allowance(&self) -> usize {
@@ -164,19 +208,21 @@ impl BatchWindow {
 
 #[cfg(test)]
 mod tests {
+    use super::super::JobWork;
+    use super::super::stage::Stage;
     use super::*;
 
     #[test]
     fn only_a_second_fault_narrows_the_window_for_a_while() {
         let (mut window, now) = (BatchWindow::default(), Instant::now());
         (0..9).for_each(|_| window.count_restart(now));
-        assert_eq!(window.size(now), MIN_WINDOW_JOBS);
+        assert_eq!(window.size(now), MIN_WINDOW_PLACES);
         let now = now + TARGET_LATENCY;
         window.count_restart(now);
         assert_eq!(window.size(now), 2);
-        (0..5).for_each(|_| window.count_finished(now));
+        window.count_finished(5, now);
         assert_eq!(window.size(now), 5);
-        assert_eq!(window.size(now + RESTART_RECOVERY_TIME), MIN_WINDOW_JOBS);
+        assert_eq!(window.size(now + RESTART_RECOVERY_TIME), MIN_WINDOW_PLACES);
     }
 
     #[test]
@@ -184,7 +230,7 @@ mod tests {
         let setback = Instant::now();
         let mut window = BatchWindow::after(Some(setback));
         assert_eq!(window.size(setback), 2);
-        assert_eq!(window.size(setback + RESTART_RECOVERY_TIME), MIN_WINDOW_JOBS);
+        assert_eq!(window.size(setback + RESTART_RECOVERY_TIME), MIN_WINDOW_PLACES);
     }
 
     const WEEK_BATCH_BYTES: usize = 30 * 512 * 100;
@@ -192,10 +238,12 @@ mod tests {
     /// Returns how many batches of a week fit in the window.
     fn capacity(window: &mut BatchWindow, now: Instant) -> usize {
         let (mut load, limits) = (Load::default(), window.limits(now));
+        let (stage, bytes) = (Stage::FIRST_PASS, WEEK_BATCH_BYTES);
+        let work = JobWork { stage, parts: Vec::new(), places: 1, upload_bytes: bytes, bytes };
         while limits.has_room_for_batch(&load) && load.bytes() < limits.bytes {
-            load.add(Lane::Batches, WEEK_BATCH_BYTES);
+            load.add(Lane::Batches, &work);
         }
-        load.jobs(Lane::Batches)
+        load.places(Lane::Batches)
     }
 
     #[test]
@@ -205,7 +253,7 @@ mod tests {
         assert_eq!(capacity(&mut window, now), 17);
         for (row_bytes, batches) in [(80, 66), (600, 11)] {
             for _ in 0..1000 {
-                window.count_finished(now);
+                window.count_finished(1, now);
                 window.count_uploads(WEEK_BATCH_BYTES, &[30 * 512 * row_bytes / 2; 2]);
             }
             assert_eq!(capacity(&mut window, now), batches);

@@ -1,8 +1,11 @@
-//! Decides which batch an analyst's scans run next, and which of them take part.
+//! Decides which batch the scans of one freeze run next, and which of them take part.
 //!
 //! The scans run each batch in one job, so that workers decode each chunk once for all of them. This
 //! is known in databases as a shared or circular scan: a scan that starts later begins at the others'
 //! position, and wraps around at the end.
+//!
+//! The analyst who has the least in flight chooses each job's batches, so analysts get equal shares of the
+//! window. The scans of the others in that analyst's [`company`] take part if they need the same batches.
 //!
 //! A batch gets only a few rounds, so that slowly converging variants do not delay the rest. Those
 //! are deferred, and gathered into jobs with larger budgets. Such a job has only one scan, which
@@ -11,167 +14,87 @@
 //! A scan is *wide* if a gateway has room for fewer of its rows than the window would hold, as with hundreds of
 //! site columns. Each row then counts for the share of the window that it takes of that room.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod arrivals;
+mod company;
+mod scan;
+
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cofit_core::VariantIndex;
 use cofit_protocol::room::RowRoom;
-use cofit_protocol::site::{IterationBudget, MAX_GROUP_MEMBERS};
+use cofit_protocol::site::{IterationBudget, MAX_GROUP_MEMBERS, MAX_JOB_PARTS};
 use cofit_protocol::{BATCH_VARIANTS, Selection};
 use tokio::time::Instant;
 
-use super::load::{Lane, Load};
+use self::arrivals::Arrivals;
+use self::company::{BatchCost, Company, companies};
+use self::scan::ScanInPass;
+pub(in crate::scan) use self::scan::ScanWork;
 use super::stage::Stage;
-use super::window::MAX_BYTES_IN_FLIGHT;
+use super::window::{DeferredRoom, JobSize, MAX_BYTES_IN_FLIGHT};
 use super::{Ending, JobWork, MemberId};
 use crate::sites::JobFailure;
 
-/// For how long after its first job a pass still pauses for scans that are being admitted. It covers
-/// a script that submits its scans with one command each.
-const MAX_PAUSE_AGE: Duration = Duration::from_secs(5);
 /// A job takes no further member once it counts for this much in the window.
 const MAX_JOB_BYTES: usize = 8 << 20;
 /// Nor does it once a round would be this large if every row needed full Newton-Raphson rounds. This
 /// is half of the largest message that a link accepts.
 const MAX_ROUND_BYTES: usize = 128 << 20;
 
-/// A job takes further batches up to this many parts. Its twenty rounds cost the nodes as much as three
-/// parts' rows do, and take seconds whatever they carry.
-const MAX_BUNDLED_PARTS: usize = 8;
-/// It does so only for scans that have this many batches left, so that a scan's end, or a short scan,
-/// is still spread over many workers. That is a minimal window of full jobs.
+/// The parts that one place in the window holds if the scans are few. A lone scan's batch is too little
+/// to keep a worker busy for a round trip.
+const PARTS_PER_PLACE: usize = 8;
+/// A job takes several batches only while one of its scans has this many left, so that a scan's end, or a
+/// short scan, is still spread over many workers. That is a minimal window of full places.
 const MIN_BATCHES_TO_BUNDLE: usize = 128;
 /// Nor does it if a row is expected to take more than this, as with dozens of shared columns.
 const MAX_BUNDLED_ROW_BYTES: usize = 140;
+/// When analysts' shares are compared, a place counts for at least this many bytes, which is about a week's batch.
+const MIN_PLACE_WEIGHT: usize = 1 << 20;
 
-/// What a scan has left to fit.
-pub(in crate::scan) struct ScanWork {
-    /// The batches that no job has taken.
-    pub batches: BTreeSet<u32>,
-    /// Returns the variants to fit in a batch.
-    pub variants_of: Box<dyn Fn(u32) -> Selection + Send>,
-    /// Returns the bytes that a site is expected to upload for a row, while a job holds it.
-    pub row_bytes: Box<dyn Fn(IterationBudget) -> usize + Send>,
-    pub priority: i32,
-    /// The scan's place in the order of submission, in which a job lists its members.
-    pub submitted: u64,
-    /// Whether the scan must finish one batch alone before it shares a job. This keeps a scan that a
-    /// site declines again and again from making the others' jobs start again.
-    pub is_on_trial: bool,
-}
-
-/// The scans of one analyst, and their position in the genome.
+/// The scans of one freeze, and their positions in the genome.
 #[derive(Default)]
 pub(super) struct Pass {
     scans: BTreeMap<MemberId, ScanInPass>,
-    in_admission: BTreeSet<MemberId>,
-    /// The batch from which the search for the next batch starts.
-    cursor: u32,
-    last_join: Option<Instant>,
-    first_job: Option<Instant>,
-    /// The jobs that have been made and whose rows are not yet in the ledger.
-    pub load: Load,
+    analysts: BTreeMap<String, Arrivals>,
+    /// For each [`Company`], the batch from which the search for the next batch starts.
+    cursors: [u32; 2],
 }
 
-struct ScanInPass {
-    work: ScanWork,
-    stages: [StageWork; Stage::COUNT],
-    has_slot: bool,
-    /// The failure of the last variant that was refused.
-    refusal: Option<JobFailure>,
-    /// The number of variants refused since a job last succeeded.
-    refusals_in_a_row: u32,
-    has_published: bool,
+/// The scans that may take part in the next job.
+struct Candidates {
+    /// Those of the analyst whose turn it is. The job has only batches that they need.
+    leading: Vec<MemberId>,
+    /// Those of the whole company, the leading ones among them.
+    all: Vec<MemberId>,
+    company: Company,
 }
 
-/// One scan's unfinished work at one stage.
-#[derive(Default)]
-struct StageWork {
-    /// The variants that were deferred to this stage, and that no job has taken.
-    waiting: Vec<VariantIndex>,
-    /// The number of jobs whose rows are not yet in the ledger.
-    jobs: usize,
-    /// What a row counts for in the window because of a gateway's room, or zero if none has run out.
-    room_bytes: usize,
-}
-
-impl ScanInPass {
-    /// Returns what one row counts for in the window.
-    fn row_bytes(&self, stage: Stage) -> usize {
-        self.stages[stage.index()].room_bytes.max((self.work.row_bytes)(stage.budget()))
-    }
-
-    fn is_wide(&self, stage: Stage) -> bool {
-        self.row_bytes(stage) > (self.work.row_bytes)(stage.budget())
-    }
-
-    /// Returns the list of variants for which a job at `stage` had no room.
-    fn excess(&mut self, stage: Stage) -> &mut Vec<VariantIndex> {
-        &mut self.stages[stage.max(Stage::FIRST_PASS.next()).index()].waiting
-    }
-
-    /// Returns whether the scan's first pass should wait until jobs have taken what it had no room for.
-    fn is_ahead_of_its_excess(&self) -> bool {
-        self.is_wide(Stage::FIRST_PASS) && self.is_due(Stage::FIRST_PASS.next())
-    }
-
-    /// Returns whether the scan has nothing left in its first `count` stages.
-    fn has_finished_stages(&self, count: usize) -> bool {
-        self.work.batches.is_empty()
-            && self.stages[..count].iter().all(|stage| stage.waiting.is_empty() && stage.jobs == 0)
-    }
-
-    /// Returns whether a job's worth of variants waits at `stage`, or no more can join those that do.
-    fn is_due(&self, stage: Stage) -> bool {
-        let waiting = self.stages[stage.index()].waiting.len();
-        waiting >= BATCH_VARIANTS as usize
-            || (waiting > 0 && self.has_finished_stages(stage.index()))
-    }
-
-    /// Returns as many of `variants` as fit in one round of full Newton-Raphson and in a job's share of
-    /// the gateways, and defers the rest. Only a model with hundreds of columns has any.
-    fn defer_excess(&mut self, stage: Stage, variants: Selection) -> Selection {
-        let row_bytes = (self.work.row_bytes)(IterationBudget::UntilConverged);
-        let with_room = MAX_JOB_BYTES / self.stages[stage.index()].room_bytes.max(1);
-        let max_rows = (MAX_ROUND_BYTES / row_bytes.max(1)).min(with_room).max(1);
-        if variants.count() <= max_rows as u64 {
-            return variants;
-        }
-        self.excess(stage).extend(variants.iter().skip(max_rows));
-        variants.iter().take(max_rows).collect()
-    }
-
-    fn next_batch(&self, cursor: u32) -> Option<u32> {
-        self.work.batches.range(cursor..).next().or(self.work.batches.first()).copied()
-    }
+/// Returns what each part of a job counts for in its analyst's share of the window.
+pub(super) fn weight_of_part(work: &JobWork) -> usize {
+    work.bytes.max(work.places * MIN_PLACE_WEIGHT) / work.parts.len().max(1)
 }
 
 impl Pass {
-    /// Notes a scan that is being admitted. The pass counts as new if no other has a batch left.
-    pub(super) fn reserve(&mut self, id: MemberId) {
-        self.in_admission.insert(id);
-        self.first_job.take_if(|_| self.scans.values().all(|scan| scan.work.batches.is_empty()));
+    /// Notes a scan that is being admitted.
+    pub(super) fn reserve(&mut self, id: MemberId, analyst: String) {
+        let arrivals = self.analysts.entry(analyst).or_default();
+        let is_idle = arrivals.joined.iter().all(|id| self.scans[id].work.batches.is_empty());
+        arrivals.reserve(id, is_idle);
     }
 
-    pub(super) fn join(&mut self, id: MemberId, work: ScanWork, now: Instant) {
-        self.in_admission.remove(&id);
-        let stages = Default::default();
-        let scan = ScanInPass {
-            work,
-            stages,
-            has_slot: true,
-            refusal: None,
-            refusals_in_a_row: 0,
-            has_published: false,
-        };
-        self.scans.insert(id, scan);
-        self.last_join = Some(now);
+    pub(super) fn join(&mut self, id: MemberId, analyst: &str, work: ScanWork, now: Instant) {
+        self.analysts.entry(analyst.into()).or_default().join(id, now);
+        self.scans.insert(id, ScanInPass::new(work));
     }
 
     pub(super) fn leave(&mut self, id: MemberId) {
-        self.in_admission.remove(&id);
         self.scans.remove(&id);
-        self.first_job.take_if(|_| self.scans.is_empty());
+        self.analysts.retain(|_, arrivals| {
+            arrivals.leave(id);
+            !arrivals.is_empty()
+        });
     }
 
     pub(super) fn set_priority(&mut self, id: MemberId, priority: i32) {
@@ -179,11 +102,11 @@ impl Pass {
     }
 
     pub(super) fn has_job(&self, id: MemberId) -> bool {
-        self.scans.get(&id).is_some_and(|scan| scan.stages.iter().any(|stage| stage.jobs > 0))
+        self.scans.get(&id).is_some_and(|scan| scan.stages.iter().any(|stage| stage.parts > 0))
     }
 
     pub(super) fn is_unused(&self) -> bool {
-        self.scans.is_empty() && self.in_admission.is_empty()
+        self.analysts.is_empty()
     }
 
     /// Returns how a scan ends, if it has nothing left to fit.
@@ -198,85 +121,123 @@ impl Pass {
         scan.is_some_and(|scan| std::mem::take(&mut scan.has_slot))
     }
 
-    /// Returns whether the pass is new and should wait for scans that are being admitted. It waits
-    /// for as long as one joins it in every period of `patience`.
-    pub(super) fn awaits_admission(&self, patience: Duration, now: Instant) -> bool {
-        !self.in_admission.is_empty()
-            && self.first_job.is_none_or(|at| now - at < MAX_PAUSE_AGE)
-            && self.last_join.is_some_and(|at| now - at < patience)
+    /// Returns what the pass's jobs in flight count for.
+    pub(super) fn weight_in_flight(&self) -> usize {
+        self.scans.values().map(|scan| scan.weight_in_flight).sum()
     }
 
-    /// Returns the scans that may run a batch: of those that have one left, the ones with the
+    /// Returns an analyst's scans that may run a batch: of those that have one left, the ones with the
     /// highest priority.
-    fn runnable(&self) -> impl Iterator<Item = (MemberId, &ScanInPass)> {
-        let may_run = |scan: &ScanInPass| {
-            !scan.work.batches.is_empty()
-                && !scan.is_ahead_of_its_excess()
-                && (!scan.work.is_on_trial || scan.stages[Stage::FIRST_PASS.index()].jobs == 0)
-        };
-        let left = self.scans.iter().filter(move |(_, scan)| may_run(scan));
-        let priority = left.clone().map(|(_, scan)| scan.work.priority).max();
-        left.filter(move |(_, scan)| Some(scan.work.priority) == priority).map(|(&id, s)| (id, s))
+    fn runnable(&self, analyst: &Arrivals) -> Vec<MemberId> {
+        let left = analyst.joined.iter().copied().filter(|id| self.scans[id].may_run_batch());
+        let priority = left.clone().map(|id| self.scans[&id].work.priority).max();
+        left.filter(|id| Some(self.scans[id].work.priority) == priority).collect()
     }
 
-    /// Takes the next batch, and more of them while the job is small and the end is far.
-    pub(super) fn next_batch(&mut self, now: Instant) -> Option<JobWork> {
-        let mut work = self.take_batch(now)?;
-        let is_long = |(_, scan): (_, &ScanInPass)| {
-            scan.work.batches.len() >= MIN_BATCHES_TO_BUNDLE
-                && !scan.work.is_on_trial
-                && !scan.is_wide(Stage::FIRST_PASS)
+    /// Chooses the analyst whose turn it is, and the scans that may share that analyst's next job. New scans
+    /// wait for others' admissions with this `patience`.
+    fn candidates(&self, patience: Duration, now: Instant) -> Option<Candidates> {
+        let ready = self.analysts.values().filter(|it| !it.awaits_admission(patience, now));
+        let ready = ready.map(|analyst| (analyst, self.runnable(analyst)));
+        let ready = Vec::from_iter(ready.filter(|(_, scans)| !scans.is_empty()));
+        let weight = |analyst: &Arrivals| {
+            analyst.joined.iter().map(|id| self.scans[id].weight_in_flight).sum::<usize>()
         };
-        let has_short_rows = work.bytes <= MAX_BUNDLED_ROW_BYTES * work.rows() as usize;
-        let may_bundle = has_short_rows && work.members().all(|id| is_long((id, &self.scans[&id])));
+        let leader = (0..ready.len()).min_by_key(|&index| weight(ready[index].0))?;
+        let cost = |(_, scans): &(_, Vec<MemberId>)| {
+            BatchCost::together(scans.iter().map(|id| BatchCost::of(&self.scans[id])))
+        };
+        let companies = companies(&Vec::from_iter(ready.iter().map(cost)));
+        let (leading, company) = (ready[leader].1.clone(), companies[leader]);
+        let is_on_trial = |id: &MemberId| self.scans[id].work.is_on_trial;
+        if let Some(&id) = leading.iter().find(|id| is_on_trial(id)) {
+            return Some(Candidates { leading: vec![id], all: vec![id], company });
+        }
+        let alike = ready.into_iter().zip(companies).filter(|&(_, other)| other == company);
+        let all = alike.flat_map(|((_, scans), _)| scans).filter(|id| !is_on_trial(id));
+        Some(Candidates { leading, all: all.collect(), company })
+    }
+
+    /// Takes the next batch, and more of them up to `size` while the scans' end is far.
+    ///
+    /// Scans that have published nothing get jobs of one place, so that their first rows come soon.
+    pub(super) fn next_batches(
+        &mut self,
+        size: JobSize,
+        patience: Duration,
+        now: Instant,
+    ) -> Option<JobWork> {
+        let candidates = self.candidates(patience, now)?;
+        let mut work = self.take_batch(&candidates)?;
+        let (members, first_bytes) = (Vec::from_iter(work.members()), work.bytes);
+        let may_bundle = work.bytes <= MAX_BUNDLED_ROW_BYTES * work.rows() as usize
+            && candidates
+                .all
+                .iter()
+                .map(|id| &self.scans[id])
+                .all(|scan| !scan.work.is_on_trial && !scan.is_wide(Stage::FIRST_PASS));
+        let has_begun = members.iter().any(|id| self.scans[id].has_published);
+        let scans = candidates.all.len().min(MAX_GROUP_MEMBERS);
+        let (per_place, mut batches) = ((PARTS_PER_PLACE / scans).max(1), 1);
+        let max_batches = per_place * if has_begun { size.places } else { 1 };
         while may_bundle
-            && work.parts.len() + self.runnable().count() <= MAX_BUNDLED_PARTS
-            && self.runnable().all(is_long)
-            && let Some(more) = self.take_batch(now)
+            && batches < max_batches
+            && (batches < per_place || work.bytes + first_bytes <= size.bytes)
+            && work.parts.len() + scans <= MAX_JOB_PARTS
+            && members.iter().any(|id| self.scans[id].work.batches.len() >= MIN_BATCHES_TO_BUNDLE)
+            && let Some(more) = self.take_batch(&candidates)
         {
             work.parts.extend(more.parts);
             work.upload_bytes += more.upload_bytes;
             work.bytes += more.bytes;
+            batches += 1;
+        }
+        work.places = batches.div_ceil(per_place);
+        // The sites want each scan's parts in ascending order, also where the cursor wraps around.
+        let submitted = |id: &MemberId| self.scans[id].work.submitted;
+        work.parts.sort_by_key(|(id, variants)| (submitted(id), variants.iter().next()));
+        for analyst in self.analysts.values_mut() {
+            if members.iter().any(|id| analyst.joined.contains(id)) {
+                analyst.note_job(now);
+            }
         }
         Some(work)
     }
 
-    /// Takes the next batch that a runnable scan needs, for all that need it.
-    fn take_batch(&mut self, now: Instant) -> Option<JobWork> {
-        let cursor = self.cursor;
-        let on_trial = self.runnable().find(|(_, scan)| scan.work.is_on_trial);
-        let is_trial = on_trial.is_some();
-        let candidates: Vec<_> =
-            on_trial.map_or_else(|| self.runnable().collect(), |one| vec![one]);
-        let next = candidates.iter().filter_map(|(_, scan)| scan.next_batch(cursor));
+    /// Takes the next batch that a leading scan needs, for all the candidates that need it.
+    fn take_batch(&mut self, candidates: &Candidates) -> Option<JobWork> {
+        let Candidates { leading, all, company } = candidates;
+        let cursor = self.cursors[*company as usize];
+        let next = leading.iter().filter_map(|id| self.scans[id].next_batch(cursor));
         let batch = next.min_by_key(|batch| batch.wrapping_sub(cursor))?;
-        let needs_it = candidates.iter().filter(|(_, scan)| scan.work.batches.contains(&batch));
-        let ids: Vec<_> = needs_it.map(|&(id, _)| id).collect();
+        let needs_it = |id: &MemberId| self.scans[id].work.batches.contains(&batch);
+        let ids = Vec::from_iter(all.iter().copied().filter(needs_it));
         let work = self.make_job(&ids, Stage::FIRST_PASS, |scan| {
             scan.work.batches.remove(&batch);
             (scan.work.variants_of)(batch)
         });
-        if !is_trial {
-            self.cursor = batch + u32::from(work.parts.len() == ids.len());
+        if !self.scans[&leading[0]].work.is_on_trial {
+            self.cursors[*company as usize] = batch + u32::from(work.parts.len() == ids.len());
         }
-        self.first_job.get_or_insert(now);
         Some(work)
     }
 
-    /// Takes deferred variants that are due, from the scan and stage that have the fewest jobs. Unless
-    /// the window `has_room`, they must have none, and the scan must not be wide.
-    pub(super) fn next_deferred(&mut self, has_room: bool) -> Option<JobWork> {
+    /// Takes deferred variants that are due, from the scan and stage that have the fewest jobs and have waited
+    /// longest. If `room` is scarce, the scan must not be wide.
+    pub(super) fn next_deferred(&mut self, room: DeferredRoom, now: Instant) -> Option<JobWork> {
+        let is_scarce = room == DeferredRoom::Scarce;
         let due = self.scans.iter().flat_map(|(&id, scan)| {
-            let may_run = move |stage| scan.is_due(stage) && (has_room || !scan.is_wide(stage));
-            let stages = Stage::deferred().filter(move |&stage| may_run(stage));
-            stages.map(move |stage| (scan.stages[stage.index()].jobs, stage, id))
+            let may_run = move |&stage: &Stage| {
+                (scan.is_due(stage) || (room == DeferredRoom::Ample && scan.is_overdue(stage, now)))
+                    && !(is_scarce && scan.is_wide(stage))
+            };
+            Stage::deferred().filter(may_run).map(move |stage| {
+                let work = &scan.stages[stage.index()];
+                (work.parts, work.waiting_since, stage, id)
+            })
         });
-        let (_, stage, id) = due.min().filter(|&(jobs, ..)| has_room || jobs == 0)?;
-        Some(self.make_job(&[id], stage, |scan| {
-            let waiting = &mut scan.stages[stage.index()].waiting;
-            waiting.sort_unstable();
-            waiting.drain(..waiting.len().min(BATCH_VARIANTS as usize)).collect()
-        }))
+        let (.., stage, id) = due.min().filter(|&(jobs, ..)| !is_scarce || jobs == 0)?;
+        Some(self.make_job(&[id], stage, |scan| scan.take_waiting(stage)))
     }
 
     /// Takes variants from each of `ids` in turn, until the job is full.
@@ -300,22 +261,25 @@ impl Pass {
             worst_bytes += rows * (scan.work.row_bytes)(IterationBudget::UntilConverged);
             parts.push((*id, variants));
         }
-        parts.sort_by_key(|(id, _)| self.scans[id].work.submitted);
-        JobWork { stage, parts, upload_bytes, bytes }
+        JobWork { stage, parts, places: 1, upload_bytes, bytes }
     }
 
-    /// Counts a job until [`Self::remove_job`] is called for it.
-    pub(super) fn add_job(&mut self, lane: Lane, work: &JobWork) {
-        self.load.add(lane, work.bytes);
+    /// Counts a job, each of whose parts has this `weight`, until [`Self::remove_job`] is called for it.
+    pub(super) fn add_job(&mut self, work: &JobWork, weight: usize) {
         for id in work.members() {
-            self.scans.entry(id).and_modify(|scan| scan.stages[work.stage.index()].jobs += 1);
+            self.scans.entry(id).and_modify(|scan| {
+                scan.stages[work.stage.index()].parts += 1;
+                scan.weight_in_flight += weight;
+            });
         }
     }
 
-    pub(super) fn remove_job(&mut self, lane: Lane, work: &JobWork) {
-        self.load.remove(lane, work.bytes);
+    pub(super) fn remove_job(&mut self, work: &JobWork, weight: usize) {
         for id in work.members() {
-            self.scans.entry(id).and_modify(|scan| scan.stages[work.stage.index()].jobs -= 1);
+            self.scans.entry(id).and_modify(|scan| {
+                scan.stages[work.stage.index()].parts -= 1;
+                scan.weight_in_flight -= weight;
+            });
         }
     }
 
@@ -340,9 +304,19 @@ impl Pass {
     }
 
     /// Notes that a scan's rows from a job at `stage` are in the ledger, apart from the `deferred` ones.
-    pub(super) fn note_published(&mut self, id: MemberId, stage: Stage, deferred: &[VariantIndex]) {
+    pub(super) fn note_published(
+        &mut self,
+        id: MemberId,
+        stage: Stage,
+        deferred: &[VariantIndex],
+        now: Instant,
+    ) {
         let Some(scan) = self.scans.get_mut(&id) else { return };
-        scan.stages[stage.next().index()].waiting.extend(deferred);
+        let next = &mut scan.stages[stage.next().index()];
+        next.waiting.extend(deferred);
+        if !next.waiting.is_empty() {
+            next.waiting_since.get_or_insert(now);
+        }
         (scan.work.is_on_trial, scan.refusals_in_a_row) = (false, 0);
         scan.has_published = true;
     }

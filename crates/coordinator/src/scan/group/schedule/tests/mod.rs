@@ -1,5 +1,7 @@
-use cofit_core::Digest;
-use cofit_protocol::BATCH_VARIANTS;
+mod week;
+
+use cofit_core::CHUNK_VARIANTS;
+use cofit_protocol::Selection;
 
 use super::*;
 
@@ -33,6 +35,23 @@ fn rows(parts: &Parts) -> impl Iterator<Item = Row> {
     parts.iter().flat_map(|(id, variants)| variants.iter().map(|variant| (*id, variant)))
 }
 
+fn pass_key(analyst: &str) -> PassKey {
+    PassKey { freeze: Digest::of("a freeze", &()), analyst: analyst.into() }
+}
+
+/// Returns the work of a scan that needs every variant of these `batches`.
+pub(super) fn whole_batches(batches: std::ops::Range<u32>) -> ScanWork {
+    ScanWork {
+        batches: batches.collect(),
+        variants_per_batch: BATCH_VARIANTS.into(),
+        variants_of: Box::new(|at| (at * BATCH_VARIANTS..(at + 1) * BATCH_VARIANTS).collect()),
+        row_bytes: Box::new(|_| 100),
+        priority: 0,
+        submitted: 0,
+        is_on_trial: false,
+    }
+}
+
 fn failed_check() -> JobFailure {
     JobFailure::CheckFailed("the masks do not cancel".into())
 }
@@ -42,18 +61,8 @@ impl Sites {
     fn new(batches: u32, fit: fn(Row) -> Result<u32, JobFailure>) -> Self {
         let (mut schedule, start) = (Schedule::new(Duration::ZERO, None), Instant::now());
         for id in [A, B] {
-            let work = ScanWork {
-                batches: (0..batches).collect(),
-                variants_of: Box::new(|at| {
-                    (at * BATCH_VARIANTS..(at + 1) * BATCH_VARIANTS).collect()
-                }),
-                row_bytes: Box::new(|_| 100),
-                priority: 0,
-                submitted: id.0,
-                is_on_trial: false,
-            };
-            schedule.reserve(id, ("analyst".into(), Digest::of("a freeze", &())));
-            schedule.join(id, work, start);
+            schedule.reserve(id, pass_key("analyst"));
+            schedule.join(id, ScanWork { submitted: id.0, ..whole_batches(0..batches) }, start);
         }
         let (running, published, ended) = Default::default();
         let freed_slots = Vec::new();
@@ -113,6 +122,12 @@ impl Sites {
 
     /// Runs until both scans have ended.
     fn run(mut self) -> Self {
+        self.run_until_idle();
+        assert!(self.ended.len() == 2 && self.schedule.jobs.is_empty());
+        self
+    }
+
+    fn run_until_idle(&mut self) {
         self.act();
         while let Some(((round, job), (budget, parts))) = self.running.pop_first() {
             self.round = round;
@@ -124,18 +139,17 @@ impl Sites {
             }
             self.act();
         }
-        assert!(self.ended.len() == 2 && self.schedule.jobs.is_empty());
-        self
     }
 
     fn publish(&mut self, job: JobSerial, budget: u32, parts: &Parts) {
-        let mut deferred: BTreeMap<_, _> = parts.iter().map(|&(id, _)| (id, Vec::new())).collect();
-        for row in rows(parts) {
-            if (self.fit)(row).unwrap() > budget {
-                deferred.get_mut(&row.0).unwrap().push(row.1);
-            } else {
+        let mut deferred = Vec::new();
+        for (id, variants) in parts {
+            let is_deferred = |&variant: &_| (self.fit)((*id, variant)).unwrap() > budget;
+            let (later, done): (Vec<_>, Vec<_>) = variants.iter().partition(is_deferred);
+            for row in done.into_iter().map(|variant| (*id, variant)) {
                 assert!(self.published.insert(row, self.round).is_none(), "{row:?} came twice");
             }
+            deferred.push((*id, later));
         }
         self.schedule.end_attempt(job, AttemptEnd::Fitted, self.now());
         self.schedule.end_commit(job, deferred, &[], self.now());
@@ -274,4 +288,53 @@ fn a_sound_variant_among_ten_thousand_faulty_ones_gets_its_row() {
     let fit = |(id, variant)| if id == A && variant != 5000 { Err(failed_check()) } else { Ok(3) };
     let sites = Sites::new(20, fit).run();
     assert!(sites.published.contains_key(&(A, 5000)), "sound variants were refused");
+}
+
+#[test]
+fn a_scan_has_not_finished_if_only_a_later_part_of_its_last_job_defers_a_variant() {
+    let mut sites = Sites::new(140, |row| Ok(if row == (A, 600) { 20 } else { 3 }));
+    sites.act();
+    let ((_, first), job) = sites.running.pop_last().unwrap();
+    assert!(rows(&job.1).any(|row| row == (A, 600)));
+    sites.running.insert((1000, first), job);
+    assert_eq!(sites.run().unpublished(140), []);
+}
+
+#[test]
+fn a_job_with_few_rows_left_makes_room_until_it_has_to_start_again() {
+    let mut sites = Sites::new(100, |_| Ok(3));
+    sites.act();
+    let first = Vec::from_iter(sites.running.keys().map(|&(_, job)| job));
+    first.iter().for_each(|&job| sites.schedule.note_few_rows_left(job));
+    sites.act();
+    assert_eq!((first.len(), sites.running.len()), (16, 30));
+    for (_, job) in std::mem::take(&mut sites.running).into_keys() {
+        sites.schedule.end_attempt(job, AttemptEnd::Interrupted, sites.now());
+    }
+    sites.act();
+    assert_eq!(Vec::from_iter(sites.running.keys().map(|&(_, job)| job)), first);
+    assert_eq!(sites.run().unpublished(100), []);
+}
+
+#[test]
+fn only_the_variants_of_an_absent_worker_wait_for_it() {
+    let of_worker = |worker| BTreeSet::from_iter((worker..1200).step_by(3));
+    let mut sites = Sites::new(300, |(_, variant)| Ok(if variant % 97 == 0 { 20 } else { 3 }));
+    sites.act();
+    sites.schedule.set_missing_chunks(&of_worker(0) | &of_worker(1));
+    for (_, job) in std::mem::take(&mut sites.running).into_keys() {
+        sites.schedule.end_attempt(job, AttemptEnd::Returned, sites.now());
+    }
+    for absent in [2, 1] {
+        sites.run_until_idle();
+        // The last deferred variants wait a while for those that the parked jobs may defer.
+        sites.round += 100;
+        sites.run_until_idle();
+        let waiting = sites.unpublished(300);
+        assert!(waiting.iter().all(|(_, variant)| variant / CHUNK_VARIANTS % 3 < absent));
+        assert_eq!(waiting.len() as u32, 2 * 400 * CHUNK_VARIANTS * absent);
+        assert!(sites.ended.is_empty());
+        sites.schedule.set_missing_chunks(if absent == 2 { of_worker(0) } else { BTreeSet::new() });
+    }
+    assert_eq!(sites.run().unpublished(300), []);
 }

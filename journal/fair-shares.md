@@ -1,0 +1,1 @@
+# Several analysts in one pass
