@@ -29,8 +29,11 @@ A second outside test showed three more ways on real processes, which are mended
 
 That test also made one read of the damaged database fail, at each of the last 58 reads before it was set aside. The lost end was marked every time.
 
-**What remains.** Two histories that part within the entries that cannot be read cannot be told apart, since those hashes are gone.
+A second reader found two more ways by reading, and tests then showed both. They too need every site to be on an old disk.
 
-**Test.** `tests/faults/test_setting_aside.py` kills a coordinator at a pause point in both back ends, and after each of SQLite's five renames. `tests/faults/test_lost_end.py` has the accepted loss. The three later ways are in the first of those files.
+- **A damaged table of leases was read as having no marks.** In PostgreSQL the rows of a zeroed page vanish without an error, so treating the failed read as a mark would not do. A trigger now copies each mark to the table `spare_marks`, and a mark in either counts.
+- **After 256 unreadable entries no mark was left,** so a longer fork passed. The search now goes on in growing steps, and then bisects. Trying every entry was rejected, since a year's log could take most of an hour.
 
-**What remains.** A second reader found two more ways, by reading only. Both need every site to be on an old disk as well, which is beyond [what the ledger survives](../../docs/limits.md#lost-disks). A damaged table of leases is read as having no marks. And after 256 unreadable entries no mark is left, so a longer fork passes.
+**What remains.** Two histories that part within the entries that cannot be read cannot be told apart, since those hashes are gone. A replacement that is lost whole, or whose first page is, takes its marks with it, as a lost disk would.
+
+**Test.** `tests/faults/test_setting_aside.py` kills a coordinator at a pause point in both back ends, and after each of SQLite's five renames. `tests/faults/test_lost_end.py` has the accepted loss. The three later ways are in the first of those files, and the last two in `crates/ledger/tests/ledger/marks.rs`.

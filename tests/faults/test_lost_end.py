@@ -64,6 +64,7 @@ def publish_all(study, keeps_mark=False):
     study.reset()
     if not keeps_mark:
         study.alter("DELETE FROM leases")
+        study.alter("DELETE FROM spare_marks")
     study.alter("UPDATE watermark SET witnessed = (SELECT max(sequence) FROM entries)")
 
 

@@ -123,7 +123,12 @@ def test_a_longer_history_does_not_pass_for_that_of_a_damaged_database(tmp_path,
         cluster.run("scan", "list")
 
 
-def test_nor_does_it_once_the_replacement_is_damaged_too(tmp_path):
+def lose_leases(study):
+    study.alter("DROP TABLE leases")
+
+
+@pytest.mark.parametrize("harm", [damage_an_early_entry, lose_leases])
+def test_nor_does_it_once_the_replacement_is_damaged_too(tmp_path, harm):
     with new_study(tmp_path, "embedded") as study:
         cluster = study.cluster
         let_the_sites_go_on_without(study, lose_end)
@@ -133,7 +138,7 @@ def test_nor_does_it_once_the_replacement_is_damaged_too(tmp_path):
         stop_coordinator(cluster)
         # The sites may have been told of the lost entry meanwhile, and would remember it.
         put_back(study, tmp_path / "later")
-        damage_an_early_entry(study)
+        harm(study)
         cluster.start(COORDINATOR)
         until(lambda: len(study.set_aside()) == 2, "the replacement to be set aside")
         require_refusal(cluster, "remembers entry")

@@ -4,7 +4,9 @@
 //! one leads with all that is published, or a repair adds entries. A restore's names the
 //! backup's length and published position, and stays until a coordinator leads with that position, or
 //! an approver gives it up. It also shows that the database's term does not date all of its entries.
+//! A trigger copies each restore's mark to a second table, so that no damaged page takes it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cofit_core::LedgerPosition;
@@ -113,7 +115,10 @@ impl RestoreMark {
     }
 
     pub(super) async fn all_in(copy: &LedgerCopy) -> Result<Vec<Self>> {
-        let names = unless_damaged(copy.0.lease_names(Self::HOLDER).await)?.unwrap_or_default();
+        let mut names = BTreeSet::new();
+        for listed in [copy.0.lease_names(Self::HOLDER).await, copy.0.spare_marks().await] {
+            names.extend(unless_damaged(listed)?.unwrap_or_default());
+        }
         Ok(names.iter().filter_map(|name| Self::parse(name)).collect())
     }
 }

@@ -157,6 +157,9 @@ pub(crate) trait CopyReader: Send + Sync {
     /// Returns the name of every lease that `holder` has not released, even if it has expired.
     async fn lease_names(&self, holder: &'static str) -> Result<Vec<String>>;
 
+    /// Returns the second copies of the names of the restores' marks.
+    async fn spare_marks(&self) -> Result<Vec<String>>;
+
     async fn set_aside_names(&self) -> Result<Vec<String>>;
 
     async fn open_set_aside(&self, name: &str) -> Result<Box<dyn CopyReader>>;

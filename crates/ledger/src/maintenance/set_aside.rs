@@ -10,9 +10,9 @@ use super::{LedgerCopy, find_body};
 use crate::error::unless_damaged;
 use crate::{Ledger, LedgerError, LedgerRecord, MissingBody, Result};
 
-/// How far before its watermark a database is searched for a sound entry. The value is a choice: it
-/// exceeds the entries of a few damaged pages.
-const MAX_SEARCHED_ENTRIES: usize = 256;
+/// How many entries the search for a sound one tries in turn, before it takes longer steps. The value is
+/// a choice: it exceeds the entries of a few damaged pages.
+const MAX_SINGLE_STEPS: u64 = 256;
 
 /// A database that was set aside.
 pub struct SetAside {
@@ -100,18 +100,35 @@ pub(super) async fn coverage(ledger: &LedgerCopy, old: &LedgerCopy) -> Result<Co
 }
 
 /// Returns the position of the newest entry up to `upto` that matches its hash.
+///
+/// A long stretch of damage is crossed by exponential search, which can miss a sound entry inside it.
 pub(super) async fn newest_sound(copy: &LedgerCopy, upto: u64) -> Result<LedgerPosition> {
     if upto == 0 {
         return Ok(LedgerPosition::default());
     }
-    for sequence in (1..=upto).rev().take(MAX_SEARCHED_ENTRIES) {
-        if let Some(record) =
-            copy.record(sequence).await?.filter(LedgerRecord::is_sound_without_body)
-        {
-            return Ok(record.position);
+    let sound = async |sequence| {
+        let record = copy.record(sequence).await?.filter(LedgerRecord::is_sound_without_body);
+        Ok::<_, LedgerError>(record.map(|record| record.position))
+    };
+    let (mut low, mut high) = (upto, upto);
+    let mut newest = loop {
+        match sound(low).await? {
+            Some(position) => break position,
+            None if low == 1 => return Err(LedgerError::damaged_entry(upto)),
+            None => high = low,
+        }
+        // The step shrinks again near the start, whose first entry may be damaged too.
+        let step = (upto - low).saturating_sub(MAX_SINGLE_STEPS);
+        low -= step.min(low / 2).max(1);
+    };
+    while high - low > 1 {
+        let middle = low.midpoint(high);
+        match sound(middle).await? {
+            Some(position) => (newest, low) = (position, middle),
+            None => high = middle,
         }
     }
-    Err(LedgerError::damaged_entry(upto))
+    Ok(newest)
 }
 
 /// Returns a database whose replacement by `ledger` was interrupted, with its newest published entry.

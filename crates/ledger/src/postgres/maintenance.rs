@@ -112,6 +112,11 @@ impl CopyReader for PostgresCopy {
         self.connection.rows(&sql, &[], 0).await?.iter().map(|row| column(row, 0)).collect()
     }
 
+    async fn spare_marks(&self) -> Result<Vec<String>> {
+        let sql = format!("SELECT name FROM {}.spare_marks", self.schema);
+        self.connection.rows(&sql, &[], 0).await?.iter().map(|row| column(row, 0)).collect()
+    }
+
     async fn set_aside_names(&self) -> Result<Vec<String>> {
         let sql = "SELECT nspname::text FROM pg_namespace
                    WHERE nspname ~ '^cofit_set_aside_[0-9]+$' ORDER BY 1 DESC";

@@ -34,6 +34,9 @@ const CREATE_SCHEMA: &str = concat!(
     "$schema$; END IF; IF (SELECT version FROM cofit.watermark) = 2
      AND to_regproc('cofit.is_importing') IS NULL THEN EXECUTE $schema$",
     include_str!("bulk_import.sql"),
+    "$schema$; END IF; IF (SELECT version FROM cofit.watermark) = 2
+     AND to_regclass('cofit.spare_marks') IS NULL THEN EXECUTE $schema$",
+    include_str!("spare_marks.sql"),
     "$schema$; END IF; END $create$"
 );
 

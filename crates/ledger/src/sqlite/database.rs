@@ -200,7 +200,18 @@ pub(super) fn connect(path: &Path) -> Result<Connection> {
     }
     // A full disk must not stop reads. Look-ups are then slower until the next connection.
     super::variant_index::create(&connection).ok();
+    add_spare_marks(&mut connection).ok();
     Ok(connection)
+}
+
+/// Gives an earlier release's database its second table of marks.
+fn add_spare_marks(connection: &mut Connection) -> rusqlite::Result<()> {
+    if connection.prepare("SELECT 1 FROM sqlite_schema WHERE name = 'spare_marks'")?.exists([])? {
+        return Ok(());
+    }
+    let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+    transaction.execute_batch(include_str!("spare_marks.sql"))?;
+    transaction.commit()
 }
 
 /// Opens the database for reading, with the index of its log in memory. The first ordinary connection

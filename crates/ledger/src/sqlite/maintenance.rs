@@ -172,6 +172,14 @@ impl CopyReader for SqliteCopy {
         .await
     }
 
+    async fn spare_marks(&self) -> Result<Vec<String>> {
+        self.read(|db| {
+            let mut query = db.prepare("SELECT name FROM spare_marks")?;
+            Ok(query.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?)
+        })
+        .await
+    }
+
     async fn open_set_aside(&self, name: &str) -> Result<Box<dyn CopyReader>> {
         let folder = PathBuf::from(name);
         Ok(Box::new(in_thread(move || Self::open(&folder)).await?))
