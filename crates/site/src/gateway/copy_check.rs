@@ -30,8 +30,7 @@ pub(super) async fn run(site: Arc<GatewayState>) {
     let copy = &site.settings.ledger_copy;
     tokio::join!(
         biased;
-        // The first check of the log reads all of it.
-        keep_checking(&site, copy.log.health(), |site| ledger_log::verify(site).map(|()| true)),
+        keep_checking(&site, copy.log.health(), ledger_log::verify),
         keep_checking(&site, copy.rows.health(), |site| {
             let rows = &site.settings.ledger_copy.rows;
             let verified = rows.verify();

@@ -119,7 +119,7 @@ impl Database {
             if matches!(error, CopyError::Damaged(_)) {
                 session.damage.get_or_insert(Damage::Suspected);
             }
-            self.health.record_fault(error);
+            self.health.record_incident(error);
         })
     }
 

@@ -1,5 +1,8 @@
 //! Keeps the latest verdict on one database of a site's copy.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
 use tokio::sync::watch;
 
 use super::CopyError;
@@ -16,22 +19,25 @@ pub struct Verdict {
 
 /// Holds the [`Verdict`] on a database. No method waits for the disk.
 #[derive(Default)]
-pub struct Health(watch::Sender<Verdict>);
+pub struct Health {
+    verdict: watch::Sender<Verdict>,
+    incidents: AtomicU64,
+}
 
 impl Health {
     /// Returns the present verdict.
     pub fn verdict(&self) -> Verdict {
-        self.0.borrow().clone()
+        self.verdict.borrow().clone()
     }
 
     /// Returns a receiver that is notified of each new revision.
     pub fn subscribe(&self) -> watch::Receiver<Verdict> {
-        self.0.subscribe()
+        self.verdict.subscribe()
     }
 
     /// Records an error. The database then takes no write until a check has passed.
     pub fn record_fault(&self, error: &CopyError) {
-        self.0.send_if_modified(|verdict| {
+        self.verdict.send_if_modified(|verdict| {
             let earlier = verdict.fault.replace(error.clone());
             if earlier.as_ref() != Some(error) {
                 tracing::error!("{error}");
@@ -42,7 +48,7 @@ impl Health {
     }
 
     pub(super) fn record_passed_check(&self) {
-        self.0.send_if_modified(|verdict| {
+        self.verdict.send_if_modified(|verdict| {
             let has_recovered = verdict.fault.take().is_some();
             if has_recovered {
                 tracing::info!("the site's copy of the ledger can be used again");
@@ -52,7 +58,20 @@ impl Health {
         });
     }
 
+    /// Returns how often the database itself has failed or lacked something. Unlike the revision, this does
+    /// not rise when a check is only slow, which would call for the same slow check again.
+    pub(super) fn incidents(&self) -> u64 {
+        self.incidents.load(SeqCst)
+    }
+
+    /// Records an error that the database itself has given.
+    pub(super) fn record_incident(&self, error: &CopyError) {
+        self.incidents.fetch_add(1, SeqCst);
+        self.record_fault(error);
+    }
+
     pub(super) fn record_loss(&self) {
-        self.0.send_modify(|verdict| verdict.revision += 1);
+        self.incidents.fetch_add(1, SeqCst);
+        self.verdict.send_modify(|verdict| verdict.revision += 1);
     }
 }

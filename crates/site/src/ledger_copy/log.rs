@@ -14,6 +14,12 @@ use super::{CopyError, Health, MAX_CHECKED_BYTES};
 /// The tables that each have the state on a page of their own, since no election heeds a log without it.
 const STATE_TABLES: [&str; 2] = ["state", "spare_state"];
 
+/// How many of its last entries a site verifies before it answers, if the log had no gap when it stopped.
+/// The periodic checks then read the others. The value is a choice: they take under a tenth of a second.
+pub(super) const MAX_ENTRIES_READ_AT_START: u64 = 1 << 14;
+/// The file's `application_id` while its log is known to have no gap. A rebuilt file lacks it.
+const WHOLE_LOG_ID: i32 = 0x636f_6669;
+
 /// A state's table has one row. Its checksum covers the head, so that a lost tail is noticed. A new
 /// table goes last, so that the others have the same root pages in every file.
 ///
@@ -79,7 +85,7 @@ struct Known {
     /// The head and the state, as they were last read or written.
     state: Option<HeadAndState>,
     gap: Option<Gap>,
-    /// The revision of the database's health at which the whole log was last read.
+    /// The number of [incidents](Health::incidents) when the gap was last sought.
     surveyed: Option<u64>,
     /// The entry after which the next check begins.
     checked_upto: u64,
@@ -130,8 +136,8 @@ impl LogStore {
         Ok(())
     }
 
-    /// Returns the state that was last written, if any was, and the log's gap. The first call, and
-    /// the first after any change of the log's health, reads the whole log.
+    /// Returns the state that was last written, if any was, and the log's gap. The first call reads
+    /// the log's end, and the first after any error reads all of it.
     pub fn load(&self) -> Result<(Option<Vec<u8>>, Option<Gap>), CopyError> {
         let mut known = self.known.lock();
         self.database.write(|connection| self.survey(&mut known, connection))?;
@@ -220,35 +226,39 @@ impl LogStore {
         Ok(known.gap)
     }
 
-    /// Makes one periodic check, which verifies the next few entries.
-    pub fn verify(&self) -> Result<(), CopyError> {
+    /// Makes one periodic check, which verifies the next few entries. It returns whether that has
+    /// completed a pass over all of them.
+    pub fn verify(&self) -> Result<bool, CopyError> {
         let mut known = self.known.lock();
         self.database.check(known.checked_upto == 0, |connection| {
             self.survey(&mut known, connection)?;
             let upto = known.gap.map_or(known.head().sequence, |gap| gap.sound_upto);
-            let (mut last, mut bytes) = (known.checked_upto.min(upto), 0);
-            visit_entries(connection, last, upto, |position, _, size| {
-                let is_next = position.sequence == last + 1;
-                if is_next {
-                    (last, bytes) = (last + 1, bytes + size);
-                }
-                is_next && bytes < MAX_CHECKED_BYTES
+            let mut last = read_position(connection, known.checked_upto.min(upto))?;
+            let (after, mut bytes) = (last.unwrap_or_default().sequence, 0);
+            visit_entries(connection, after, upto, |position, entry, size| {
+                last = last.map(|it| entry.position_after(it)).filter(|&next| next == position);
+                bytes += size;
+                last.is_some() && bytes < MAX_CHECKED_BYTES
             })?;
-            known.checked_upto = if last < upto { last } else { 0 };
-            if (last < upto && bytes < MAX_CHECKED_BYTES)
+            let reached = last.map(|it| it.sequence);
+            let reached = reached.filter(|&it| it == upto || bytes >= MAX_CHECKED_BYTES);
+            known.checked_upto = reached.filter(|&it| it < upto).unwrap_or(0);
+            if reached.is_none()
                 || read_states(connection)?.iter().any(|stored| *stored != known.state)
             {
                 self.health().record_loss();
             }
-            self.survey(&mut known, connection)
+            self.survey(&mut known, connection)?;
+            set_whole(connection, known.gap.is_none())?;
+            Ok(known.checked_upto == 0)
         })
     }
 
     /// Finds the gap, and puts back a state that the disk has lost, unless nothing has happened
     /// since it last did.
     fn survey(&self, known: &mut Known, connection: &Connection) -> Result<(), CopyError> {
-        let revision = Some(self.health().verdict().revision);
-        if known.surveyed == revision {
+        let incidents = Some(self.health().incidents());
+        if known.surveyed == incidents {
             return Ok(());
         }
         if known.state.is_none() {
@@ -265,7 +275,17 @@ impl LogStore {
                  as empty until a coordinator has sent it again"
             );
         }
-        let gap = find_gap(connection, known.head())?;
+        let gap = if incidents == Some(0)
+            && is_whole(connection)?
+            && ends_in(connection, known.head())?
+        {
+            None
+        } else {
+            find_gap(connection, LedgerPosition::default(), known.head())?
+        };
+        if gap.is_some() {
+            set_whole(connection, false)?;
+        }
         if let Some(Gap { sound_upto, .. }) = gap.filter(|_| gap != known.gap) {
             require_integrity(connection, None)?;
             tracing::error!(
@@ -273,7 +293,7 @@ impl LogStore {
                  the sound entries, and a coordinator sends the others again"
             );
         }
-        (known.gap, known.surveyed) = (gap, revision);
+        (known.gap, known.surveyed) = (gap, incidents);
         Ok(())
     }
 }
@@ -284,12 +304,36 @@ impl Known {
     }
 }
 
-fn find_gap(connection: &Connection, head: LedgerPosition) -> Result<Option<Gap>, CopyError> {
-    let (mut previous, mut gap) = (LedgerPosition::default(), None::<Gap>);
+fn is_whole(connection: &Connection) -> Result<bool, CopyError> {
+    let id: i32 = connection.pragma_query_value(None, "application_id", |row| row.get(0))?;
+    Ok(id == WHOLE_LOG_ID)
+}
+
+fn set_whole(connection: &Connection, is_now_whole: bool) -> Result<(), CopyError> {
+    if is_whole(connection)? != is_now_whole {
+        let id = if is_now_whole { WHOLE_LOG_ID } else { 0 };
+        connection.pragma_update(None, "application_id", id)?;
+    }
+    Ok(())
+}
+
+/// Returns whether the log's last entries are sound, and lead to `head`.
+fn ends_in(connection: &Connection, head: LedgerPosition) -> Result<bool, CopyError> {
+    let start = read_position(connection, head.sequence.saturating_sub(MAX_ENTRIES_READ_AT_START))?;
+    start.map_or(Ok(false), |start| Ok(find_gap(connection, start, head)?.is_none()))
+}
+
+/// Looks for a gap among the entries that follow `previous`.
+fn find_gap(
+    connection: &Connection,
+    mut previous: LedgerPosition,
+    head: LedgerPosition,
+) -> Result<Option<Gap>, CopyError> {
+    let mut gap = None::<Gap>;
     let mut note_break = |sound_upto, last_unproven| {
         gap.get_or_insert(Gap { sound_upto, last_unproven }).last_unproven = last_unproven;
     };
-    visit_entries(connection, 0, head.sequence, |position, entry, _| {
+    visit_entries(connection, previous.sequence, head.sequence, |position, entry, _| {
         if entry.position_after(previous) != position {
             note_break(previous.sequence, position.sequence - 1);
         }

@@ -114,6 +114,72 @@ fn a_check_finds_a_damaged_entry_and_the_log_keeps_all_else() {
     assert_eq!(write(&log, None, &entries[1..], entries[2].0), Ok(None));
 }
 
+/// Returns a closed log, which a check has found whole, and which a start reads only in part.
+fn long_log() -> (tempfile::TempDir, Vec<String>) {
+    let count = log::MAX_ENTRIES_READ_AT_START + 100;
+    let texts = Vec::from_iter((1..=count).map(|number| format!("entry {number} {:0300}", 0)));
+    let (folder, entries) = (tempfile::tempdir().unwrap(), chain(&texts));
+    let copy = open(&folder);
+    write(&copy.log, None, &entries, entries[entries.len() - 1].0).unwrap();
+    heal(&copy);
+    (folder, texts)
+}
+
+fn gap_at_start(folder: &tempfile::TempDir) -> Option<Gap> {
+    open(folder).log.load().unwrap().1
+}
+
+#[test]
+fn a_start_reads_the_end_of_a_whole_log_and_the_first_pass_finds_older_damage() {
+    let (folder, texts) = long_log();
+    damage(&folder.path().join(FILE_NAMES[0]), "entry 90 ");
+    assert_eq!(gap_at_start(&folder), None);
+    let (log, gap) = (open(&folder).log, Some(Gap { sound_upto: 89, last_unproven: 90 }));
+    while !log.verify().unwrap() {}
+    assert_eq!(log.load().unwrap().1, gap);
+    drop(log);
+    assert_eq!(gap_at_start(&folder), gap, "a restart must not hide a gap that was found");
+
+    let (log, entries) = (open(&folder).log, chain(&texts));
+    log.load().unwrap();
+    assert_eq!(write(&log, None, &entries[89..91], entries[entries.len() - 1].0), Ok(None));
+    while !log.verify().unwrap() {}
+    drop(log);
+    damage(&folder.path().join(FILE_NAMES[0]), "entry 80 ");
+    assert_eq!(gap_at_start(&folder), None, "the mended log counts as whole again");
+}
+
+#[test]
+fn damage_near_the_end_has_the_whole_log_read_at_a_start() {
+    let (folder, _) = long_log();
+    for text in ["entry 90 ", "entry 9000 "] {
+        damage(&folder.path().join(FILE_NAMES[0]), text);
+    }
+    assert_eq!(gap_at_start(&folder), Some(Gap { sound_upto: 89, last_unproven: 9000 }));
+}
+
+#[test]
+fn the_first_pass_finds_a_sound_entry_of_another_log() {
+    let (folder, texts) = long_log();
+    let (log, head) = (open(&folder).log, chain(&texts)[texts.len() - 1].0);
+    write(&log, None, &chain(&["other", "history"])[1..], head).unwrap();
+    while !log.verify().unwrap() {}
+    assert_eq!(log.load().unwrap().1, Some(Gap { sound_upto: 1, last_unproven: 2 }));
+}
+
+#[test]
+fn a_check_that_was_only_slow_is_not_followed_by_a_read_of_the_whole_log() {
+    let (folder, _) = long_log();
+    let path = folder.path().join(FILE_NAMES[0]);
+    let log = open(&folder).log;
+    assert_eq!(log.verify(), Ok(false));
+    // Only a read of the whole log would now meet this entry.
+    damage(&path, "entry 90 ");
+    log.health().record_fault(&CopyError::Unavailable("it took too long".into()));
+    assert_eq!(log.verify(), Ok(true));
+    assert_eq!(log.load().unwrap().1, None);
+}
+
 #[test]
 fn each_copy_of_the_state_is_mended_from_the_other() {
     let folder = tempfile::tempdir().unwrap();

@@ -118,12 +118,13 @@ pub(super) async fn serve(
     }
 }
 
-/// Makes one periodic check of the log and of the lost position. This blocks the thread.
-pub(super) fn verify(site: &GatewayState) -> Result<(), CopyError> {
+/// Makes one periodic check of the log and of the lost position. It returns whether that has completed a
+/// pass over the log, and blocks the thread.
+pub(super) fn verify(site: &GatewayState) -> Result<bool, CopyError> {
     // A file that cannot be chosen yet may need the repair that the check makes.
     choose_file(site).ok();
-    site.settings.ledger_copy.log.verify()?;
-    site.ledger_log.lost.keep_newest(site, None)
+    let has_passed = site.settings.ledger_copy.log.verify()?;
+    site.ledger_log.lost.keep_newest(site, None).map(|()| has_passed)
 }
 
 fn choose_file(site: &GatewayState) -> Result<(), CopyError> {
