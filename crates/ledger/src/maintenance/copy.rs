@@ -10,6 +10,7 @@ use cofit_core::{LedgerPosition, LogEntry};
 use super::check::check_database;
 use super::marks::{RestoreMark, mark_as_current, restored_length, unfinished_restore};
 use super::mend::mend;
+use super::read_back::ReadBack;
 use super::set_aside::{coverage, require_finished};
 use super::walk::{MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, Walk};
 use super::{
@@ -24,8 +25,9 @@ use crate::{Ledger, LedgerError, LedgerRecord, Location, MissingBody, Result};
 /// The most bodies that are filled in by one commit.
 const MAX_FILLED_BODIES: usize = 128;
 
-/// Copies a ledger into an embedded ledger in `directory`, reads the whole copy back, and returns
-/// its head. If the directory holds an earlier backup, only what that lacks is copied.
+/// Copies a ledger into an embedded ledger in `directory`, reads the copy back, and returns its head.
+/// If the directory holds an earlier backup, only what that lacks is copied, and of a large one only a
+/// part is read again.
 ///
 /// # Errors
 ///
@@ -68,7 +70,7 @@ pub async fn backup(source: &LedgerCopy, directory: &Path) -> Result<LedgerPosit
         }
     }
     record_head(directory, target.head().await?)?;
-    let head = fill_and_check(source, &*target, destination, "the backup").await;
+    let head = read_back(source, &*target, directory).await;
     require_finished(source).await?;
     let head = head?;
     require_current(source).await?;
@@ -258,6 +260,25 @@ async fn has_dropped_tail(backup: &dyn Ledger, source: &LedgerCopy) -> Result<bo
     let other = source.record(compared).await?.filter(LedgerRecord::is_sound_without_body);
     let Some((published, other)) = published.zip(other) else { return Ok(false) };
     Ok(own != Some(other.position) && source.contains(published).await?)
+}
+
+/// Does what [`fill_and_check`] does for a backup, but reads all of it only if there is cause.
+async fn read_back(
+    source: &LedgerCopy,
+    backup: &dyn Ledger,
+    directory: &Path,
+) -> Result<LedgerPosition> {
+    backup.checkpoint().await?;
+    let read = match ReadBack::advance(backup, directory).await? {
+        Some(read) => source.require_its_end().await.map(|()| read)?,
+        None => {
+            // Whatever is found now must fail the next backup too.
+            ReadBack::forget(directory)?;
+            let place = Location::Directory(directory);
+            ReadBack::whole(fill_and_check(source, backup, place, "the backup").await?)
+        }
+    };
+    read.write(directory).map(|()| read.head())
 }
 
 /// Reads a copy back, gives it the rows that it lacks, and fails unless it is then sound and its

@@ -8,6 +8,7 @@ mod copy;
 mod end;
 mod marks;
 mod mend;
+mod read_back;
 mod set_aside;
 mod successor;
 mod walk;

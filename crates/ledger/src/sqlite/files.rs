@@ -23,6 +23,8 @@ pub(super) const LOG_FILE: &str = "ledger.sqlite-wal";
 pub(super) const LOG_INDEX_FILE: &str = "ledger.sqlite-shm";
 /// The position at which a backup ends. A database cannot show that it has lost its own end.
 const HEAD_FILE: &str = "backup-head";
+/// How far a backup has been read back. It is deleted before another database takes the place.
+pub(crate) const READ_BACK_FILE: &str = "backup-read-back";
 /// The folder in which each database that was set aside has a folder of its own.
 const SET_ASIDE_FOLDER: &str = "set-aside";
 /// The database that is about to take the place of the one in such a folder.
@@ -141,6 +143,11 @@ pub(super) fn recorded_head(directory: &Path) -> Result<LedgerPosition> {
     super::decode(&bytes).map_err(|_| LedgerError::damaged(format!("{HEAD_FILE} cannot be read")))
 }
 
+/// Returns the size of the database, without its write-ahead log.
+pub(crate) fn database_bytes(directory: &Path) -> Result<u64> {
+    Ok(fs::metadata(directory.join(DATABASE_FILE))?.len())
+}
+
 pub(super) fn lock_shared(directory: &Path) -> io::Result<File> {
     let handle = File::open(directory)?;
     handle.lock_shared()?;
@@ -176,7 +183,9 @@ fn write_draft(directory: &Path, marks: Vec<String>) -> Result<PathBuf> {
 }
 
 fn install(draft: &Path, directory: &Path) -> Result<()> {
-    unless_absent(fs::remove_file(directory.join(LOG_INDEX_FILE)))?;
+    for file in [LOG_INDEX_FILE, READ_BACK_FILE] {
+        unless_absent(fs::remove_file(directory.join(file)))?;
+    }
     fs::rename(draft, directory.join(DATABASE_FILE))?;
     for ancestor in directory.ancestors().skip(1) {
         File::open(ancestor).ok().map(|ancestor| ancestor.sync_all());

@@ -27,7 +27,9 @@ use crate::{
     BodyState, Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, Location, MissingBody,
     PublishedCount, RecordFilter, Result,
 };
-pub(crate) use files::{finish_replacement, forget_head, record_head};
+pub(crate) use files::{
+    READ_BACK_FILE, database_bytes, finish_replacement, forget_head, record_head,
+};
 use helper::RequestQueue;
 pub use helper::run_helper_if_asked;
 pub(crate) use maintenance::{SqliteCopy, in_thread};

@@ -6,7 +6,7 @@ use std::path::Path;
 use cofit_ledger::maintenance::{
     LedgerCopy, backup, check, repair, replay, restore, salvage, scrub,
 };
-use cofit_ledger::{Ledger, MemoryLedger, RecordFilter, SqliteLedger};
+use cofit_ledger::{Entry, Ledger, MemoryLedger, RecordFilter, SqliteLedger};
 
 use crate::conformance::{ALL, batch, batches, event};
 use crate::server::Server;
@@ -244,4 +244,43 @@ async fn a_repair_takes_nothing_from_another_chain() {
     let (replaced, report) = repair(directory.path().to_str().unwrap(), &other).await.unwrap();
     assert_eq!((replaced, report.damaged_entries()), (0, vec![1]));
     assert_eq!(copy.set_aside_names().await, Ok(vec![]));
+}
+
+/// The backup has two and a half times the bytes that one run reads again.
+#[tokio::test]
+async fn a_large_backup_is_read_again_in_parts_and_mended_where_damage_is_found() {
+    let [live, spare] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let ledger = SqliteLedger::open(live.path()).await.unwrap();
+    let add = async |numbers: std::ops::Range<u32>| {
+        for number in numbers {
+            let (scan, body) = ("a".into(), vec![number as u8; 32 << 20]);
+            let entry = Entry::Batch { scan, variants: vec![number], body, note: Vec::new() };
+            ledger.append(None, vec![entry]).await.unwrap();
+        }
+    };
+    let back_up =
+        async || backup(&LedgerCopy::open_directory(live.path()).unwrap(), spare.path()).await;
+    let alter = |sql: &str| {
+        let database = rusqlite::Connection::open(spare.path().join("ledger.sqlite")).unwrap();
+        database.execute_batch(sql).unwrap();
+    };
+    add(0..20).await;
+    back_up().await.unwrap();
+
+    alter("DROP TRIGGER entries_never_change; UPDATE entries SET body = hash WHERE sequence = 12");
+    back_up().await.unwrap();
+    assert!(!is_sound(spare.path()).await, "it reads only the first eight entries again");
+    back_up().await.unwrap();
+    assert!(is_sound(spare.path()).await, "the next eight include the damaged one");
+
+    // A disk that changes what is written is noticed at once, and by every later backup.
+    alter(
+        "CREATE TRIGGER bad_disk AFTER INSERT ON entries
+         BEGIN UPDATE entries SET note = hash WHERE sequence = NEW.sequence; END",
+    );
+    add(20..21).await;
+    for _ in 0..2 {
+        let error = back_up().await.unwrap_err().to_string();
+        assert!(error.contains("entry 21"), "{error}");
+    }
 }
