@@ -138,6 +138,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [replication-rules](replication-rules.md) | How do terms, long logs and changes of sites work, and what did the model find? |
 | [copying-the-log](copying-the-log.md) | How does the coordinator copy its log, and whom does it believe? |
 | [keepers](keepers.md) | Which sites keep a scan's rows, and what does that cost? |
+| [ledger-growth](ledger-growth.md) | What may grow with the ledger, and what does a start, a takeover or a backup cost? |
 | [refilling-the-database](refilling-the-database.md) | How does a coordinator's database heal, and what replaced the code that served damaged copies? |
 | [review-of-caches](review-of-caches.md) | Do reading ahead, stored null fits, merged rounds and hundreds of scans keep the promises? |
 | [promises-under-change](promises-under-change.md) | Do the promises hold while nodes fail and the data and members change? |

@@ -57,7 +57,7 @@ The first signature is passed on, so that revoking a stolen key still voids a ge
 ## What remains
 
 - An entry that a lying coordinator copies to the sites stays in the log. If it cannot be read, [an approver must give it up](bugs/unreadable-entry-stops-ledger.md).
-- A standby fetches the log only when it takes over.
+- A standby used to fetch the log only when it took over, as in the figures below. It now [follows the log](ledger-growth.md).
 
 ## Figures
 

@@ -12,7 +12,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [The rules on conditioning ignore earlier lists](conditioning-rules-ignore-earlier-lists.md)
 - [Copies at some sites hide a column from the subtraction check](copies-hide-the-nearest-column.md)
-- [A standby's damaged database is not refilled before it takes over](damaged-standby-waits.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
 - [The vote on alleles misses many reversals in the array of a distant ancestry](distant-array-keeps-reversals.md)
 - [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)
@@ -54,7 +53,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A study can need a second approval](second-approval.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
 - [Some scans cost more CPU with the shared pass](shared-pass-costs-more.md)
-- [A takeover reads the whole ledger](slow-takeover.md)
+- [A coordinator that has lost its database reads the whole log](slow-takeover.md)
 - [A keeper never deletes a surplus copy of rows](surplus-copies-stay.md)
 - [An unreadable watermark beside an unpublished tail stops the coordinator](tail-without-watermark.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
@@ -225,6 +224,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A damaged hash in the newest entries stops the whole ledger](damaged-newest-entry-stops-ledger.md)
 - [A damaged page on the primary keeps an emptied member from returning](damaged-page-blocks-copy.md)
 - [A flipped bit in the record of listed people stopped every scan](damaged-record-of-listed-people.md)
+- [A standby's damaged database was not refilled before it took over](damaged-standby-waits.md)
 - [Some damage to a database's own structures stops more than it has hit](damaged-structures-stop-reads.md)
 - [One bit stopped a PostgreSQL ledger with the encoding SQL_ASCII](damaged-text-stops-postgres.md)
 - [A damaged version kept a database from healing](damaged-version-is-refused.md)

@@ -1,21 +1,13 @@
-# A standby's damaged database is not refilled before it takes over
+# A standby's damaged database was not refilled before it took over
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the ledger.
 
-**How it showed.** `cofit doctor` kept failing at a standby with one flipped bit, and said that a running coordinator refills the database. Nothing is lost, and nothing wrong is served.
+**How it showed.** `cofit doctor` kept failing at a standby with one flipped bit, and said that a running coordinator refills the database. Nothing was lost, and nothing wrong was served.
 
-**Cause.** The whole check and the refill run only while a coordinator serves.
+**Cause.** The whole check and the refill ran only while a coordinator served.
 
-**Fix.** The advice now says when a standby is refilled. We did not try to heal it earlier, since its database may hold the only copy of [another history](standbys-history-cannot-be-kept.md).
+**Fix.** Both now also run at a standby that [follows the log](../ledger-growth.md). One whose database has [another history](standbys-history-cannot-be-kept.md) is still left alone, since it may be the only copy.
 
-**Test.** `test_a_standby_heals_its_damaged_database` is expected to fail.
-
-## Known issue: The ledger, rank 60
-
-**A standby's damaged database is refilled only when it takes over.** `cofit doctor` fails there until then.
-
-**Meanwhile.** Stop the standby, move its database away, and start it.
-
-**Shown by.** `test_a_standby_heals_its_damaged_database`
+**Test.** `test_it_heals_its_damaged_database` in `tests/faults/test_following.py`.

@@ -1,13 +1,13 @@
-# A takeover reads the whole ledger
+# A coordinator that has lost its database reads the whole log
 
 **Status.** Open.
 
-**Cause.** [Another page](../copying-the-log.md#a-takeover-with-a-weeks-rows) has the cause and the figures.
+**Cause.** The log has an entry for each batch, and only the whole hash chain shows that the sites have added nothing. A standby now follows the log, so a takeover no longer pays for that. [Another page](../ledger-growth.md) has the figures, and a design that would end it.
 
 ## Known issue: The ledger, rank 40
 
-**A standby takes over a minute to take over once the ledger has more than about a week's scans.** So does a coordinator that has lost its database.
+**A coordinator that has lost its database, or set it aside, serves nothing until it has fetched the whole log.** That takes about a second for each genome-wide scan so far.
 
-**Meanwhile.** Let the coordinators share a PostgreSQL database.
+**Meanwhile.** Run [a standby](ledger.md#which-database), which takes over in seconds, or restore a backup first.
 
 **Shown by.** none; `bench/takeover.py --scans 60` times it

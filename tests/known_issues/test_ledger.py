@@ -14,7 +14,7 @@ from faults.test_keepers import (
     wait_for_upload,
 )
 from faults.test_last_copies import lose_all_rows
-from faults.test_ledger_damage import COORDINATOR, batch_of, damage, new_study, stop_coordinator
+from faults.test_ledger_damage import COORDINATOR, damage, new_study, stop_coordinator
 from faults.test_lost_end import (
     put_back,
     scan_beyond_old_disks,
@@ -24,7 +24,6 @@ from upgrade.consortia import ARCHIVES, stored_consortium
 from .marker import inconclusive, known_issue, require
 from .support import (
     HEIGHT,
-    backup,
     completes_soon,
     disk,
     finish,
@@ -77,19 +76,6 @@ def test_a_keeper_that_returns_after_it_was_replaced_leaves_five_copies(start, t
     cluster.start(gateway)
     wait_for_upload(cluster)
     require(soon(lambda: len(keepers(cluster, scan)) == 5), "six sites keep the rows")
-
-
-@known_issue("a database is checked and refilled only while its coordinator serves")
-def test_a_standby_heals_its_damaged_database(start, tmp_path):
-    cluster, own = start(coordinators=2), tmp_path / "standby"
-    cluster.kill(standby := "coordinator-2")
-    scan = finish(cluster, *HEIGHT)
-    ledger(cluster, "restore", backup(cluster), at=own, check=True)
-    damage(own, batch_of(scan))
-    amend(cluster.config(standby), ledger=str(own))
-    cluster.start(standby)
-    is_healed = lambda: "damaged" not in ledger(cluster, "check", at=own).stderr
-    require(soon(is_healed), "the standby's database stays damaged")
 
 
 @known_issue("rows count as lost until the database has them")

@@ -14,9 +14,8 @@ use crate::output::Printer;
 use crate::private_folders::PrivateFolders;
 
 /// What to do about a ledger that is not sound.
-pub(crate) const REMEDY: &str = "a running coordinator refills it from the sites, but a standby does so \
-                                 only when it takes over. For what they lack, run `cofit ledger \
-                                 repair` with a backup";
+pub(crate) const REMEDY: &str = "a running coordinator refills it from the sites. For what they \
+                                 lack, run `cofit ledger repair` with a backup";
 
 /// The subcommands of `cofit ledger`.
 #[derive(clap::Subcommand)]

@@ -181,6 +181,8 @@ pub(crate) struct LedgerView {
     /// What all events say, published or not. Answers come from [`Self::published`].
     pub registry: watch::Sender<ScanRegistry>,
     pub status: watch::Sender<LedgerStatus>,
+    /// Whether this is a standby whose database has the history that the sites follow.
+    is_following: watch::Sender<bool>,
     /// The newest position that is known to be durable. `registry` reflects the events up to it.
     pub head: watch::Sender<LedgerPosition>,
     /// The watermark up to which rows are served. Half of the sites have stored these entries.
@@ -228,6 +230,7 @@ impl LedgerView {
             resets: AtomicU64::default(),
             registry: watch::Sender::default(),
             status: watch::Sender::default(),
+            is_following: watch::Sender::default(),
             head: watch::Sender::default(),
             witnessed: watch::Sender::default(),
             reading: tokio::sync::Mutex::default(),
@@ -494,6 +497,7 @@ impl LedgerView {
         let published = self.witnessed_form(std::mem::take(&mut *lock(&self.published_position)));
         self.resets.fetch_add(1, SeqCst);
         self.ledger.forget_position();
+        self.set_following(false);
         self.witnessed.send_replace(0);
         self.head.send_replace(LedgerPosition::default());
         self.remember_withdrawals(self.registry.send_replace(ScanRegistry::default()));
@@ -536,6 +540,21 @@ impl LedgerView {
 
     pub(crate) fn set_status(&self, new: LedgerStatus) -> bool {
         self.status.send_if_modified(|status| std::mem::replace(status, new.clone()) != new)
+    }
+
+    pub(crate) fn set_following(&self, is_following: bool) {
+        self.is_following
+            .send_if_modified(|it| std::mem::replace(it, is_following) != is_following);
+    }
+
+    /// Waits until the database is known to have the sites' history, whether or not it may be served.
+    pub(crate) async fn wait_for_sites_history(&self) {
+        let (mut status, mut following) = (self.status.subscribe(), self.is_following.subscribe());
+        tokio::select! {
+            biased;
+            _ = status.wait_for(|status| *status == LedgerStatus::Verified) => {}
+            _ = following.wait_for(|&is_following| is_following) => {}
+        }
     }
 
     /// Stops serving until somebody has acted on `reason`.

@@ -174,19 +174,21 @@ impl Coordinator {
             left += self.refill(missing).await?;
         }
         self.keepers.lacks_rows.store(left > 0, Relaxed);
-        if after > 0 && left == 0 {
+        // A standby gets new rows in this way all the time.
+        if after > 0 && left == 0 && *self.view.status.borrow() == LedgerStatus::Verified {
             tracing::info!("the ledger's database has all of its rows again");
         }
         Ok(left)
     }
 }
 
-/// Refills missing bodies while the ledger is verified. It never returns.
+/// Refills missing bodies while the database has the sites' history, as a standby's does too. It never returns.
 pub(crate) async fn run(coordinator: Arc<Coordinator>) {
     let mut status = coordinator.view.status.subscribe();
     let (mut pause, mut last_left) = (POLL_INTERVAL, 0);
     loop {
-        drop(status.wait_for(|status| *status == LedgerStatus::Verified).await);
+        coordinator.view.wait_for_sites_history().await;
+        status.mark_unchanged();
         pause = match coordinator.refill_all().await {
             Ok(0) => POLL_INTERVAL,
             outcome => {
@@ -206,9 +208,9 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
 
 /// Checks the whole database now and then, and has any damage healed. It never returns.
 pub(crate) async fn scrub_regularly(coordinator: Arc<Coordinator>) {
-    let (view, mut status) = (&coordinator.view, coordinator.view.status.subscribe());
+    let view = &coordinator.view;
     loop {
-        drop(status.wait_for(|status| *status == LedgerStatus::Verified).await);
+        view.wait_for_sites_history().await;
         crate::pause::point("scrub", view.resets()).await;
         let resets = view.resets();
         let scrubbed = scrub(&*view.ledger).await;

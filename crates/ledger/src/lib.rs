@@ -10,7 +10,8 @@
 //!
 //! - `entries` is one log, numbered from 1, of events, documents such as freezes and plans, and
 //!   batches of one scan's rows. An entry's hash is SHA-256 of the hash before it and a BLAKE3
-//!   digest of its content. Triggers refuse every change but the filling of missing rows.
+//!   digest of its content. Triggers refuse every change but the filling of missing rows. Only
+//!   [`Ledger::drop_tail`] removes entries, and none that is published.
 //! - `body_digests` has the digest of each batch's rows, so that the chain verifies without them.
 //! - `claims` has the variants that each scan has published. A trigger refuses a batch that repeats
 //!   one.
@@ -194,6 +195,14 @@ pub trait Ledger: Send + Sync {
     /// Returns [`LedgerError::Fenced`] unless the head is `after`.
     async fn import(&self, after: LedgerPosition, entries: Vec<LogEntry>)
     -> Result<LedgerPosition>;
+
+    /// Moves the entries after the first `keep` to the table `dropped_entries`, with their keys and claims
+    /// freed, and returns the new head. It is for a tail in whose place the sites have other entries.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`LedgerError::Fenced`] unless the ledger ends at `head`, and its watermark is at most `keep`.
+    async fn drop_tail(&self, head: LedgerPosition, keep: u64) -> Result<LedgerPosition>;
 
     /// Returns the first `limit` imported batches after `after` whose bodies are still missing.
     async fn missing_bodies(&self, after: u64, limit: usize) -> Result<Vec<MissingBody>>;

@@ -120,6 +120,16 @@ impl MemorySnapshot {
         key.is_none_or(|key| self.keys.insert((content.kind.clone(), key)))
     }
 
+    /// Adds an entry of another copy, whatever it repeats.
+    fn import(&mut self, content: EntryColumns) {
+        for (word, bits) in content.words() {
+            let scan = content.name.clone().unwrap_or_default();
+            *self.claims.entry((scan, word)).or_default() |= bits;
+        }
+        self.take_key(&content);
+        self.push(content);
+    }
+
     fn push(&mut self, content: EntryColumns) {
         let head = self.head();
         let position = content.position_after(head);
@@ -240,14 +250,19 @@ impl Ledger for MemoryLedger {
             if disk.head() != after {
                 return Err(LedgerError::Fenced);
             }
-            for content in contents {
-                for (word, bits) in content.words() {
-                    let scan = content.name.clone().unwrap_or_default();
-                    *disk.claims.entry((scan, word)).or_default() |= bits;
-                }
-                disk.take_key(&content);
-                disk.push(content);
+            contents.into_iter().for_each(|content| disk.import(content));
+            Ok(disk.head())
+        })
+    }
+
+    async fn drop_tail(&self, head: LedgerPosition, keep: u64) -> Result<LedgerPosition> {
+        self.write(|disk| {
+            if disk.head() != head || disk.witnessed > keep {
+                return Err(LedgerError::Fenced);
             }
+            let MemorySnapshot { records, witnessed, term, leases, .. } = std::mem::take(disk);
+            *disk = MemorySnapshot { witnessed, term, leases, ..MemorySnapshot::default() };
+            records.iter().take(keep as usize).for_each(|it| disk.import(it.content.clone()));
             Ok(disk.head())
         })
     }

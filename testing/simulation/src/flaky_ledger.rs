@@ -190,6 +190,16 @@ impl Ledger for FlakyLedger {
         self.write(self.server().import(after, entries)).await
     }
 
+    async fn drop_tail(&self, head: LedgerPosition, keep: u64) -> Result<LedgerPosition> {
+        self.write(async {
+            let head = self.server().drop_tail(head, keep).await?;
+            lock(&self.damaged).retain(|&sequence| sequence <= keep);
+            lock(&self.trace).count("unpublished tails dropped");
+            Ok(head)
+        })
+        .await
+    }
+
     async fn missing_bodies(&self, after: u64, limit: usize) -> Result<Vec<MissingBody>> {
         self.call(self.server().missing_bodies(after, limit)).await
     }

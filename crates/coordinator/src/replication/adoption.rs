@@ -1,7 +1,7 @@
 //! Makes the database contain the log that an election has chosen.
 //!
-//! An empty or old database gets the entries that it lacks. A forked or damaged one is set aside
-//! first, but a fork among published entries waits for an approver's decision.
+//! An empty or old database gets the entries that it lacks. It first drops an unpublished tail that the
+//! sites have replaced. A damaged one is set aside, and a fork among published entries waits for an approver's decision.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -41,6 +41,10 @@ impl Damage {
     pub(super) fn is_found(&self) -> bool {
         self.error.is_some()
     }
+
+    pub(super) fn record(&mut self, damage: Option<LedgerError>) {
+        self.error = damage.map(|damage| damage.to_string());
+    }
 }
 
 impl Replicator<'_> {
@@ -66,7 +70,7 @@ impl Replicator<'_> {
     }
 
     /// Forgets what was read from the database, but not what it must contain.
-    async fn reset_view(&self) {
+    pub(super) async fn reset_view(&self) {
         let (view, evidence) = (&self.coordinator.view, &self.coordinator.replication.evidence);
         let (time_ms, head) =
             (self.coordinator.replication.term.load(SeqCst), Some(*view.head.borrow()));
@@ -91,6 +95,7 @@ impl Replicator<'_> {
             (Status::Adopt { head, holders }, _) => {
                 self.adopt_log(self.links.in_newest_generation(head), &holders).await
             }
+            (Status::Standby { .. }, _) if !self.awaits_new_database() => self.follow().await,
             (Status::Leading | Status::Behind { .. }, Some(lost)) => self.rescue(lost).await,
             _ => Ok(()),
         }
@@ -219,9 +224,10 @@ impl Replicator<'_> {
         holders: &SiteSet,
     ) -> Result<(), LedgerError> {
         let view = &self.coordinator.view;
+        view.set_following(false);
         if let Some(damage) = missing_end(&*view.ledger, head).await? {
             view.suspend();
-            self.damage.error = Some(damage.to_string());
+            self.damage.record(Some(damage));
             return Ok(());
         }
         let is_given_up = view.registry.borrow().given_up == Some(head);

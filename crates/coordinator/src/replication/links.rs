@@ -11,7 +11,7 @@ use cofit_ledger::LedgerError;
 use cofit_protocol::log::{Claim, FromFollower, MAX_PIECE_BYTES, Piece, Proof, ToFollower};
 use cofit_protocol::site::ToSite;
 use cofit_protocol::{CharterChain, LedgerGeneration, Signed, WitnessedPosition};
-use cofit_replication::{Action, Leader, Reply, ReplyBody, Request, SiteState, Status};
+use cofit_replication::{Action, Leader, Reply, ReplyBody, Request, SiteState, Status, Term};
 use cofit_transport::{Reservation, Sender};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
@@ -183,6 +183,18 @@ impl Links {
         let generation = holders.map(|it| it.accepted.generation).max().unwrap_or(u64::MAX);
         let later = logs.filter(|it| it.accepted.generation > generation);
         later.max_by_key(|it| (it.accepted, it.head.sequence)).map_or(elected, |it| it.head)
+    }
+
+    /// Returns the newest term that a site has accepted, the last entry that it has published, and the
+    /// sites that have that entry.
+    pub(super) fn newest_published(&self) -> Option<(Term, LedgerPosition, SiteSet)> {
+        let held = self.states().filter(|it| it.published.sequence <= it.head.sequence);
+        let newest = held.max_by_key(|it| (it.accepted, it.published.sequence))?;
+        let has_it = |state: &SiteState| {
+            state.accepted == newest.accepted && state.head.sequence >= newest.published.sequence
+        };
+        let holders = self.open.values().filter(|link| link.state.as_ref().is_some_and(has_it));
+        Some((newest.accepted, newest.published, holders.map(|link| link.site.clone()).collect()))
     }
 
     /// Returns the length of a site's log, as it has reported it to a standby.

@@ -9,6 +9,7 @@
 //! - `reading` asks the sites before each answer whether another coordinator has published more;
 //! - `adoption` takes up the elected log, and sets aside a database that is forked or damaged;
 //! - `refilling` fetches the entries that the database lacks, from the `sources` that have them;
+//! - `following` keeps a standby's own database up to date;
 //! - `yielding` gives up the lead while the database hangs or is full;
 //! - `decision` carries out an approver's decision to give up published entries;
 //! - `sharing` finds the coordinators that use the same database;
@@ -17,6 +18,7 @@
 mod adoption;
 mod decision;
 mod evidence;
+mod following;
 mod links;
 mod reading;
 mod refilling;
@@ -41,6 +43,7 @@ use self::adoption::Damage;
 pub(crate) use self::decision::Decision;
 use self::decision::{Fork, PendingDecision};
 pub(crate) use self::evidence::Evidence;
+use self::following::Following;
 pub(crate) use self::links::LogLink;
 use self::links::{Inbox, Links};
 use self::reading::{PendingRead, Reader};
@@ -164,6 +167,7 @@ struct Replicator<'a> {
     /// The term in which this coordinator has last removed that mark.
     unmarked_in: Option<Term>,
     sharers: Sharers,
+    following: Following,
     next_round: Instant,
     next_recheck: Instant,
     next_offer: Instant,
@@ -193,6 +197,7 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
         marked_at: None,
         unmarked_in: None,
         sharers: Sharers::new(&coordinator),
+        following: Following::default(),
         next_round: now,
         next_recheck: now,
         next_offer: now,

@@ -41,6 +41,16 @@ pub(super) enum Refill {
     Forked,
 }
 
+/// Where a refill begins.
+pub(super) struct Base {
+    /// The database's head.
+    own: LedgerPosition,
+    /// The last of its entries that must be kept.
+    kept: LedgerPosition,
+    /// The last one that the sites' log has too, on one site's word.
+    pub shared: LedgerPosition,
+}
+
 /// A part of a site's log that has been checked.
 struct CheckedPiece {
     after: LedgerPosition,
@@ -88,25 +98,56 @@ impl Replicator<'_> {
         target: LedgerPosition,
         keep: u64,
     ) -> Result<Refill, LedgerError> {
+        match self.find_base(sources, target, keep).await? {
+            Some(base) => self.continue_from(base, sources, target).await,
+            None => Ok(Refill::Failed),
+        }
+    }
+
+    /// Asks a site how much of the database its log has: all of it, the first `keep` entries, or less.
+    pub(super) async fn find_base(
+        &self,
+        sources: &Sources,
+        target: LedgerPosition,
+        keep: u64,
+    ) -> Result<Option<Base>, LedgerError> {
         let ledger = &self.coordinator.view.ledger;
-        let own = ledger.head().await?;
-        let shared = own.sequence.min(target.sequence);
-        let Some(theirs) = self.fetch_from_any(sources, (shared, shared), &mut 0).await else {
+        let (own, kept) =
+            (ledger.head().await?, ledger.position_at(keep).await?.unwrap_or_default());
+        let may_drop_tail = kept.sequence > 0 && ledger.witnessed().await? <= keep;
+        for shared in [Some(own), may_drop_tail.then_some(kept)].into_iter().flatten() {
+            let at = shared.sequence.min(target.sequence);
+            match self.fetch_from_any(sources, (at, at), &mut 0).await {
+                Some(theirs) if theirs.after == shared => {
+                    return Ok(Some(Base { own, kept, shared }));
+                }
+                Some(_) => {}
+                None => return Ok(None),
+            }
+        }
+        Ok(Some(Base { own, kept, shared: LedgerPosition::default() }))
+    }
+
+    /// Checks the sites' log from `base` to `target`, and then puts it in the place of what follows `base`.
+    pub(super) async fn continue_from(
+        &mut self,
+        Base { own, kept, shared }: Base,
+        sources: &Sources,
+        target: LedgerPosition,
+    ) -> Result<Refill, LedgerError> {
+        let ledger = &self.coordinator.view.ledger;
+        let Some(pieces) = self.check_log(sources, [shared, kept, target]).await else {
             return Ok(Refill::Failed);
         };
-        let base = if theirs.after == own { own } else { LedgerPosition::default() };
-        let kept = ledger.position_at(keep).await?.unwrap_or_default();
-        let Some(pieces) = self.check_log(sources, [base, kept, target]).await else {
-            return Ok(Refill::Failed);
-        };
-        if kept.sequence > base.sequence && !pieces.iter().any(|piece| piece.has_kept) {
+        if kept.sequence > shared.sequence && !pieces.iter().any(|piece| piece.has_kept) {
             return Ok(Refill::Forked);
         }
-        if base != own {
-            // A coordinator that shares the database may have refilled it meanwhile.
-            if ledger.head().await? != own {
-                return Ok(Refill::Failed);
-            }
+        // A coordinator that shares the database may have refilled it meanwhile.
+        if shared != own && ledger.head().await? != own {
+            return Ok(Refill::Failed);
+        } else if shared != own && shared.sequence > 0 {
+            self.drop_tail(own, shared).await?;
+        } else if shared != own {
             let reason = "the ledger has entries that the sites' log does not have";
             self.set_aside(reason, marks_beyond(&**ledger, target).await?, target).await?;
         }
@@ -118,6 +159,25 @@ impl Replicator<'_> {
             self.coordinator.view.set_status(LedgerStatus::Unverified);
         }
         Ok(Refill::Done)
+    }
+
+    /// Gives up the entries after `kept`, which nobody knows to be published. The database ends at `head`.
+    async fn drop_tail(
+        &self,
+        head: LedgerPosition,
+        kept: LedgerPosition,
+    ) -> Result<(), LedgerError> {
+        let view = &self.coordinator.view;
+        view.set_status(LedgerStatus::Unverified);
+        view.ledger.drop_tail(head, kept.sequence).await?;
+        crate::pause::point("dropped-tail", view.resets()).await;
+        let entries = head.sequence - kept.sequence;
+        tracing::warn!(
+            entries,
+            "dropped an unpublished end, in whose place the sites have another"
+        );
+        self.reset_view().await;
+        Ok(())
     }
 
     /// Returns a checked piece with its entries, which it fetches again if they were not kept.

@@ -6,7 +6,7 @@ use tokio_postgres::types::Type;
 use super::connection::SqlParameter;
 use super::queries::{Queries, column, count, digest, each, position};
 use super::reads::{MAX_STATEMENT_BYTES, MAX_STATEMENT_ROWS, record};
-use crate::record::{EntryColumns, LogPage, to_sql_integer};
+use crate::record::{EntryColumns, LogPage, MISSING_BODY_BYTES, to_sql_integer};
 use crate::{BodyState, MissingBody, Result};
 
 impl Queries<'_> {
@@ -63,6 +63,16 @@ impl Queries<'_> {
         let sequence = to_sql_integer(after.sequence);
         self.insert("import", &[(&sequence, Type::INT8), (&after.hash.0, Type::BYTEA)], contents)
             .await
+    }
+
+    pub(super) async fn drop_tail(self, head: LedgerPosition, keep: u64) -> Result<LedgerPosition> {
+        let bytes =
+            (head.sequence.saturating_sub(keep) as usize).saturating_mul(MISSING_BODY_BYTES);
+        let arguments: [SqlParameter; 2] =
+            [(&head.hash.0, Type::BYTEA), (&to_sql_integer(keep), Type::INT8)];
+        let (head, _) = self.write("drop_tail", &arguments, bytes).await?;
+        self.acknowledged.forget();
+        Ok(head)
     }
 
     pub(super) async fn missing_bodies(self, after: u64, limit: usize) -> Result<Vec<MissingBody>> {

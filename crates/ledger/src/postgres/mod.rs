@@ -212,6 +212,10 @@ impl Ledger for PostgresLedger {
         with_connection!(self.writes, import(after, &contents))
     }
 
+    async fn drop_tail(&self, head: LedgerPosition, keep: u64) -> Result<LedgerPosition> {
+        with_connection!(self.writes, drop_tail(head, keep))
+    }
+
     async fn missing_bodies(&self, after: u64, limit: usize) -> Result<Vec<MissingBody>> {
         with_connection!(self.reads, missing_bodies(after, limit))
     }

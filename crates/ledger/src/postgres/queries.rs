@@ -37,6 +37,9 @@ const CREATE_SCHEMA: &str = concat!(
     "$schema$; END IF; IF (SELECT version FROM cofit.watermark) = 2
      AND to_regclass('cofit.spare_marks') IS NULL THEN EXECUTE $schema$",
     include_str!("spare_marks.sql"),
+    "$schema$; END IF; IF (SELECT version FROM cofit.watermark) = 2
+     AND to_regproc('cofit.drop_tail') IS NULL THEN EXECUTE $schema$",
+    include_str!("drop_tail.sql"),
     "$schema$; END IF; END $create$"
 );
 

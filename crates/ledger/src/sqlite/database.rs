@@ -258,6 +258,7 @@ fn run(db: &Connection, request: SqliteRequest) -> Result<Vec<u8>> {
         }
         SqliteRequest::PositionAt(sequence) => encode_ok(log::position_at(db, sequence)?),
         SqliteRequest::Import { after, entries } => encode_ok(log::import(db, after, entries)?),
+        SqliteRequest::DropTail { head, keep } => encode_ok(log::drop_tail(db, head, keep)?),
         SqliteRequest::MissingBodies { after, limit } => {
             encode_ok(log::missing_bodies(db, after, limit)?)
         }

@@ -2,6 +2,7 @@
 //! runs in its caller's transaction.
 
 use cofit_core::{Digest, LedgerPosition, LogEntry};
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OptionalExtension};
 
 use super::{queries, reads};
@@ -55,6 +56,30 @@ pub(super) fn import(
         head = position;
     }
     Ok(head)
+}
+
+pub(super) fn drop_tail(
+    db: &Connection,
+    head: LedgerPosition,
+    keep: u64,
+) -> Result<LedgerPosition> {
+    if queries::head(db)? != head || queries::witnessed(db)? > keep {
+        return Err(LedgerError::Fenced);
+    }
+    // This concerns no other connection.
+    db.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
+    let dropped = db.execute_batch(&format!(
+        "CREATE TABLE IF NOT EXISTS dropped_entries AS SELECT * FROM entries LIMIT 0;
+         INSERT INTO dropped_entries SELECT * FROM entries WHERE sequence > {keep};
+         DELETE FROM claims WHERE (scan, word, bits) IN (
+             SELECT name, json_extract(value, '$[0]'), json_extract(value, '$[1]')
+             FROM entries, json_each(variants) WHERE sequence > {keep});
+         DELETE FROM body_digests WHERE sequence > {keep};
+         DELETE FROM entries WHERE sequence > {keep}"
+    ));
+    db.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, true)?;
+    dropped?;
+    queries::head(db)
 }
 
 pub(super) fn missing_bodies(

@@ -62,6 +62,7 @@ enum SqliteRequest {
     BeginTerm(u64),
     Term,
     Checkpoint,
+    DropTail { head: LedgerPosition, keep: u64 },
 }
 
 impl SqliteRequest {
@@ -86,6 +87,7 @@ impl SqliteRequest {
                 | SetAside { .. }
                 | BeginTerm(_)
                 | Checkpoint
+                | DropTail { .. }
         )
     }
 }
@@ -202,6 +204,12 @@ impl Ledger for SqliteLedger {
         entries: Vec<LogEntry>,
     ) -> Result<LedgerPosition> {
         self.extend(SqliteRequest::Import { after, entries }).await
+    }
+
+    async fn drop_tail(&self, head: LedgerPosition, keep: u64) -> Result<LedgerPosition> {
+        let head = self.call(SqliteRequest::DropTail { head, keep }).await?;
+        self.acknowledged.forget();
+        Ok(head)
     }
 
     async fn missing_bodies(&self, after: u64, limit: usize) -> Result<Vec<MissingBody>> {

@@ -11,6 +11,10 @@ use crate::{LedgerError, LedgerRecord, RecordFilter, Result};
 /// takes the index of kinds, and so reads the batches of every scan.
 type Search = (&'static str, &'static str);
 
+/// The longest range whose events are counted in the table. A longer one's are counted in the index of
+/// names, which visits every event but no batch. The value is a choice.
+const MAX_VISITED_ENTRIES: u64 = 1 << 16;
+
 pub(super) const EVERYTHING: Search = ("NOT INDEXED", "?1 IS NULL");
 const BATCHES: Search = ("INDEXED BY entries_by_name", "kind = 'batch' AND name = ?1");
 
@@ -45,7 +49,9 @@ pub(super) fn records(
             let found = found.into_iter().filter(|&at| after < at && at <= upto);
             return take_within_bytes(found.map(read), max_bytes);
         }
-        RecordFilter::Events if after == 0 => (events, Some((BATCHES.0, events.1))),
+        RecordFilter::Events if after == 0 || upto.saturating_sub(after) > MAX_VISITED_ENTRIES => {
+            (events, Some((BATCHES.0, events.1)))
+        }
         RecordFilter::Events => (events, Some((EVERYTHING.0, "kind NOT IN ('batch', 'document')"))),
         RecordFilter::Document(_) => (
             (BATCHES.0, "kind = 'document' AND name = ?1"),

@@ -17,7 +17,7 @@ macro_rules! conformance {
             renewing_extends_only_the_leases_that_are_still_held,
             positions_depend_on_the_entries_alone, a_backup_restores_the_same_chain,
             a_log_is_imported_and_filled, repeated_keys_and_variants_are_imported, a_new_term_fences,
-            setting_aside_starts_afresh, batches_are_found_by_their_variants);
+            setting_aside_starts_afresh, only_an_unpublished_tail_is_dropped, batches_are_found_by_their_variants);
     };
     ($fresh:ident: $($check:ident),*) => {$(
         #[tokio::test]
@@ -317,6 +317,27 @@ pub(crate) async fn a_new_term_fences([one, two]: Handles) {
     assert_eq!(one.append(Some(&old), vec![]).await, Err(LedgerError::Fenced));
     let renewed = one.lease("a", "one", LONG).await.unwrap().unwrap();
     assert_eq!(one.append(Some(&renewed), vec![]).await, Ok(head));
+}
+
+pub(crate) async fn only_an_unpublished_tail_is_dropped([one, two]: Handles) {
+    let kept =
+        one.append(None, vec![event(None, "first"), batch("a", 0..70, "kept")]).await.unwrap();
+    one.confirm(2).await.unwrap();
+    let tail =
+        |body| vec![event(Some("key"), body), batch("a", 70..200, body), document("d", body)];
+    let head = one.append(None, tail("dropped")).await.unwrap();
+    assert_eq!(one.drop_tail(head, 1).await, Err(LedgerError::Fenced));
+    assert_eq!(one.drop_tail(kept, 2).await, Err(LedgerError::Fenced));
+    assert_eq!(one.drop_tail(head, 2).await, Ok(kept));
+    assert_eq!(two.published("a").await, Ok(vec![u64::MAX, 63]));
+
+    // Its keys and variants are free again, and those before it are not.
+    let again = one.append(None, vec![batch("a", [69], "again")]).await;
+    assert_eq!(again, Err(LedgerError::AlreadyPublished));
+    assert_eq!(one.append(None, tail("other")).await.unwrap().sequence, 5);
+    assert_eq!(two.document("d").await, Ok(Some("other".into())));
+    assert_eq!(two.progress("a", ALL).await.unwrap().published, 200);
+    assert_eq!(cofit_ledger::maintenance::scrub(&*one).await, Ok(false));
 }
 
 pub(crate) async fn setting_aside_starts_afresh([one, two]: Handles) {

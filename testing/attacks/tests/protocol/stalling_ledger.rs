@@ -92,6 +92,10 @@ impl Ledger for StallingLedger {
         self.inner.import(after, entries).await
     }
 
+    async fn drop_tail(&self, head: LedgerPosition, keep: u64) -> Result<LedgerPosition> {
+        self.inner.drop_tail(head, keep).await
+    }
+
     async fn missing_bodies(&self, after: u64, limit: usize) -> Result<Vec<MissingBody>> {
         self.inner.missing_bodies(after, limit).await
     }
