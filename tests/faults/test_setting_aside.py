@@ -3,8 +3,9 @@
 import os
 import shutil
 import signal
+import sqlite3
 import subprocess
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 
 import pytest
 from e2e.cluster import COFIT, processes_under, until
@@ -13,6 +14,7 @@ from operating.support import names
 from .failing_disk import FailingDisk
 from .test_ledger_damage import (
     COORDINATOR,
+    PAGE,
     flip_hash,
     ledger,
     new_study,
@@ -124,7 +126,12 @@ def test_a_longer_history_does_not_pass_for_that_of_a_damaged_database(tmp_path,
 
 
 def lose_leases(study):
-    study.alter("DROP TABLE leases")
+    with closing(sqlite3.connect(file := study.url / "ledger.sqlite")) as db:
+        db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        (root,) = db.execute("SELECT rootpage FROM sqlite_master WHERE name = 'leases'").fetchone()
+    with file.open("r+b") as opened:
+        opened.seek((root - 1) * PAGE)
+        opened.write(bytes(PAGE))
 
 
 @pytest.mark.parametrize("harm", [damage_an_early_entry, lose_leases])
