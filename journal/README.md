@@ -60,6 +60,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [week-benchmark](week-benchmark.md) | How is the week measured, and what did each run give? |
 | **Disclosure** | |
 | [disclosure](disclosure.md) | How are scans that would single somebody out recognised, and how many are held? |
+| [sites-without-cases](sites-without-cases.md) | How can a site without cases count in `N`, when no total may show its own allele count? |
 | [rules-for-rows](rules-for-rows.md) | How can rows stop depending on earlier scans, and what then protects a site from subtraction? |
 | [admission](admission.md) | How did the first design recognise them? |
 | [heterogeneity](heterogeneity.md) | How can effects be compared between sites without showing any site's? |

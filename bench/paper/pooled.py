@@ -20,7 +20,7 @@ class PooledScan:
         for condition in filter(None, [scan["stratum"], scan["keep-if"]]):
             name, value = condition.split("=")
             self.is_analysed &= cohorts.columns[name] == (int(value) if value.isdigit() else value)
-        # A site's batch without cases, or without controls, adds nothing to a logistic fit.
+        # A site's batch without cases, or without controls, has no weight in a logistic fit.
         for batch in self.batches() if self.is_logistic else []:
             self.is_analysed[batch] = np.ptp(self.trait[batch]) > 0
 

@@ -54,8 +54,9 @@ def test_a_scan_is_held_since_it_would_show_the_people_whom_a_batch_separates(tm
     )
     scans = "--pheno y --site-intercepts", "--pheno y --site-cat-covar batch"
     with Cluster(study.write(), tmp_path / "state") as cluster:
-        shown = alleles_left_out(cluster, *scans, "predict exactly")
-    assert shown == [dosages[is_separated].sum() for dosages in study.dosages.values()]
+        shown = alleles_left_out(cluster, *scans, "who has weight in the fit")
+    # The two fits differ by those people, although their allele counts do not.
+    assert shown == [0] * len(study.dosages)
 
 
 def test_the_hold_of_a_new_trait_says_that_it_may_be_a_near_copy(tmp_path):

@@ -78,7 +78,12 @@ def test_every_row_is_the_pooled_fit(consortium, model):
         columns.append(study.dosages[AUTOSOMAL[0]][table.index])
         assert rows.STATUS.iloc[0] == "COLLINEAR"
     pooled = PooledCox(table, np.column_stack(columns))
-    assert set(zip(rows.N, rows.N_CASES, rows.SITES)) == {(len(table), table.chd.sum(), "a,b,c,d")}
+    # Site e has no event, so all of its people who were followed count without weight.
+    start = study.table.age_in if "entry" in model else -np.inf
+    people = (
+        len(table) + (study.at("e") & (start < study.table.age_out) & study.table.chd.notna()).sum()
+    )
+    assert set(zip(rows.N, rows.N_CASES, rows.SITES)) == {(people, table.chd.sum(), "a,b,c,d,e")}
     assert "NO_CONVERGENCE" not in set(rows.STATUS)
     rows = rows[rows.STATUS == "OK"]
     assert len(rows) > 20 if "coding" in model else len(rows) > 41 and "LOGF" in set(rows.METHOD)
@@ -137,7 +142,7 @@ def test_exports_the_report_and_the_page_name_the_model(consortium, tmp_path):
     scan_id = cluster.submit(*DELAYED)
     notices = "\n".join(cluster.outcome(scan_id)["notices"])
     assert "site a has people whose age_out is not after age_in" in notices
-    assert "site e analyses nobody" in notices
+    assert "site e has no weight in the fit" in notices
     for kind, name in {"tsv": "a.tsv", "parquet": "a.parquet", "ssf": "b.tsv.gz"}.items():
         words = ("--format", kind, "--out", tmp_path / name, "--assembly", "GRCh38")
         cluster.run("scan", "results", scan_id, *words)

@@ -61,6 +61,12 @@ def named_columns():
     }
 
 
+def with_weight(status):
+    """Returns how many of a scan's people have weight in its fit."""
+    notices = notices_with(status, "of the people in N have weight")
+    return int(notices[0].split()[0]) if notices else status["people"]
+
+
 @pytest.fixture(scope="module")
 def data(tmp_path_factory):
     folder, columns = tmp_path_factory.mktemp("data"), named_columns()
@@ -113,7 +119,7 @@ SEPARATED = {
 @pytest.mark.parametrize("name", SEPARATED)
 def test_separated_people_are_left_out(data, cluster, name):
     status = check(data, cluster, SEPARATED[name])
-    assert status["people"] < len(SITE) and notices_with(status, "follows exactly")
+    assert with_weight(status) < len(SITE) and notices_with(status, "follows exactly")
 
 
 @pytest.mark.parametrize(
@@ -128,7 +134,7 @@ def test_separated_people_are_left_out(data, cluster, name):
 def test_separation_is_found_for_every_trait(data, cluster, trait, options):
     for number in range(TRAITS):
         model = Model(f"{trait}_{number}", **options)
-        assert check(data, cluster, model, every=5)["people"] < len(SITE)
+        assert with_weight(check(data, cluster, model, every=5)) < len(SITE)
 
 
 @pytest.mark.parametrize("option", ["covar", "site_covar"])
@@ -151,7 +157,7 @@ def test_a_drawn_model_gives_the_pooled_fit(data, cluster, number):
     options = ("covar", "site_covar", "site_cat_covar")
     names = {option: [f"{name}_{number}" for name in getattr(drawn, option)] for option in options}
     model = Model(f"trait_{number}", site_intercepts=drawn.site_intercepts, **names)
-    assert check(data, cluster, model)["people"] == drawn.kept().sum()
+    assert with_weight(check(data, cluster, model)) == drawn.kept().sum()
 
 
 CODED = {
@@ -177,8 +183,9 @@ def test_a_code_beside_covariates_that_separate_people(tmp_path, name):
     for label, who in {"everybody": site >= 0, "the-others": kept}.items():
         data = write_sites(tmp_path / label, site[who], table[who], dosages[:, who])
         with ConfirmingCluster(data, tmp_path / f"state-{label}", NO_ADMISSION) as cluster:
-            rows = read_results(cluster.scan(*model.arguments()))
-        fits.append([[float(row[column]) for column in ("N", "BETA", "SE")] for row in rows])
+            status = outcome(cluster, *model.arguments())
+            rows = read_results(cluster.results(status["id"]))
+        fits.append([[with_weight(status), float(row["BETA"]), float(row["SE"])] for row in rows])
     assert fits[0][0][0] == kept.sum() < len(site)
     assert np.abs(np.subtract(*fits)).max() < 1e-6
 
@@ -200,7 +207,7 @@ def status_of(tmp_path, drawn):
 def assert_analyses_the_unseparated(tmp_path, drawn):
     status = status_of(tmp_path, drawn)
     assert status["state"] == "complete", status["reason"]
-    assert status["people"] == (~exactly_separated(drawn.design(), drawn.trait)).sum()
+    assert with_weight(status) == (~exactly_separated(drawn.design(), drawn.trait)).sum()
 
 
 @pytest.mark.parametrize("name", SITE_CODES)
@@ -242,9 +249,10 @@ def test_a_site_whose_only_case_has_a_code_for_missing_values_is_fitted(tmp_path
     data = write_sites(tmp_path / "data", site, table, dosages)
     model = Model("y", list(drawn.covar), site_covar=list(drawn.site_covar), site_intercepts=True)
     with ConfirmingCluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
-        rows = pd.read_csv(cluster.scan(*model.arguments()), sep="\t")
+        status = outcome(cluster, *model.arguments())
+        rows = pd.read_csv(cluster.results(status["id"]), sep="\t")
     kept = ~exactly_separated(drawn.design(), drawn.trait)
-    assert set(rows.N) == {kept.sum()}
+    assert set(rows.N) == {len(site)} and with_weight(status) == kept.sum()
     shared = [values[kept] for values in drawn.covar.values() if np.ptp(values[kept]) > 0]
     columns = [*(site[kept] == number for number in set(site[kept])), *shared]
     is_ml = (rows.METHOD == "ML").to_numpy()
@@ -324,4 +332,4 @@ def test_a_hold_says_that_separation_can_be_its_cause(data, tmp_path):
         scan_id = guarded.submit("--pheno", "common", "--site-cat-covar", "small_batch")
         guarded.wait(scan_id, check=False)
         status = guarded.scan_status(scan_id)
-    assert status["state"] == "held" and "as in a batch without cases" in status["reason"]
+    assert status["state"] == "held" and "who has weight in the fit" in status["reason"]

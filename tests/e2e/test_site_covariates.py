@@ -64,7 +64,9 @@ def data(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def cluster(data, tmp_path_factory):
-    with ConfirmingCluster(data.folder, tmp_path_factory.mktemp("run") / "state", NO_ADMISSION) as cluster:
+    with ConfirmingCluster(
+        data.folder, tmp_path_factory.mktemp("run") / "state", NO_ADMISSION
+    ) as cluster:
         yield cluster
 
 
@@ -121,7 +123,7 @@ def test_many_small_levels_of_a_binary_trait(data, cluster):
     scan = Scan("disease", ["age"], site_cat_covar=["tray"])
     rows, status = finish(cluster, *scan.arguments())
     compare(data, scan, rows, sample=8, jobs=1).require()
-    assert 500 < int(rows[0]["N"]) < 3000 and notices_with(status, "site's own covariates")
+    assert notices_with(status, "site's own covariates")
 
 
 def test_a_column_of_measurements_is_not_taken_for_levels(cluster):
@@ -133,10 +135,10 @@ def test_a_tiny_site_that_its_own_columns_separate(data, cluster):
     scan = Scan("thin", ["age"], site_covar=[f"PC{k}" for k in range(3, 7)], site_cat_covar=["kit"])
     rows, status = finish(cluster, *scan.arguments())
     compare(data, scan, rows, jobs=1).require()
-    assert "site06" not in rows[0]["SITES"] and notices_with(status, "site's own covariates")
+    assert "site06" in rows[0]["SITES"] and notices_with(status, "site's own covariates")
     assert "secret" not in str(status)
-    (notice,) = notices_with(status, "analyses nobody")
-    assert "site06" in notice
+    (notice,) = notices_with(status, "site06 has no weight")
+    assert "still count in N" in notice
 
 
 @pytest.mark.parametrize("own", [{}, OWN], ids=["shared", "with site covariates"])
@@ -185,7 +187,9 @@ def test_a_reduced_site_set(data, cluster):
 
 @pytest.fixture(scope="module")
 def guarded(data, tmp_path_factory):
-    with ConfirmingCluster(data.folder, tmp_path_factory.mktemp("run") / "state", SMALL_GROUPS) as cluster:
+    with ConfirmingCluster(
+        data.folder, tmp_path_factory.mktemp("run") / "state", SMALL_GROUPS
+    ) as cluster:
         yield cluster
 
 

@@ -86,7 +86,7 @@ def compare(
         named = sorted(sites.split(","))
         allowed = [full, *([set(named) & set(full)] if site_sets == "any" else site_sets)]
         designs = (Design(data, scan, choice) for choice in allowed if set(named) <= set(choice))
-        design = next((design for design in designs if list(design.analysed) == named), None)
+        design = next((design for design in designs if list(design.counted) == named), None)
         if design is None:
             report.problems.append(
                 f"{_name(group[0])}: SITES {sites} is not who should be analysed"
@@ -149,8 +149,8 @@ def _sample(rows, count):
 
 def _check_row(row, expected, design, report):
     wanted = dict.fromkeys(FITTED_COLUMNS, "NA")
-    wanted.update(N=str(len(design.y)), STATUS=expected.status)
-    wanted.update(N_CASES=str(round(design.y.sum())) if design.logistic else "NA")
+    wanted.update(N=str(len(design.counted_y)), STATUS=expected.status)
+    wanted.update(N_CASES=str(round(design.counted_y.sum())) if design.logistic else "NA")
     if expected.called is not None:
         wanted.update(N_CALLED=str(expected.called))
         wanted.update(ALT_FREQ=expected.frequency if expected.called else "NA")

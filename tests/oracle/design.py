@@ -65,7 +65,8 @@ class Design:
     """
     sites      the site set
     analysed   for each site with anyone in the fit, which of its people
-    y          their outcomes, site after site
+    counted    the same for those in N, who include the people that a site's own columns separate
+    y          the analysed people's outcomes, site after site
     groups     for each of them, which intercept is theirs; a missing dosage takes its group's mean
     offset     added to their log odds; zero unless a model option sets it
     x          one row for each intercept and each covariate that was kept, standardised
@@ -93,6 +94,13 @@ class Design:
             if own is not None:
                 self.own[site] = own
                 chosen[site] = chosen[site] & ~np.isnan(own).any(axis=1)
+        self.counted = dict(chosen)
+        if self.logistic and (scan.site_intercepts or scan.own):
+            chosen = {
+                site: self._with_weight(site, tables[site][scan.pheno], chosen[site])
+                for site in chosen
+            }
+        weightless = {site: self.counted[site] & ~chosen[site] for site in chosen}
         while True:
             self.analysed = {site: people for site, people in chosen.items() if people.any()}
             if not self.analysed:
@@ -103,6 +111,26 @@ class Design:
             for site, part in self.by_site(left_out).items():
                 chosen[site] = chosen[site].copy()
                 chosen[site][np.flatnonzero(chosen[site])[part]] = False
+        counted = {site: chosen[site] | weightless[site] for site in chosen}
+        self.counted = {site: people for site, people in counted.items() if people.any()}
+        self.counted_y = self.of_counted({site: tables[site][scan.pheno] for site in self.counted})
+
+    def _with_weight(self, site, trait, people):
+        """Those of a site's people whose status does not follow from its own columns."""
+        people = people.copy()
+        while people.any():
+            own = self.own[site][people].T if site in self.own else []
+            varying = [(it - it.mean()) / it.std() for it in own if np.ptp(it) > 0]
+            x = np.vstack([np.ones(people.sum()), *varying])
+            if not (lost := separated(x, trait.to_numpy(float)[people])).any():
+                break
+            people[np.flatnonzero(people)[lost]] = False
+        return people
+
+    def of_counted(self, by_site):
+        """Pools the values of the people in N."""
+        parts = [np.asarray(by_site[site], float)[people] for site, people in self.counted.items()]
+        return np.concatenate(parts)
 
     def _build(self, scan, tables, more_columns):
         pooled = pd.concat([tables[site][chosen] for site, chosen in self.analysed.items()])

@@ -160,7 +160,7 @@ class _PooledFit:
                 rows.append(Expected("WITHHELD"))
                 infos.append("NA")
                 continue
-            called = self._pooled(self.data.dosages(variant))
+            called = self.design.of_counted(self.data.dosages(variant))
             called = called[~np.isnan(called)]
             frequency, genotype = called.mean() / 2, self._genotype(variant)
             if not status and design.residual(genotype) is not None:

@@ -69,11 +69,13 @@ def _block(data, design, min_carriers, groups, fit_all, variants):
             rows.append(Expected("WITHHELD"))
             continue
         called = pooled[~np.isnan(pooled)]
-        mean = called.mean() if len(called) else np.nan
+        counted = design.of_counted(dosages)
+        counted = counted[~np.isnan(counted)]
+        mean = counted.mean() if len(counted) else np.nan
         pooled = filled(pooled, design.groups)
         if len(called) and np.ptp(called) > 0 and design.residual(pooled) is not None:
             genotypes[len(rows)] = pooled
-        rows.append(Expected("COLLINEAR", len(called), mean / 2))
+        rows.append(Expected("COLLINEAR", len(counted), mean / 2))
     for place, fit in zip(genotypes, fit_all(design, list(genotypes.values()))):
         rows[place] = rows[place]._replace(status="OK" if fit else "NO_CONVERGENCE", fit=fit)
     return rows

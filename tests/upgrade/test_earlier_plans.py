@@ -4,6 +4,7 @@ import json
 
 import pytest
 from e2e.cohorts import declare_true_values
+from e2e.test_separation import with_weight
 from oracle import read_results
 
 from .fixture import BUILDS, fixed_port_of, restore
@@ -34,8 +35,9 @@ def test_unfinished_scans_end_and_finished_ones_stay(tmp_path, build):
             assert cluster.scan_status(scans["running"])["people"] < scans["people"]
         declare_true_values(cluster.data, ["code"])
         cluster.confirm_columns(scans["logistic"])
-        rows = read_results(cluster.scan(*scans["logistic"]))
-        assert [int(row["N"]) for row in rows] == [scans["people"]] * 2
+        status = cluster.outcome(cluster.submit(*scans["logistic"]))
+        assert len(read_results(cluster.results(status["id"]))) == 2
+        assert status["state"] == "complete" and with_weight(status) == scans["people"]
 
 
 def test_a_reduced_scan_ends_and_blames_no_site(tmp_path):

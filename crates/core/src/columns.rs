@@ -26,13 +26,24 @@ pub struct Columns {
     /// The covariates that have a coefficient at each site: the numeric ones and then the
     /// categorical ones, in the order of the request.
     pub site_covariates: Vec<SiteCovariate>,
-    /// Whether samples were left out because the site covariates predict their outcome exactly.
+    /// Whether samples lost their weight because the site covariates predict their outcome exactly.
     pub has_separated_people: bool,
+    /// The samples that count in `N` and `ALT_FREQ` although they are not `analysed`, in the store's order.
+    pub weightless: Vec<WeightlessSample>,
     /// The offset for each chromosome that has one, by chromosome number. A Cox model has no offsets,
     /// and [keeps its times](Self::set_follow_up) here.
     pub offsets: BTreeMap<u8, Covariate>,
     /// One for a male and zero otherwise. It is present if the scan halves male dosages anywhere.
     pub male: Option<Vec<f64>>,
+}
+
+/// A sample that has no weight in the fit, because its site's own columns predict its outcome exactly.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WeightlessSample {
+    /// The sample's position in the store.
+    pub index: u32,
+    /// Whether it is a case.
+    pub is_case: bool,
 }
 
 /// A named numeric column.
@@ -71,6 +82,29 @@ impl Columns {
         self.analysed.iter().filter(|&&analysed| analysed).count()
     }
 
+    /// Returns whether each sample counts in `N`, with or without weight.
+    pub fn counted(&self) -> Vec<bool> {
+        let mut counted = self.analysed.clone();
+        self.weightless.iter().for_each(|it| counted[it.index as usize] = true);
+        counted
+    }
+
+    /// Takes these `samples` out of the fit, but keeps them in `N`. The caller must then [restore the
+    /// invariants](Self::restore_invariants).
+    pub fn remove_weight(&mut self, samples: impl IntoIterator<Item = usize>) {
+        for sample in samples {
+            self.analysed[sample] = false;
+            let is_case = self.outcome[sample] == 1.0;
+            self.weightless.push(WeightlessSample { index: sample as u32, is_case });
+        }
+        self.weightless.sort_unstable();
+    }
+
+    /// Returns the positions of the analysed samples.
+    pub fn analysed_samples(&self) -> Vec<usize> {
+        (0..self.analysed.len()).filter(|&sample| self.analysed[sample]).collect()
+    }
+
     /// Returns the analysed samples' entries of `values`, which has one entry for every sample.
     pub fn of_analysed(&self, values: &[f64]) -> Vec<f64> {
         let mut kept = values.to_vec();
@@ -89,13 +123,13 @@ impl Columns {
     /// Returns roughly how much memory the vectors take.
     pub fn size_bytes(&self) -> usize {
         let vectors = self.numbers().count() + self.site_covariates.len();
-        (vectors * size_of::<f64>() + 1) * self.analysed.len()
+        (vectors * size_of::<f64>() + 1) * self.analysed.len() + size_of_val(&self.weightless[..])
     }
 
     /// Restores the type's invariants after samples were removed from `analysed`.
     ///
     /// This zeroes the removed samples' numbers. In a logistic model with site intercepts, it also
-    /// removes all samples if the site is left without cases or without controls. A Cox model needs no controls.
+    /// takes all samples' weight if the site is left without cases or without controls. A Cox model needs no controls.
     pub fn restore_invariants(&mut self) {
         let outcomes = || self.outcome.iter().zip(&self.analysed).filter(|it| *it.1);
         // A site's own intercept has no estimate without both a case and a control.
@@ -104,7 +138,7 @@ impl Columns {
                 && (self.has_times() || outcomes().any(|it| *it.0 < 1.0))
         };
         if self.site_intercepts && self.family.is_binary() && !has_both() {
-            self.analysed.fill(false);
+            self.remove_weight(self.analysed_samples());
         }
         self.clear_unanalysed();
     }

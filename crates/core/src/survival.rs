@@ -87,8 +87,12 @@ impl RiskSets {
         exit: &Covariate,
         entry: Option<&Covariate>,
     ) {
-        let spans = Self::new(analysed, outcome, exit, entry).spans;
-        analysed.iter_mut().filter(|is| **is).zip(spans).for_each(|(is, it)| *is = !it.is_empty());
+        let Self { spans, events, .. } = Self::new(analysed, outcome, exit, entry);
+        let samples = analysed.iter_mut().enumerate().filter(|(_, is)| **is);
+        for ((sample, is), span) in samples.zip(spans) {
+            // A site without events keeps its people, who count in N although they have no weight.
+            *is = !span.is_empty() || events.is_empty() && follow_up(sample, exit, entry).is_some();
+        }
     }
 
     fn new(
@@ -98,11 +102,7 @@ impl RiskSets {
         entry: Option<&Covariate>,
     ) -> Self {
         let samples = || (0..analysed.len()).filter(|&sample| analysed[sample]);
-        let interval = |sample: usize| {
-            let entry = entry.map_or(f64::NEG_INFINITY, |entry| entry.values[sample]);
-            Some((entry, exit.values[sample]))
-                .filter(|(entry, exit)| entry < exit && !are_tied(*entry, *exit))
-        };
+        let interval = |sample: usize| follow_up(sample, exit, entry);
         let with_event = samples().filter(|&sample| outcome[sample] == 1.0);
         let mut times = Vec::from_iter(with_event.filter_map(interval).map(|(_, exit)| exit));
         times.sort_unstable_by(f64::total_cmp);
@@ -176,6 +176,13 @@ impl RiskSets {
         places.zip(hazards).for_each(|((place, _), hazard)| *place = hazard);
         all
     }
+}
+
+/// Returns the times at which a sample's follow-up starts and ends, unless it has none.
+fn follow_up(sample: usize, exit: &Covariate, entry: Option<&Covariate>) -> Option<(f64, f64)> {
+    let entry = entry.map_or(f64::NEG_INFINITY, |entry| entry.values[sample]);
+    Some((entry, exit.values[sample]))
+        .filter(|&(entry, exit)| entry < exit && !are_tied(entry, exit))
 }
 
 #[cfg(test)]

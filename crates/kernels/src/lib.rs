@@ -43,11 +43,12 @@ mod simd;
 mod small_matrix;
 mod tiled;
 mod vectorised;
+mod weightless;
 
 use std::num::NonZeroU16;
 use std::sync::{Arc, Mutex, Weak};
 
-use cofit_core::Family;
+use cofit_core::{Family, WeightlessSample};
 use cofit_genotypes::{Chunk, Dosages, SimdLevel, StoreError};
 use cofit_regression::{
     Design, DesignShape, DosageRegression, Partials, SampleGroup, ScanOptions, Task, Work,
@@ -99,6 +100,7 @@ pub struct PreparedDesign {
     carrier_limits: Option<CarrierLimits>,
     options: ScanOptions,
     part_sets: PartSets,
+    weightless: Vec<WeightlessSample>,
     cox: Option<CoxRows>,
 }
 
@@ -131,6 +133,7 @@ impl PreparedDesign {
         let cox =
             design.cox.take().filter(|_| design.is_whole()).map(|it| CoxRows::new(it, &design));
         let (family, samples, shape) = (design.family, design.analysed.len(), design.shape());
+        let weightless = design.weightless.clone();
         let halves_males = design.males.is_some();
         let (options, part_sets) = (design.options.clone(), PartSets::new(&design));
         let (carrier_limits, layout) = match engine {
@@ -154,6 +157,7 @@ impl PreparedDesign {
             carrier_limits,
             options,
             part_sets,
+            weightless,
             cox,
         }
     }
@@ -171,6 +175,7 @@ impl PreparedDesign {
         layout
             + SQUARE_MATRICES * self.shape.columns.pow(2) * size_of::<f64>()
             + self.part_sets.memory_bytes()
+            + size_of_val(&self.weightless[..])
             + self.cox.as_ref().map_or(0, CoxRows::memory_bytes)
             + self.carrier_limits.as_ref().map_or(0, |limits| limits.memory_bytes)
     }
@@ -257,6 +262,7 @@ fn run_as_stored(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Parti
             && a.design.samples == b.design.samples
             && a.cox_points().is_some() == b.cox_points().is_some()
             && a.sums_codes() == b.sums_codes()
+            && a.counts_weightless() == b.counts_weightless()
     };
     for tasks in tasks.chunk_by(alike) {
         results.extend(answer_alike(tasks, scratch)?);
@@ -279,6 +285,8 @@ fn answer_alike(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Partia
         return tasks.iter().map(|task| cox::answer(task, &mut scratch.cox)).collect();
     } else if tasks[0].sums_codes() {
         return tasks.iter().map(code_sums::answer).collect();
+    } else if tasks[0].counts_weightless() {
+        return tasks.iter().map(weightless::answer).collect();
     }
     let (mut replies, mut vectorised) = (Vec::new(), Vec::new());
     for &ChunkTask { chunk, design, task } in tasks {
@@ -299,12 +307,17 @@ impl ChunkTask<'_> {
         matches!(self.task.work(), Work::SumCodes(_))
     }
 
+    fn counts_weightless(&self) -> bool {
+        matches!(self.task.work(), Work::CountWeightless)
+    }
+
     /// Checks that the task fits its design and that the design fits the chunk.
     fn check(&self) -> Result<(), KernelError> {
         let PreparedDesign { family, samples, shape, halves_males, .. } = *self.design;
         let suits = match self.task.work() {
             Work::Count { group: SampleGroup::All, .. } | Work::CrossProducts(_) => true,
             Work::Expand(_) | Work::ExpandAt(_) | Work::SumCodes(_) => true,
+            Work::CountWeightless => true,
             Work::Count { .. } => halves_males,
             Work::CountParts { .. } => self.design.options != ScanOptions::default(),
             Work::Evaluate(_) => family.is_binary() && self.design.cox.is_none(),

@@ -47,7 +47,7 @@ fn choose_copy<'a>(copies: &mut Vec<ChunkCopy<'a>>, one: &ChunkTask<'a>) -> Opti
     let (source, coding) = (one.chunk, one.design.options.coding);
     let means: Vec<f64> = match one.task.work() {
         _ if coding == Coding::Additive => return None,
-        Work::Count { .. } | Work::CountParts { .. } => return None,
+        Work::Count { .. } | Work::CountParts { .. } | Work::CountWeightless => return None,
         Work::CrossProducts(all) => all.iter().map(|genotype| genotype.fill).collect(),
         Work::Evaluate(points) => points.iter().map(|point| point.genotype.fill).collect(),
         Work::EvaluateCox(points) => points.iter().map(|point| point.genotype.fill).collect(),

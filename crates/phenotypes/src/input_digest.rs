@@ -26,12 +26,14 @@ pub fn input_digest(
         covariates,
         site_covariates,
         has_separated_people: _,
+        weightless,
         offsets,
         male,
     } = columns;
     let mut parts = vec![
         Digest::of("cofit input trait", &(family, site_intercepts, analysed, outcome, male)),
         Digest::of("cofit input site covariates", site_covariates),
+        Digest::of("cofit input people without weight", weightless),
     ];
     let numeric = covariates.iter().take(model.analysis.covariates.len());
     parts.extend(numeric.chain(offsets.values()).map(|it| Digest::of("cofit input column", it)));

@@ -84,23 +84,31 @@ impl ResolvedModel {
     }
 
     /// Adds a notice for each of `sites`, which analyse nobody, unless a lacking column explains that.
-    /// It does not say which cause applies, since that could give away a site's case count.
     pub fn note_empty_sites<'a>(&mut self, sites: impl Iterator<Item = &'a SiteName>) {
-        let by_model = if self.analysis.is_cox() {
-            "none of them has the event, or its site covariates predict every event exactly"
-        } else {
-            "a logistic model with site intercepts leaves them out, as when they are all cases or all \
-             controls"
-        };
         for site in sites {
             let lacks = format!("site {site} has no column ");
             if !self.notices.iter().any(|n| n.starts_with(&lacks) && n.ends_with(ANALYSES_NOBODY)) {
                 self.notices.push(format!(
-                    "site {site} analyses nobody. Either none of its people has every column and \
-                     passes the filters, or {by_model}"
+                    "site {site} analyses nobody, as when none of its people has every column and \
+                     passes the filters"
                 ));
             }
         }
+    }
+
+    /// Adds a notice for each of `sites`, none of whose people has weight in the fit. It does not say which
+    /// cause applies, since that could give away a site's case count.
+    pub fn note_weightless_sites<'a>(&mut self, sites: impl Iterator<Item = &'a SiteName>) {
+        let example = match self.analysis.is_cox() {
+            true => "none of its people has the event",
+            false => "its people are all cases or all controls",
+        };
+        self.notices.extend(sites.map(|site| {
+            format!(
+                "site {site} has no weight in the fit, as when {example}. They still count in N \
+                 and ALT_FREQ"
+            )
+        }));
     }
 }
 
@@ -321,6 +329,7 @@ fn build(
         family: *family,
         site_intercepts: analysis.site_intercepts,
         has_separated_people: false,
+        weightless: Vec::new(),
         analysed,
         outcome,
         covariates,
@@ -330,7 +339,7 @@ fn build(
     };
     columns.set_follow_up(times);
     columns.restore_invariants();
-    count("at a site without both cases and controls", &columns.analysed);
+    count("without weight, at a site that lacks cases or controls", &columns.analysed);
     if analysis.options.rint_residuals {
         let levels = Vec::from_iter(shared_labels.iter().map(|labels| level_numbers(labels)));
         columns.outcome = residuals::ranks(&columns, analysis.covariates.len(), &levels);

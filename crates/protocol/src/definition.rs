@@ -12,7 +12,10 @@ use crate::{Certified, Plan};
 /// scan is then resumed or conditioned across the change.
 const DEFINITIONS: [(u8, &str); 2] = [
     (1, "missing dosages take the mean of all sites"),
-    (8, "with site intercepts, missing dosages take their own site's mean"),
+    (
+        8,
+        "with site intercepts, missing dosages take their own site's mean, and a site or batch without cases counts in N",
+    ),
 ];
 
 /// One definition of the pooled fit, counted from one. Rows under different ones must not be combined.

@@ -81,7 +81,7 @@ pub use polygenic::{PooledScore, SourceScan};
 pub use quality::QualityVerdicts;
 pub use records::{
     Admitted, Freeze, FreezeDetails, Plan, PlanDetails, ReversedVariants, SeparatedFit,
-    StandingConsents, Verdict, keys,
+    StandingConsents, Verdict, Weightless, keys,
 };
 pub use request::{AnnotatedList, FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};
 pub use signed::{

@@ -92,12 +92,17 @@ impl Admitted {
         all.filter_map(|pins| pins.get(sites.index_of(site)?).copied()).collect()
     }
 
-    /// Returns the people whom the plan analyses.
+    /// Returns the people who count in the plan's `N`.
     pub fn cohort(&self) -> Cohort {
+        let weightless = self.details.0.weightless.as_ref();
+        let further_sites = weightless.iter().flat_map(|it| it.whole_sites.iter());
         Cohort {
-            contributing: self.contributing.clone(),
-            people: self.null_model.sample_count(),
-            cases: self.null_model.case_count(),
+            contributing: self.contributing.iter().chain(further_sites).cloned().collect(),
+            people: self.null_model.sample_count() + weightless.map_or(0, |it| it.people),
+            cases: self
+                .null_model
+                .case_count()
+                .map(|cases| cases + weightless.map_or(0, |it| it.cases)),
         }
     }
 }

@@ -121,7 +121,7 @@ pub struct Admitted {
     /// A keyed digest of the columns that each site uses, in site order. It lets a site notice that
     /// its phenotypes changed during the scan.
     pub columns: Vec<Digest>,
-    /// The sites that have at least one analysed sample.
+    /// The sites that have at least one sample with weight in the fit.
     pub contributing: SiteSet,
     /// The sites whose data hide each column. A variant is withheld unless three of them hold it.
     pub voters: Voters,
@@ -165,6 +165,23 @@ pub struct PlanDetails {
     /// The differences from earlier scans by which each row is judged.
     #[cbor(n(6), default)]
     pub close_differences: Vec<cofit_disclosure::checks::CloseDifference>,
+    /// The people who count in `N` without weight in the fit, if there are any.
+    #[n(7)]
+    pub weightless: Option<Weightless>,
+}
+
+/// The people of a scan who have no weight in its fit, as at a site without cases.
+#[derive(Clone, minicbor::Encode, minicbor::Decode)]
+pub struct Weightless {
+    /// Their number.
+    #[n(0)]
+    pub people: u32,
+    /// The number of cases among them.
+    #[n(1)]
+    pub cases: u32,
+    /// The sites all of whose people in `N` are among them.
+    #[n(2)]
+    pub whole_sites: SiteSet,
 }
 
 /// The sites whose settings give up a protection for every scan.
@@ -188,7 +205,11 @@ impl Admitted {
     pub fn notices(&self) -> Vec<String> {
         let separated: Vec<_> =
             self.recipe.separations.iter().map(|fit| fit.separation.notice()).collect();
-        [self.recipe.model.notices(), &separated, &self.null_model.notices()].concat()
+        let weightless = self.details.0.weightless.iter().map(|_| {
+            format!("{} of the people in N have weight in the fit", self.null_model.sample_count())
+        });
+        let weightless = Vec::from_iter(weightless);
+        [self.recipe.model.notices(), &separated, &self.null_model.notices(), &weightless].concat()
     }
 }
 

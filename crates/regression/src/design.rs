@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cofit_core::{Digest, Family};
+use cofit_core::{Digest, Family, WeightlessSample};
 use serde::{Deserialize, Serialize};
 
 use crate::logistic::LogisticTerms;
@@ -20,6 +20,8 @@ pub struct Design {
     /// Says for each sample in the store whether it is analysed. The other vectors have one entry
     /// per analysed sample.
     pub analysed: Vec<bool>,
+    /// The samples that are not analysed, but count in `N` and `ALT_FREQ`.
+    pub weightless: Vec<WeightlessSample>,
     /// The outcome. For a binary trait it is 0 or 1. For a quantitative trait it is the null fit's
     /// residual, scaled to a pooled sum of squares of 1.
     #[serde(with = "raw")]
@@ -95,6 +97,7 @@ impl Design {
             && self.site_covariate_count < self.columns.len()
             && vectors.all(|vector| vector.len() == samples)
             && self.conditioning.iter().all(|column| column.len() == self.analysed.len())
+            && self.weightless.iter().all(|it| self.analysed.get(it.index as usize) == Some(&false))
             && self.agrees_with_ancestry()
     }
 
@@ -110,6 +113,13 @@ impl Design {
         members.len() == self.analysed.len()
             && lengths.all(|length| length == members.len())
             && analysed.enumerate().all(agrees)
+    }
+
+    /// Returns whether each sample in the store counts in `N`, with or without weight.
+    pub fn counted(&self) -> std::borrow::Cow<'_, [bool]> {
+        let mut counted = std::borrow::Cow::from(&self.analysed[..]);
+        self.weightless.iter().for_each(|it| counted.to_mut()[it.index as usize] = true);
+        counted
     }
 
     /// Returns the columns of the site's own covariates, without the intercept.

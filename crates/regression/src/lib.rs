@@ -58,7 +58,8 @@ mod variation;
 
 pub use ancestry::Ancestry;
 pub use batch::{
-    BatchError, CaseFrequencies, FittedBatch, IterationBudget, PrivacyGroups, fit_batch,
+    BatchError, CaseFrequencies, FittedBatch, IterationBudget, PrivacyGroups, WeightlessPeople,
+    fit_batch,
 };
 pub use carrier_count::{CarrierLimit, CovariateRows};
 pub use conditioning::{
@@ -83,7 +84,7 @@ pub use task::{
     CodeSum, CoxPoint, CrossProducts, DosageCounts, Evaluation, ExactCentre, ExactCoding,
     Expansion, ExpansionVectors, Expansions, GAMMA_TERMS, GammaEstimate, GenotypeCoding,
     NewtonPoint, NullPoint, PHI_TERMS, PackedExpansions, Partials, SampleGroup, SeriesPoint,
-    SeriesPoints, Task, Work, Workers,
+    SeriesPoints, Task, WeightlessSums, Work, Workers,
 };
 pub use unexplained::{FilledDosages, unexplained_people};
 pub use variation::{DosageRegression, Variation};

@@ -7,6 +7,10 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 const WHO_IS_ANALYSED: &str = "who is analysed";
+/// The name that takes its place in a scan that has [people without weight](super::weightless).
+const WHO_HAS_WEIGHT: &str = "who has weight in the fit";
+/// The name of such a scan's last column, which has the people with and without weight.
+const WHO_IS_COUNTED: &str = "who counts in N";
 const AMONG_MALES: &str = " among males";
 /// The end of the name of a Cox model's cumulative hazards.
 pub(crate) const HAZARD_SUFFIX: &str = " (cumulative hazard)";
@@ -92,8 +96,9 @@ impl ColumnSpec {
         match other.role {
             Role::Analysed => self == other,
             _ => {
+                let names = [WHO_IS_ANALYSED, WHO_HAS_WEIGHT];
                 self.role == Role::Analysed
-                    && self.name.strip_prefix(WHO_IS_ANALYSED) == Some(suffix)
+                    && names.iter().any(|name| self.name.strip_prefix(name) == Some(suffix))
             }
         }
     }
@@ -101,6 +106,41 @@ impl ColumnSpec {
     /// Returns whether the column says who is analysed, rather than who is a case or a control.
     pub(crate) fn is_analysed_people(&self) -> bool {
         self.role == Role::Analysed && self.name.starts_with(WHO_IS_ANALYSED)
+            || self.is_weighted_people()
+            || self.is_counted_people()
+    }
+
+    /// Returns whether the column says who has weight, in a scan in which some people have none.
+    pub(crate) fn is_weighted_people(&self) -> bool {
+        self.role == Role::Analysed && self.name.starts_with(WHO_HAS_WEIGHT)
+    }
+
+    /// Returns whether the column says who counts in the `N` of such a scan.
+    pub(crate) fn is_counted_people(&self) -> bool {
+        self.role == Role::Analysed && self.name == WHO_IS_COUNTED
+    }
+
+    /// Describes that column.
+    pub(crate) fn counted_people() -> Self {
+        Self { name: WHO_IS_COUNTED.into(), role: Role::Analysed, registered: false }
+    }
+
+    /// Returns the description that the column has in such a scan.
+    pub(crate) fn beside_weightless(&self) -> Self {
+        match self.name.strip_prefix(WHO_IS_ANALYSED).filter(|_| self.role == Role::Analysed) {
+            Some(suffix) => Self { name: format!("{WHO_HAS_WEIGHT}{suffix}"), ..*self },
+            None => self.clone(),
+        }
+    }
+
+    /// Returns the position of this column among those that a site has computed by itself. Their names
+    /// do not depend on whether other sites have people without weight.
+    pub(crate) fn position_in(&self, columns: &[Column]) -> Option<usize> {
+        let is_same = |it: &Column| {
+            it.role == self.role && (it.name == self.name || it.spec().beside_weightless() == *self)
+        };
+        let is_first = self.is_counted_people() && !columns.is_empty();
+        columns.iter().position(is_same).or(is_first.then_some(0))
     }
 
     /// Returns whether the column is the males' part of another.
@@ -209,7 +249,8 @@ pub trait ColumnSource: Sync {
 /// its columns are listed a second time for the males. Frequencies in cases and controls are those of
 /// scans of each, so both are listed as sets of people. A Cox model weights the genotypes by martingale
 /// residuals, which depend on the order of the times, so they are a second trait. It differs from the event's
-/// logistic scan by the cumulative hazards, so those are a third.
+/// logistic scan by the cumulative hazards, so those are a third. If this site has people without weight, the last
+/// column says who counts in `N`.
 pub fn checked_columns(
     columns: Columns,
     analysis: &Analysis,
@@ -226,6 +267,10 @@ pub fn checked_columns(
         }
     };
     let analysed = columns.analysed.iter().map(|&is| f64::from(is)).collect();
+    let counted = (!columns.weightless.is_empty()).then(|| {
+        let values = columns.counted().into_iter().map(f64::from).collect();
+        column(WHO_IS_COUNTED.into(), Role::Analysed, values)
+    });
     let by_status = analysis.options.case_frequencies.then(|| {
         [("who is a case of", 1.0), ("who is a control of", 0.0)].map(|(name, status)| {
             let people = columns.analysed.iter().zip(&columns.outcome);
@@ -275,7 +320,7 @@ pub fn checked_columns(
         };
         all.extend(all.iter().map(of_males).collect::<Vec<_>>());
     }
-    all.extend(by_status.into_iter().flatten());
+    all.extend(by_status.into_iter().flatten().chain(counted));
     all
 }
 

@@ -3,14 +3,14 @@
 //! A row gives the allele count of its people and of their cases, and so of their controls. Both are thus
 //! sets of people like those whom a scan analyses. Each must differ from every other such set in nobody, or
 //! in [`MIN_DIFFERING_PEOPLE`] at three sites. That also applies among the people who have calls at each
-//! [class of variants](Classes).
+//! [class of variants](Classes). Where some people have [no weight](super::weightless), it applies both with and without them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::{SecureSum, in_lockstep, side_by_side};
 use rayon::prelude::*;
 
-use super::column::Role;
+use super::column::{ColumnSpec, Role};
 use super::column_difference::count_people;
 use super::coverage::repeated_entries;
 use super::distance::{Class, Classes, MIN_DIFFERING_PEOPLE};
@@ -40,11 +40,18 @@ pub(crate) async fn add_isolating<'a>(
 
     let (mut sets, remaining) = (BTreeMap::new(), pack(evaluator.withdrawn().iter().map(|is| !is)));
     for target in candidates.iter().flat_map(|&(column, target)| [Target::Column(column), target]) {
-        sets.entry(target).or_insert_with(|| Sets::of(job, target, &remaining, evaluator));
+        sets.entry(target).or_insert_with(|| {
+            [false, true].map(|counts_all| Sets::of(job, target, counts_all, &remaining, evaluator))
+        });
     }
+    let is_weighted = |spec: &ColumnSpec| spec.is_weighted_people();
+    let has_weightless = job.columns.iter().map(|it| &it.spec).any(is_weighted)
+        || job.view.entries.iter().map(|it| &it.entry.spec).any(is_weighted);
     let (sets, candidates, remaining) = (&sets, &candidates, &remaining);
-    let scopes = Vec::from_iter([None].into_iter().chain(classes.all.iter().map(Some)));
-    let in_scope = |class: Option<&'a Class>, mut sum| async move {
+    let views = 1 + usize::from(has_weightless);
+    let scopes = [None].into_iter().chain(classes.all.iter().map(Some));
+    let scopes = Vec::from_iter(scopes.flat_map(|class| (0..views).map(move |view| (class, view))));
+    let in_scope = |(class, view): (Option<&'a Class>, usize), mut sum| async move {
         let has_rows = |column| class.is_none_or(|it| it.has_rows(job, column));
         let has_rows = Vec::from_iter((0..job.columns.len()).map(has_rows));
         let applies = |&(column, target): &Pair| {
@@ -58,7 +65,9 @@ pub(crate) async fn add_isolating<'a>(
         let compare = |&(column, target): &Pair| match target {
             Target::Entry(at) if unrelated.contains(&at) => None,
             _ => Some(
-                sets[&Target::Column(column)].as_ref()?.compare(sets[&target].as_ref()?, &among),
+                sets[&Target::Column(column)][view]
+                    .as_ref()?
+                    .compare(sets[&target][view].as_ref()?, &among),
             ),
         };
         let candidates = candidates.iter().copied().filter(applies).collect();
@@ -74,10 +83,11 @@ pub(crate) async fn add_isolating<'a>(
     )
     .await;
     let mut results = results.into_iter();
-    let among_everyone = results.next().expect("the first scope is everyone");
-    found.few_people.extend(among_everyone.few_people);
-    found.of_controls =
-        among_everyone.few_sites.into_iter().filter(|it| !found.few_sites.contains(it)).collect();
+    for among_everyone in results.by_ref().take(views) {
+        found.few_people.extend(among_everyone.few_people);
+        let few_sites = among_everyone.few_sites.into_iter();
+        found.of_controls.extend(few_sites.filter(|it| !found.few_sites.contains(it)));
+    }
     found.few_sites.extend(&found.of_controls);
     let among_called = results.flat_map(|it| it.few_people.into_iter().chain(it.few_sites));
     found.among_called = among_called
@@ -152,16 +162,29 @@ struct Difference {
 
 impl Sets {
     /// Returns those of `target` among the `remaining` people, unless it is lost or has other values than 0 and 1.
-    fn of(job: &CheckJob, target: Target, remaining: &[u8], evaluator: &Evaluator) -> Option<Self> {
+    /// People without weight are among them if it `counts_all`.
+    fn of(
+        job: &CheckJob,
+        target: Target,
+        counts_all: bool,
+        remaining: &[u8],
+        evaluator: &Evaluator,
+    ) -> Option<Self> {
         let read = |target| {
             let bits = evaluator.values.as_ref()?.read_bits(job.stored_digest(target)?)?;
             Some(Vec::from_iter(bits.iter().zip(remaining).map(|(a, b)| a & b)))
         };
-        let own = read(target)?;
-        if job.spec_of(target)?.role == Role::Analysed {
-            return Some(Self { analysed: own.clone(), parts: [own.clone(), own] });
+        let (own, spec) = (read(target)?, job.spec_of(target)?);
+        if spec.role == Role::Analysed {
+            let is_other = if counts_all {
+                spec.is_weighted_people() || !spec.is_analysed_people()
+            } else {
+                spec.is_counted_people()
+            };
+            return (!is_other).then(|| Self { analysed: own.clone(), parts: [own.clone(), own] });
         }
-        let analysed = read(job.people_in(target)?)?;
+        let people = job.people_in(target)?;
+        let analysed = read(if counts_all { job.counted_beside(people) } else { people })?;
         let controls = analysed.iter().zip(&own).map(|(all, cases)| all & !cases).collect();
         Some(Self { analysed, parts: [own, controls] })
     }

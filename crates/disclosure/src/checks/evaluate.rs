@@ -39,13 +39,15 @@ pub(crate) struct Evaluated {
     pub(crate) specs: Vec<ColumnSpec>,
     /// This site's summary of each column, or `None` if it could not compute them.
     pub(crate) summaries: Option<Vec<Summary>>,
+    /// Its summary of who counts in `N`, if some of its people have no weight.
+    pub(crate) counted: Option<Summary>,
     pub(crate) fingerprint: Digest,
     /// Why some site could not compute the columns, which is the same at every site.
     pub(crate) failure: Option<String>,
 }
 
 /// A scan's fingerprint and columns at this site, or a message that says why it has none.
-type LocalScan = Result<(Digest, Vec<(ColumnSpec, Summary)>), String>;
+type LocalScan = Result<(Digest, Vec<(ColumnSpec, Summary)>, Option<Summary>), String>;
 
 /// Computes and summarises columns for one job.
 pub(crate) struct Evaluator<'a> {
@@ -119,7 +121,7 @@ impl<'a> Evaluator<'a> {
         let local: Vec<Option<LocalScan>> = in_batches(scans, local);
         self.values.as_ref().map(Values::check_writes).transpose()?;
         let specs_of = |scan: &LocalScan| match scan {
-            Ok((_, columns)) => {
+            Ok((_, columns, _)) => {
                 Ok(columns.iter().map(|(spec, _)| spec.clone()).collect::<Vec<_>>())
             }
             Err(message) => Err(format!("site {}: {message}", self.consortium.me)),
@@ -136,14 +138,15 @@ impl<'a> Evaluator<'a> {
             let failure = answers().find_map(|answer| answer.clone().err());
             let failure =
                 failure.or((!is_valid).then(|| "the sites disagree on the scan's columns".into()));
+            let counted = local.as_ref().and_then(|scan| scan.as_ref().ok()?.2);
             let (fingerprint, summaries) = match local {
                 None => (Digest::default(), Some(vec![Summary::default(); specs.len()])),
-                Some(Ok((fingerprint, columns))) if is_valid => {
+                Some(Ok((fingerprint, columns, _))) if is_valid => {
                     (fingerprint, Some(columns.into_iter().map(|(_, summary)| summary).collect()))
                 }
                 Some(_) => (Digest::default(), None),
             };
-            Evaluated { specs, summaries, fingerprint, failure }
+            Evaluated { specs, summaries, counted, fingerprint, failure }
         });
         Ok(agreed.collect())
     }
@@ -171,10 +174,8 @@ impl<'a> Evaluator<'a> {
             Ok(recipe) => {
                 let columns = self.source.earlier_scan(recipe, left_out);
                 let digest = |&index: &usize| {
-                    let mut columns = columns.iter().zip(analysed_of(&columns));
-                    let ColumnSpec { name, role, .. } = &entries[index].entry.spec;
-                    let (column, analysed) =
-                        columns.find(|(c, _)| c.name == *name && c.role == *role)?;
+                    let at = entries[index].entry.spec.position_in(&columns)?;
+                    let (column, analysed) = (&columns[at], analysed_of(&columns)[at]);
                     let digest = self.digester.digest(column.role, &column.values, analysed);
                     self.store(digest, column.role, &column.values, analysed);
                     Some(digest)
@@ -303,7 +304,8 @@ impl<'a> Evaluator<'a> {
             summary.marks_somebody = column.marks_somebody || marking.contains(&index);
             summaries.push((column.spec(), summary));
         }
-        Ok((self.digester.fingerprint(&scan.id, &used), summaries))
+        let counted = summaries.pop_if(|it| it.0.is_counted_people()).map(|it| it.1);
+        Ok((self.digester.fingerprint(&scan.id, &used), summaries, counted))
     }
 
     fn registered(&self, spec: ColumnSpec) -> Result<Summary, String> {

@@ -133,7 +133,8 @@ impl<'a> CheckJob<'a> {
             };
             let has_changed = submission.scan.sites.contains(consortium.me)
                 && approved.is_none_or(|&approved| present() != Some(approved));
-            [people >= MIN_ANALYSED_PEOPLE || !Defence::MinSampleCount.is_enabled(), has_changed]
+            let is_large = people >= MIN_ANALYSED_PEOPLE || !Defence::MinSampleCount.is_enabled();
+            [is_large, has_changed, evaluated.counted.is_some()]
         });
         let totals = count_sites(flags.collect(), sum).await;
 
@@ -149,7 +150,7 @@ impl<'a> CheckJob<'a> {
             });
         }
         for (index, (submission, evaluated)) in submissions.iter().zip(evaluated).enumerate() {
-            let (large_sites, changed_sites) = (totals[2 * index], totals[2 * index + 1]);
+            let (large_sites, changed_sites) = (totals[3 * index], totals[3 * index + 1]);
             let is_approved = submission.approval.is_some() && changed_sites == 0;
             let start = job.columns.len();
             let mut scan =
@@ -169,6 +170,9 @@ impl<'a> CheckJob<'a> {
                     spec,
                     summary,
                 }));
+                if totals[3 * index + 2] > 0 {
+                    job.add_counted_people(start, evaluated.counted);
+                }
                 scan.columns.end = job.columns.len();
             }
             job.scans.push(scan);
@@ -200,9 +204,10 @@ impl<'a> CheckJob<'a> {
         self.consortium.rules.policy == Policy::Strict
     }
 
-    /// Returns everything that comes before a column: zero, the history and the job's earlier columns.
-    pub(crate) fn targets(&self, column: usize) -> impl Iterator<Item = Target> + use<> {
-        Target::before(column, 0..self.view.entries.len())
+    /// Returns all that comes before a column and can be subtracted from it: zero, the history and the job's
+    /// earlier columns.
+    pub(crate) fn targets(&self, column: usize) -> impl Iterator<Item = Target> {
+        Target::before(column, 0..self.view.entries.len()).filter(self.comparable_with(column))
     }
 
     /// Returns those of a column's [`targets`](Self::targets) that it may not be plainly different from.

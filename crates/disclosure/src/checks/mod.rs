@@ -38,6 +38,7 @@ mod tested_variants;
 mod verdict;
 mod versions;
 mod versions_among_called;
+mod weightless;
 
 pub use admit::{Admissions, admit};
 pub use approval::{ApprovedHold, Check, Finding};

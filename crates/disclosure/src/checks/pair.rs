@@ -60,6 +60,9 @@ pub(crate) struct Pairs {
     excuses_former_sites: Vec<bool>,
     /// For each column, the latest entry that has its definition.
     same_definition: Vec<Option<usize>>,
+    /// The pairs that differ at one or two sites, but only in [who has weight](super::weightless). They count as
+    /// differing at three.
+    pub(crate) differing_in_weight: BTreeSet<(usize, Target)>,
     /// The pairs of [versions](super::versions) that differ in too few people.
     pub(crate) close_versions: BTreeSet<(usize, Target)>,
     /// The pairs whose [cases or controls](super::controls) differ at too few sites.
@@ -270,6 +273,7 @@ impl Pairs {
             has_all_sites,
             excuses_former_sites: vec![false; job.columns.len()],
             same_definition,
+            differing_in_weight: BTreeSet::new(),
             close_controls: BTreeSet::new(),
             close_versions: BTreeSet::new(),
             repeated_options: BTreeMap::new(),
@@ -278,6 +282,7 @@ impl Pairs {
             site_sets: SiteSets::default(),
         };
         pairs.notable = pairs.not_plainly_different(job);
+        pairs.differing_in_weight = super::weightless::differing_in_weight(job, &pairs);
         let mut objectors = pairs.outside.iter().zip(&pairs.absent_objectors);
         let has_former_sites = objectors.any(|(all, &absent)| all.objects > absent);
         let columns = 0..if has_former_sites { job.columns.len() } else { 0 };
@@ -370,9 +375,11 @@ impl Pairs {
             Target::Entry(index) if total(1) < self.site_count => self.successors[index],
             _ => 0,
         };
+        let counts = total(1).saturating_sub(unsure) + outside.counts;
+        let is_waived = counts < MIN_SITES && self.differing_in_weight.contains(&(column, target));
         PairTotals {
             differs: total(0) + outside.differs,
-            counts: total(1).saturating_sub(unsure) + outside.counts,
+            counts: if is_waived { MIN_SITES } else { counts },
             objects: (self.dominated.get(&(column, target)))
                 .map_or(total(2) + objectors, |it| it.objectors),
             isolates: self.site_sets.isolating.contains(&(column, target)),

@@ -94,7 +94,8 @@ impl Files {
         stored.or_else(generated).ok_or_else(|| format!("no column {name}"))
     }
 
-    /// Returns a model's columns. As with site intercepts, a site with one class analyses nobody.
+    /// Returns a model's columns. As with site intercepts, a site with one class has no weight,
+    /// and nor has anybody whom the column "weightless in TRAIT" marks.
     pub(crate) fn columns_of(
         &self,
         model: &Model,
@@ -129,9 +130,20 @@ impl Files {
         }
         let outcomes =
             || columns[0].values.iter().zip(&analysed).filter(|(_, is)| **is).map(|(&y, _)| y);
+        let counted = analysed.clone();
         if outcomes().all(|y| y == 0.0) || outcomes().all(|y| y == 1.0) {
             analysed.fill(false);
         }
+        if let Some(marks) = self.columns.get(&format!("weightless in {}", model.outcome)) {
+            analysed.iter_mut().zip(marks).for_each(|(is, &mark)| *is &= mark == 0.0);
+        }
+        let counted = (counted != analysed).then(|| Column {
+            name: "who counts in N".into(),
+            role: Role::Analysed,
+            registered: false,
+            values: counted.into_iter().map(f64::from).collect(),
+            marks_somebody: false,
+        });
         for column in &mut columns {
             column
                 .values
@@ -139,6 +151,7 @@ impl Files {
                 .zip(&analysed)
                 .for_each(|(x, &is)| *x = if is { *x } else { 0.0 });
         }
+        columns.extend(counted);
         let values = analysed.into_iter().map(f64::from).collect();
         columns.insert(
             0,

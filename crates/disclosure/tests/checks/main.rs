@@ -22,6 +22,7 @@ mod shared_people;
 mod sharing;
 mod stored_values;
 mod strict;
+mod weightless;
 
 use cofit_core::{Policy, SiteName, SiteSet};
 use cofit_disclosure::checks::{Cause, CheckVerdict, Earlier, Hold};

@@ -128,7 +128,7 @@ fn the_outlier_check_covers_columns_with_two_values() {
     }
     assert_eq!(
         network.check(&Model::of("three")),
-        "outlier three; share who is analysed: FewSites"
+        "outlier three; share who has weight in the fit: FewSites"
     );
     let models = ["twelve", "constant"].map(|name| Model::of("y").and(name));
     assert_eq!(network.check_all(&models), ["admitted"; 2]);

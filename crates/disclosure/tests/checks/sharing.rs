@@ -137,7 +137,10 @@ fn a_registered_site_covariate_must_vary_among_the_analysed_at_three_sites_or_no
 fn one_approval_covers_the_outliers_and_the_few_sites_of_a_trait_with_three_cases() {
     let mut network = Network::new(Standard, &[500; 8], 1);
     network.add("rare", |_, site, person| f64::from(person == 0 && site < 3));
-    assert_eq!(network.check(&Model::of("rare")), "outlier rare; share who is analysed: FewSites");
+    assert_eq!(
+        network.check(&Model::of("rare")),
+        "outlier rare; share who has weight in the fit: FewSites"
+    );
     assert_eq!(network.approve(&Model::of("rare")), "admitted");
 }
 

@@ -22,7 +22,10 @@ pub(crate) fn answer(
             let variation = regressions[*group as usize].variation_of(f64::NAN, listed);
             DosageCounts { variation, ..sums::count(design, *group, dosages) }
         })?),
-        Work::CountParts { .. } | Work::SumCodes(_) | Work::EvaluateCox(_) => {
+        Work::CountParts { .. }
+        | Work::SumCodes(_)
+        | Work::EvaluateCox(_)
+        | Work::CountWeightless => {
             unreachable!("all engines share this work")
         }
         Work::CrossProducts(genotypes) => Partials::CrossProducts(

@@ -139,6 +139,7 @@ impl Site {
         let samples = 3.0 * origins.len() as f64;
         let weight = kind.log_odds.map_or(1.0, |odds| 0.25 / (0.5 * odds).cosh().powi(2));
         Design {
+            weightless: Vec::new(),
             options: Default::default(),
             cox: None,
             family: if kind.log_odds.is_some() { Family::Logistic } else { Family::Linear },

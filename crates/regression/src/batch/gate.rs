@@ -50,9 +50,10 @@ pub(super) async fn pass(
     let called = calls::pool_calls(context, counted).await?;
     let mut columns = calls::pool_dosages(context, thresholds, &called).await?;
     let proxies = columns.extract_if(.., |column| proxies.binary_search(&column.variant).is_ok());
-    rows.extend(
-        proxies.map(|it| Row { variant: it.variant, outcome: Outcome::Collinear(it.calls) }),
-    );
+    rows.extend(proxies.map(|it| {
+        let calls = cofit_core::CallStats { samples: it.counted_calls, ..it.calls };
+        Row { variant: it.variant, outcome: Outcome::Collinear(calls) }
+    }));
     Ok(columns)
 }
 

@@ -20,12 +20,13 @@ pub(super) async fn add_info(
         FixedPointLayout::new([column.length * column.length], WordCount::One)
     };
     let layouts: Vec<FixedPointLayout> = columns.iter().map(layout).collect();
-    let squares =
-        context.add(&layouts, products.iter().map(|p| vec![p.with_itself]).collect()).await?;
-    for (GenotypeColumn { calls, .. }, squares) in columns.iter_mut().zip(squares) {
+    let mine = products.iter().zip(&*columns);
+    let mine = mine.map(|(own, it)| vec![own.with_itself + it.weightless.squares_about(it.mean)]);
+    let squares = context.add(&layouts, mine.collect()).await?;
+    for (GenotypeColumn { calls, counted_calls, .. }, squares) in columns.iter_mut().zip(squares) {
         let expected = 2.0 * calls.alt_frequency * (1.0 - calls.alt_frequency);
         calls.info =
-            Some(squares[0] / (f64::from(calls.samples) * expected)).filter(|i| i.is_finite());
+            Some(squares[0] / (f64::from(*counted_calls) * expected)).filter(|i| i.is_finite());
     }
     Ok(())
 }

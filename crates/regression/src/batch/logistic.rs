@@ -32,10 +32,8 @@ impl Model for Logistic {
         let Unfinished { columns, mut newton_fits } =
             series::run(context, columns, budget, rows).await?;
         let purpose = if null.firth == Firth::Off { Purpose::BoundedFit } else { Purpose::Firth };
-        let projected = projection::project(context, columns, purpose, rows).await?;
-        newton_fits.extend(
-            projected.into_iter().map(|one| NewtonFit::from_null(model, one.into_column(null))),
-        );
+        let columns = projection::independent_columns(context, columns, purpose, rows).await?;
+        newton_fits.extend(columns.into_iter().map(|column| NewtonFit::from_null(model, column)));
         newton_fits.sort_by_key(|fit| fit.column.variant);
         newton::run(context, newton_fits, budget, rows).await?;
 
@@ -68,12 +66,12 @@ async fn fit_by_firth(
     rows: &mut Vec<Row>,
 ) -> Result<(), BatchError> {
     let model = context.model;
-    let projected = projection::project(context, columns, Purpose::Firth, rows).await?;
-    let fit = |one: projection::Projected| {
-        let mut fit = NewtonFit::from_null(model, one.into_column(&model.null));
+    let columns = projection::independent_columns(context, columns, Purpose::Firth, rows).await?;
+    let fit = |column| {
+        let mut fit = NewtonFit::from_null(model, column);
         fit.restart_firth();
         fit
     };
-    newton::run(context, projected.into_iter().map(fit).collect(), budget, rows).await?;
+    newton::run(context, columns.into_iter().map(fit).collect(), budget, rows).await?;
     Ok(())
 }

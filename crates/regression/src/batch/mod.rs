@@ -30,6 +30,7 @@ mod rounding;
 mod series;
 mod settling;
 mod voters;
+mod weightless;
 
 use cofit_core::{Coding, DisclosureThresholds, Row, SecureSum, VariantIndex};
 
@@ -39,6 +40,8 @@ pub(crate) use self::exact_means::RoundedMean;
 use self::model::Model;
 pub use self::parts::cases::CaseFrequencies;
 pub use self::voters::PrivacyGroups;
+pub use self::weightless::WeightlessPeople;
+pub(crate) use self::weightless::WeightlessRule;
 use crate::{SiteModel, Workers};
 
 /// Says how many rounds [`fit_batch`] may spend on variants that converge slowly.
@@ -123,7 +126,9 @@ pub(crate) async fn fit_with_columns(
     drop(of_parts);
     // The filters take more rounds for some scans, and all of a group must share their first read.
     context.sum.wait_for_others().await;
+    let published_calls = weightless::published_calls(model, &called);
     model.fit.fit_columns(&mut context, called, budget, &mut rows).await?;
+    weightless::publish_calls(&mut rows, &published_calls);
     rows.sort_by_key(|row| row.variant);
     Ok(FittedBatch { rows, case_frequencies })
 }

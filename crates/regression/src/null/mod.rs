@@ -193,9 +193,9 @@ impl NullModel {
                 "covariate {name} was dropped: it is collinear with {intercept} and the covariates before it"
             )
         };
-        let separated = "people were left out because their case status follows exactly from their \
-                         site's own covariates, as in a level with no cases or no controls. They \
-                         add nothing to the fit, and are not counted in N";
+        let separated = "some people have no weight in the fit, because their case status follows \
+                         exactly from their site's own covariates, as in a level with no cases or no \
+                         controls. They still count in N and ALT_FREQ";
         self.dropped
             .iter()
             .map(notice)

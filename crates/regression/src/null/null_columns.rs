@@ -68,6 +68,7 @@ impl NullColumns {
             family: null.family,
             site_intercepts: null.site_intercepts,
             analysed: columns.analysed.clone(),
+            weightless: columns.weightless.clone(),
             outcome: self.outcome,
             predictor: self.predictor,
             columns: self.columns,

@@ -54,8 +54,11 @@ impl Separation {
     /// Leaves this site's separated people out of `columns`, which must be those whose null fit
     /// gave this separation.
     pub fn leave_out(&self, columns: &mut Columns) {
+        // Which of them the site's own columns then separate depends on the direction that was found, so none counts in N.
+        let weightless = columns.weightless.clone();
         remove(columns, &self.moves(columns));
         leave_out_separated(columns);
+        columns.weightless = weightless;
     }
 
     /// Returns how far the direction moves each analysed sample towards their outcome.
@@ -176,7 +179,7 @@ pub(super) async fn explain(
     NullFitError::Separated(Separation { covariates, ..separation })
 }
 
-/// Leaves out the people whose case status follows exactly from this site's own columns, and sets
+/// Takes the weight of the people whose case status follows exactly from this site's own columns, and sets
 /// `columns.has_separated_people` if site covariates were the cause. It needs no other site.
 ///
 /// In a Cox model, they are those whom an infinite coefficient leaves without any part in the likelihood.
@@ -266,10 +269,11 @@ fn in_level_of_one_class(columns: &Columns, outcome: &[f64]) -> Vec<bool> {
     is_separated
 }
 
-/// Leaves out the analysed samples whose `moves` show that they are separated.
+/// Takes the weight of the analysed samples whose `moves` show that they are separated.
 fn remove(columns: &mut Columns, moves: &[f64]) {
-    let analysed = columns.analysed.iter_mut().filter(|is| **is);
-    analysed.zip(moves).for_each(|(is, &moved)| *is = moved <= MIN_SEPARATED_MOVE);
+    let samples = columns.analysed_samples().into_iter().zip(moves);
+    let stays = |moved: f64| moved <= MIN_SEPARATED_MOVE;
+    columns.remove_weight(samples.filter(|it| !stays(*it.1)).map(|it| it.0));
     columns.restore_invariants();
 }
 

@@ -9,14 +9,14 @@ use super::leverage::{curvature_margin, longest, squared_lengths};
 use super::null_columns::NullColumns;
 use super::sharing::votes_for_partly_shared;
 use super::{AnalysedData, NullModel};
-use crate::batch::RoundedMean;
+use crate::batch::{RoundedMean, WeightlessRule};
 use crate::design::{Design, DesignShape};
 use crate::elimination::Elimination;
 use crate::linalg::PackedTriangle;
 use crate::logistic::LogisticTerms;
 use crate::{
     Ancestry, BasisSummary, CoxNull, ModelFit, PartRules, PrivacyGroups, ScanOptions, ShareRule,
-    SiteBasis,
+    SiteBasis, WeightlessPeople,
 };
 
 /// The pooled [`NullModel`] together with the [`Design`] that it gives at this site.
@@ -47,6 +47,8 @@ pub struct SiteModel {
     pub(crate) part_rules: PartRules,
     /// The number of cases at this site, if the scan gives their frequencies.
     pub(crate) own_cases: u32,
+    /// Is set if any site has people who count in `N` without weight in the fit.
+    pub(crate) weightless: Option<WeightlessRule>,
     /// The means that fill the conditioning variants.
     pub(crate) conditioning_means: Vec<RoundedMean>,
     /// The model that fits the variants.
@@ -109,6 +111,7 @@ impl SiteModel {
             basis: basis.summary,
             part_rules: PartRules::default(),
             own_cases: 0,
+            weightless: None,
             conditioning_means: Vec::new(),
             covariate_count: columns.covariates.len(),
             fit: ModelFit::of_plan(null.family, None),
@@ -129,6 +132,12 @@ impl SiteModel {
         }
         self.design.options = options;
         Self { part_rules, ..self }
+    }
+
+    /// Makes the rows count all sites' people without weight, if the plan has any. Call it before
+    /// [`Self::drop_design_values`].
+    pub fn with_weightless(self, pooled: Option<WeightlessPeople>) -> Self {
+        Self { weightless: pooled.map(|it| WeightlessRule::new(it, &self.design)), ..self }
     }
 
     /// Makes the model's batches fit a Cox model, if there is one. Workers must then get their design from

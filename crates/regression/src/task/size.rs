@@ -29,6 +29,7 @@ impl Task {
         match self.work() {
             Work::Count { .. } => size_of::<DosageCounts>(),
             Work::CountParts { parts, .. } => parts.len() * size_of::<DosageCounts>(),
+            Work::CountWeightless => size_of::<super::WeightlessSums>(),
             Work::SumCodes(_) => size_of::<CodeSum>(),
             Work::CrossProducts(_) => 2 * vector,
             Work::Expand(_) | Work::ExpandAt(_) => size_of::<Expansion>() + VECTORS * vector,

@@ -30,7 +30,7 @@ pub(super) struct KeptColumns {
 
 impl Stored for KeptColumns {
     const NAME: &'static str = "a scan's columns";
-    const FORMAT: u8 = 2;
+    const FORMAT: u8 = 3;
 }
 
 /// Returns the folder of all that is kept for running scans.

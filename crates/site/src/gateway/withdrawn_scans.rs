@@ -117,7 +117,7 @@ impl Sweeper {
 ///
 /// Rows are matched by id, because the workers may now have other people than the scan's freeze.
 fn withdrawn_rows(kept: &KeptColumns, present: &[String], withdrawn: &[usize]) -> Vec<usize> {
-    let analysed = &kept.columns.analysed;
+    let analysed = &kept.columns.counted();
     let samples = kept.samples.as_deref().unwrap_or_default();
     let withdrawn = BTreeSet::from_iter(withdrawn.iter().map(|&sample| &present[sample]));
     let rows = samples.iter().zip(analysed).enumerate();

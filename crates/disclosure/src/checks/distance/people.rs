@@ -363,7 +363,9 @@ impl<'a> Sets<'a> {
         let earlier: BTreeSet<Target> = self.earlier(column).collect();
         let singles = earlier.iter().filter(|&&term| !is_near(term)).map(|&term| vec![(term, 1)]);
         let proposals = proposals.filter(|terms| terms.iter().all(|(t, _)| earlier.contains(t)));
-        singles.chain(proposals.cloned()).chain((!is_near(Target::Zero)).then(Vec::new)).collect()
+        let all = singles.chain(proposals.cloned()).chain((!is_near(Target::Zero)).then(Vec::new));
+        let is_comparable = self.job.comparable_with(column);
+        all.filter(|terms| !matches!(terms[..], [(term, _)] if !is_comparable(&term))).collect()
     }
 
     /// Returns the admitted sets that differ from a column here, and at one other site at most. A
@@ -454,6 +456,7 @@ impl<'a> Sets<'a> {
         people < MIN_DIFFERING_PEOPLE
             || terms.len() >= fewest_terms
                 && sites < MIN_SITES
+                && !self.job.columns[column].spec.is_weighted_people()
                 && self.is_on_one_site_set(column, terms)
     }
 

@@ -19,6 +19,8 @@ use crate::counts::{Counts, count_sites};
 /// A scan's people and its trait. A Cox model has two such pairs, for its events and its martingale residuals.
 pub(super) struct Scanned {
     pub people: Target,
+    /// The set of those who count in its `N`, which is `people` unless some have no weight.
+    pub counted: Target,
     pub outcome: Target,
     analysis: Option<Analysis>,
     /// Whom it analyses at this site, unless that is lost.
@@ -84,7 +86,8 @@ impl<'a> Scans<'a> {
             let bits = || evaluator.values.as_ref()?.read_bits(job.stored_digest(people)?);
             let analysis = job.definition_in(outcome).and_then(|scan| evaluator.analysis(scan));
             let analysed = bits().map(|bits| People::from_bytes(&bits));
-            Scanned { people, outcome, analysis, analysed, sketch: Arc::default() }
+            let counted = job.counted_beside(people);
+            Scanned { people, counted, outcome, analysis, analysed, sketch: Arc::default() }
         };
         let all = targets.into_iter().map(scanned).collect();
         let mut scans = Self { job, evaluator, source, all };
@@ -198,10 +201,10 @@ impl<'a> Scans<'a> {
         related: &BTreeMap<usize, BTreeSet<usize>>,
         sum: &mut impl SecureSum,
     ) -> BTreeSet<Comparison> {
-        let by_people = BTreeMap::from_iter(self.all.iter().map(|it| it.people).zip(0..));
+        let by_people = BTreeMap::from_iter(self.all.iter().map(|it| it.counted).zip(0..));
         let mut candidates = Vec::new();
         for (&scan, correlated) in related {
-            let Target::Column(column) = self.all[scan].people else { continue };
+            let Target::Column(column) = self.all[scan].counted else { continue };
             // A set that came after the first repeat of these people has been compared with them.
             let earlier =
                 pairs.notable_targets(column).filter_map(|it| Some((it, *by_people.get(&it)?)));
@@ -216,7 +219,7 @@ impl<'a> Scans<'a> {
         let mut mine = Counts::new(u32::MAX as usize * sum.site_count());
         for &scan in &earlier {
             let subject =
-                (self.job.view.blur_secret, self.job.stored_digest(self.all[scan].people));
+                (self.job.view.blur_secret, self.job.stored_digest(self.all[scan].counted));
             let [a, b, c, d, ..] = Digest::of("cofit fingerprint of people", &subject).0;
             mine.push(u32::from_le_bytes([a, b, c, d]) as usize);
         }
@@ -296,6 +299,13 @@ impl<'a> Scans<'a> {
     /// Returns the people who do not cancel in a comparison at this site, unless it has lost a scan's people.
     pub(super) fn differing(&self, comparison: &Comparison) -> Option<People> {
         let whole = &self.all[comparison.whole];
+        if comparison.kind == Kind::Alleles {
+            let [ours, theirs] = [comparison.whole, comparison.subtracted[0]].map(|scan| {
+                let digest = self.job.stored_digest(self.all[scan].counted)?;
+                Some(People::from_bytes(&self.evaluator.values.as_ref()?.read_bits(digest)?))
+            });
+            return Some(ours?.combine(&theirs?, |a, b| a ^ b));
+        }
         let analysed = whole.analysed.as_ref()?;
         let nobody = analysed.combine(analysed, |_, _| 0);
         let (mut once, mut twice) = (nobody.clone(), nobody);

@@ -300,7 +300,8 @@ impl Test<'_> {
         let stratum = *comparison.subtracted.last().expect("a comparison subtracts a scan");
         let column = |scan: usize| match comparison.kind {
             Kind::Values => self.scans.all[scan].outcome,
-            Kind::People | Kind::Alleles => self.scans.all[scan].people,
+            Kind::People => self.scans.all[scan].people,
+            Kind::Alleles => self.scans.all[scan].counted,
         };
         let Target::Column(newest) = column(stratum.max(comparison.whole)) else {
             unreachable!("the newest scan of a comparison is one of the job's")

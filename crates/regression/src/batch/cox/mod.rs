@@ -34,9 +34,9 @@ impl Model for CoxNull {
         rows: &mut Vec<Row>,
     ) -> Result<(), BatchError> {
         let (model, sites) = (context.model, context.sum.site_count());
-        let projected = projection::project(context, columns, Purpose::BoundedFit, rows).await?;
-        let mut fits =
-            Vec::from_iter(projected.into_iter().map(|it| CoxFit::new(model, it.column)));
+        let columns =
+            projection::independent_columns(context, columns, Purpose::BoundedFit, rows).await?;
+        let mut fits = Vec::from_iter(columns.into_iter().map(|column| CoxFit::new(model, column)));
         let [light, full] = [false, true].map(|is_full| system::layout(model, sites, is_full));
         let max_rounds = match budget {
             IterationBudget::FirstPass => MAX_FIRST_PASS_ROUNDS,

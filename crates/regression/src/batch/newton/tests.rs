@@ -112,6 +112,8 @@ fn fit(sites: &[Site], hostile: u32) -> Vec<Outcome> {
         let (model, index) = (&site.model, sum.site_index());
         let start = |variant: u32| {
             let column = GenotypeColumn {
+                counted_calls: 0,
+                weightless: Default::default(),
                 variant,
                 calls: CallStats { samples, alt_frequency: 0.5 * mean, info: None },
                 mean,

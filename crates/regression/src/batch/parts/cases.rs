@@ -14,7 +14,7 @@ use super::{Divided, PartCounts, keep_widely_carried};
 use crate::batch::calls::GenotypeColumn;
 use crate::batch::context::{BatchContext, BatchError};
 use crate::shares::{ShareTest, Term};
-use crate::{VariantPart, Workers};
+use crate::{SiteModel, VariantPart, Workers};
 
 /// A site counts no carriers among fewer called cases, or controls, than this. The other sites could
 /// otherwise follow a few people's genotypes in the filter's totals. It is a policy choice.
@@ -43,9 +43,10 @@ pub(in crate::batch) async fn frequencies(
     keep_widely_carried(context, thresholds, &mut kept).await?;
 
     let split = |all: f64, cases: f64| [cases, all - cases];
-    let samples = f64::from(model.null.sample_count());
-    let people = split(samples, model.null.case_count().unwrap_or(0).into());
-    let own_people = split(model.sample_count() as f64, model.own_cases.into());
+    let (samples, [pooled, others]) =
+        (f64::from(model.counted_people()), model.weightless_people());
+    let people = split(samples, (model.null.case_count().unwrap_or(0) + pooled.cases).into());
+    let own_people = split(own_people(model) as f64, (model.own_cases + others.cases).into());
     if let Some(shares) = shares {
         let factors =
             [0, 1].map(|it| rounded(own_people[it]) / (people[it] * own_people[it]).max(1.0));
@@ -64,15 +65,22 @@ pub(in crate::batch) async fn frequencies(
 
     let mut mine = Fields::with_capacity(kept.len());
     for (column, own) in &kept {
-        let fill = if column.own.called > 0 { column.genotype.fill } else { column.mean };
+        let others = &column.weightless;
+        let fill = match own_calls(column) {
+            0 => column.mean,
+            _ if others.all_called() == 0 => column.genotype.fill,
+            called => (column.own.dosage + others.all_dosage()) / f64::from(called),
+        };
         let dithers = dithers(model.part_rules.rounding_key, column.variant);
         for status in 0..opened_totals(column, samples) {
-            let missing = own_people[status] - f64::from(own[status].called);
+            let missing =
+                own_people[status] - f64::from(own[status].called + others.called[status]);
             if missing < 0.0 {
                 return Err(BatchError::MalformedReply);
             }
             let most = 2 * people[status] as u64 + context.sum.site_count() as u64;
-            let alleles = own[status].dosage + fill * missing + dithers[status];
+            let alleles =
+                own[status].dosage + others.dosage[status] + fill * missing + dithers[status];
             mine.push(alleles as i64, Forecast::AtMost(most));
         }
     }
@@ -87,9 +95,19 @@ pub(in crate::batch) async fn frequencies(
     Ok(kept.iter().map(frequencies).collect())
 }
 
+/// Returns how many of this site's people count in `N`.
+fn own_people(model: &SiteModel) -> usize {
+    model.sample_count() + model.weightless_people()[1].people as usize
+}
+
+/// Returns how many of those have a dosage.
+fn own_calls(column: &GenotypeColumn) -> u32 {
+    column.own.called + column.weightless.all_called()
+}
+
 /// Returns 1 if the controls' alleles follow from the cases' and the pooled mean, and otherwise 2.
 fn opened_totals(column: &GenotypeColumn, samples: f64) -> usize {
-    1 + usize::from(column.has_own_fill && f64::from(column.calls.samples) < samples)
+    1 + usize::from(column.has_own_fill && f64::from(column.counted_calls) < samples)
 }
 
 /// Drops the variants in which one or two sites have nearly all the dosages that take a site's own mean.
@@ -100,10 +118,10 @@ async fn keep_shared_fills(
     shares: &ShareTest<'_>,
     kept: &mut Vec<Divided<2>>,
 ) -> Result<(), BatchError> {
-    let (model, samples) = (context.model, f64::from(context.model.null.sample_count()));
-    let own_fills = |column: &GenotypeColumn| match column.own.called {
+    let (model, samples) = (context.model, f64::from(context.model.counted_people()));
+    let own_fills = |column: &GenotypeColumn| match own_calls(column) {
         0 => 0,
-        called => model.sample_count().saturating_sub(called as usize),
+        called => own_people(model).saturating_sub(called as usize),
     };
     let rows =
         Vec::from_iter((0..kept.len()).filter(|&at| opened_totals(&kept[at].0, samples) > 1));

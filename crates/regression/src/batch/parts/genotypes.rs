@@ -9,7 +9,7 @@ use super::{PartCounts, keep_widely_carried};
 use crate::batch::calls::{self, Called, GenotypeColumn};
 use crate::batch::context::{BatchContext, BatchError};
 use crate::shares::ShareTest;
-use crate::{DosageCounts, ScanOptions, VariantPart, Workers};
+use crate::{DosageCounts, ScanOptions, VariantPart, WeightlessSums, Workers};
 
 /// Outside the autosomes, a site counts at most this share of the diploid homozygotes that it expects.
 /// It is a policy choice, which leaves room for chance.
@@ -53,7 +53,16 @@ pub(in crate::batch) async fn recode(
     }
 
     let called = Vec::from_iter(kept.iter().flat_map(|(column, own)| {
-        own.map(|own| Called { variant: column.variant, own, calls: column.calls.samples })
+        [0, 1, 2].map(|genotype| {
+            let dosage = [0.0, column.weightless.genotypes[genotype]];
+            let weightless = WeightlessSums { dosage, ..column.weightless };
+            Called {
+                variant: column.variant,
+                own: own[genotype],
+                weightless,
+                calls: column.counted_calls,
+            }
+        })
     }));
     let pooled = calls::pool_dosages(context, thresholds, &called).await?;
     let mut recoded = Vec::new();
@@ -70,9 +79,9 @@ pub(in crate::batch) async fn recode(
         };
         column.own.dosage += called * f64::from(ScanOptions::adds_one(column.genotype.fill));
         // A site may have added one where the others have not.
-        column.fill_squares = 4.5 * column.mean * f64::from(column.calls.samples);
+        column.fill_squares = 4.5 * column.mean * f64::from(column.counted_calls);
         // That length allows for values up to 2, and these end at 1.
-        column.length = (length * length - share * f64::from(column.calls.samples)).sqrt();
+        column.length = (length * length - share * f64::from(column.counted_calls)).sqrt();
         recoded.push(column);
     }
     Ok(recoded)

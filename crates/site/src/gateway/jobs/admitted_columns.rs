@@ -27,7 +27,7 @@ pub(super) async fn get(
     }
     let without_offsets = pin_among(site, plan, &source.columns)?;
     let mut columns = kept_or_read(site, plan, manifest, without_offsets).await?;
-    site.check_consent(manifest, &columns.analysed)?;
+    site.check_consent(manifest, &columns.counted())?;
     let (scan, null) = (&plan.scan, &plan.admitted.null_model);
     tracing::warn!(scan = %scan.request.id(), "has lost its polygenic offsets, and fits them again");
     columns.offsets = polygenic::offsets(site, scan, manifest, (null, &columns), source).await;
@@ -37,7 +37,7 @@ pub(super) async fn get(
                 .into(),
         ));
     }
-    site.check_consent(manifest, &columns.analysed)?;
+    site.check_consent(manifest, &columns.counted())?;
     kept_columns::keep(site, scan.digest, pinned, &columns, &manifest.samples)?;
     Ok(columns)
 }
@@ -93,7 +93,7 @@ async fn kept_or_read(
              copy of the scan's columns; put the old files back, or submit the scan again",
         ));
     }
-    site.check_consent(manifest, &columns.analysed)?;
+    site.check_consent(manifest, &columns.counted())?;
     data.keep(site, &plan.scan, pinned, &columns)?;
     Ok(columns)
 }

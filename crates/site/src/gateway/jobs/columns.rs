@@ -66,7 +66,7 @@ impl SiteData {
         };
         let withdrawn = site.withdrawn(&manifest)?;
         for columns in pinned.iter().filter_map(|&it| kept_columns::load(site, scan.digest, it)) {
-            site.check_consent(&manifest, &columns.analysed)?;
+            site.check_consent(&manifest, &columns.counted())?;
         }
         let table = table.for_people(&manifest.samples, &withdrawn.flags).into();
         Ok(Self::new(site, Inputs { table, withdrawn }, manifest))

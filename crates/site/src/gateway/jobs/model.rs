@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cofit_core::{Coding, Columns, Covariate, ModelOptions, VariantIndex};
 use cofit_phenotypes::{has_level, values};
 use cofit_protocol::{ScanRequest, Selection};
-use cofit_regression::{PartRules, ScanOptions, SiteModel};
+use cofit_regression::{PartRules, ScanOptions, SiteModel, WeightlessPeople};
 
 use super::absent_sites::{self, counted_groups};
 use super::diploid::diploid_people;
@@ -104,9 +104,12 @@ async fn build(
     let analysis = &plan.scan.request.analysis;
     let halved =
         Vec::from_iter(analysis.conditioning.iter().map(|it| analysis.is_hemizygous(it.variant)));
+    let weightless = plan.admitted.details.0.weightless.as_ref();
+    let weightless = weightless.map(|it| WeightlessPeople { people: it.people, cases: it.cases });
     let model = SiteModel::with_ancestry(null, &columns, ancestry)
         .with_options(ScanOptions { coding, case_frequencies, diploid }, part_rules)
         .with_cox(cox)
+        .with_weightless(weightless)
         .with_dither_key(dither_key)
         .with_conditioning(&columns, &halved, &plan.admitted.conditioning_means)
         .with_share_rule(share_rule)

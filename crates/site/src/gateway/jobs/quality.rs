@@ -62,7 +62,7 @@ pub(super) async fn check(
     let columns = admitted_columns::get(site, plan, &manifest).await?;
     drop(permit);
     let _reservation = scan.link.reserve(columns.size_bytes());
-    site.check_consent(&manifest, &columns.analysed)?;
+    site.check_consent(&manifest, &columns.counted())?;
     let survey = site.update_findings(&manifest, scan.layout(), |_| {}).await.survey;
 
     let mut warnings = Vec::from_iter(sex_mismatch(site, scan, &manifest, &survey));

@@ -276,7 +276,10 @@ async fn are_judged_already(
     for Explained { test, proposals, .. } in failing {
         for (proposal, left) in proposals {
             let people = unshared_people(site, test.subject, &test.selection.among, proposal);
-            [people, people.min(1), (people == 0 && left.people > 0).into()]
+            let is_unexplained = people == 0 && left.people > 0
+                || people >= MIN_DIFFERING_PEOPLE
+                    && differs_in_weight(site.inputs, test.column, proposal);
+            [people, people.min(1), is_unexplained.into()]
                 .into_iter()
                 .for_each(|it| counts.push(it));
         }
@@ -289,6 +292,13 @@ async fn are_judged_already(
     let of_test =
         |it: &&Explained| are_judged.by_ref().take(it.proposals.len()).filter(|&is| is).count() > 0;
     failing.iter().map(of_test).collect()
+}
+
+/// Returns whether the pair check has let a column's people differ from a term's at one or two sites, since they do so
+/// only in who has weight.
+fn differs_in_weight(Inputs { job, pairs, .. }: Inputs, column: usize, terms: &Proposal) -> bool {
+    let mut theirs = terms.iter().filter_map(|it| job.people_in(it.0));
+    theirs.any(|it| pairs.differing_in_weight.contains(&(job.people_of(column), it)))
 }
 
 /// Returns whether this site has nearly all the people or the trait of a column's scan. Its consent to that also

@@ -2,7 +2,8 @@
 
 use cofit_core::{Columns, Digest, SecureSum, SiteSet, Tagged, side_by_side};
 use cofit_protocol::history::CheckedScan;
-use cofit_protocol::{Admitted, PlanDetails};
+use cofit_protocol::{Admitted, PlanDetails, Weightless};
+use cofit_regression::WeightlessPeople;
 
 use super::inputs::CheckedInputs;
 use super::null_fit::FittedNull;
@@ -25,8 +26,11 @@ impl Planning<'_> {
         let permit = site.planning_permits.acquire().await;
         let digest = columns_digest(site, scan, &columns);
         let pins = (pin, withdrawal_pin(site, scan.digest, data));
+        let (own, has_weight) =
+            (WeightlessPeople::of(&columns.weightless), columns.analysed_count() > 0);
+        let is_weightless = !has_weight && own.people > 0;
         let mine =
-            ((digest, pins), [columns.analysed_count() > 0, site.settings.allows_founder_variants]);
+            ((digest, pins), [has_weight, is_weightless, site.settings.allows_founder_variants]);
         if self.pinned.is_none() {
             kept_tables::discard(site, scan.digest)?;
         }
@@ -34,15 +38,23 @@ impl Planning<'_> {
         let plane_inputs = planes::digests(site, scan, data)?;
         drop((columns, permit));
 
-        let (all, planes) = side_by_side(
+        let ((all, totals), planes) = side_by_side(
             sum,
-            |mut sum| async move { gather(mine, &mut sum).await },
+            |mut sum| async move {
+                let counts = vec![own.people.into(), own.cases.into()];
+                side_by_side(
+                    &mut sum,
+                    |mut sum| async move { gather(mine, &mut sum).await },
+                    |mut sum| async move { sum.sum_i64(counts).await },
+                )
+                .await
+            },
             |mut sum| async move { planes::pin(scan, plane_inputs, &mut sum).await },
         )
         .await;
         let ((digests, pins), flags): ((Vec<_>, Vec<_>), Vec<_>) = all.into_iter().unzip();
         let (inputs, withdrawals) = pins.into_iter().unzip();
-        let [contributing, founder_variants]: [SiteSet; 2] = [0, 1].map(|flag| {
+        let [contributing, whole_sites, founder_variants]: [SiteSet; 3] = [0, 1, 2].map(|flag| {
             sites.iter().zip(&flags).filter(|it| it.1[flag]).map(|it| it.0.clone()).collect()
         });
         if checked.recipe.separations.len() == self.known_separations {
@@ -55,7 +67,11 @@ impl Planning<'_> {
         let CheckedScan { mut recipe, voters, approvals, findings, .. } = checked;
         notices.extend(approvals);
         recipe.model.add_notices(notices);
-        recipe.model.note_empty_sites(sites.difference(&contributing));
+        recipe.model.note_weightless_sites(whole_sites.iter());
+        recipe.model.note_empty_sites(
+            sites.difference(&contributing).filter(|it| !whole_sites.contains(it)),
+        );
+        let (people, cases) = (totals[0] as u32, totals[1] as u32);
         Ok(Admitted {
             recipe,
             contributing,
@@ -73,6 +89,7 @@ impl Planning<'_> {
                 withheld_holders: findings.0.withheld_holders,
                 close_differences: findings.0.close_differences,
                 withdrawals,
+                weightless: (people > 0).then_some(Weightless { people, cases, whole_sites }),
             }),
             planes: Tagged(planes),
         })

@@ -1,0 +1,100 @@
+//! People without weight count in `N`, and hide nobody.
+
+use cofit_core::Policy::Standard;
+
+use crate::cohort::Model;
+use crate::network::Network;
+use crate::six_sites;
+
+/// Adds a disease of which the first `spared` people of each site have no case, and no weight.
+fn add_disease(network: &mut Network, name: &str, spared: [usize; 6]) {
+    network.add(name, |random, _, _| f64::from(random.normal() > 1.2));
+    take_weight(network, name, spared);
+}
+
+fn take_weight(network: &mut Network, name: &str, spared: [usize; 6]) {
+    let marks = format!("weightless in {name}");
+    network.add(&marks, |_, _, _| 0.0);
+    for (site, people) in spared.into_iter().enumerate() {
+        network.column(site, name).iter_mut().take(people).for_each(|it| *it *= 0.0);
+        network.column(site, &marks).iter_mut().take(people).for_each(|it| *it = 1.0);
+    }
+}
+
+const ALL: usize = usize::MAX;
+
+#[test]
+fn endpoints_pass_whichever_sites_or_batches_have_no_case() {
+    let spared = [[0; 6], [ALL, 0, 0, 0, 0, 0], [0, ALL, 0, 0, 0, 0], [ALL, 0, 50, 0, 0, 0]];
+    for is_one_job in [false, true] {
+        let mut network = six_sites(Standard);
+        network.add("dose", |random, _, _| random.normal());
+        let models = Vec::from_iter(spared.iter().enumerate().map(|(at, &spared)| {
+            add_disease(&mut network, &format!("disease{at}"), spared);
+            Model { covariates: vec!["dose".into()], ..Model::of(&format!("disease{at}")) }
+        }));
+        for job in models.chunks(if is_one_job { models.len() } else { 1 }) {
+            assert_eq!(network.check_all(job), vec!["admitted"; job.len()]);
+        }
+        assert_eq!(network.check_all(&models), ["admitted"; 4]);
+    }
+}
+
+#[test]
+fn people_without_weight_do_not_hide_a_difference_of_one_person() {
+    // The two fits differ in one control, and the two sets in N in thirty more people.
+    let mut network = six_sites(Standard);
+    add_disease(&mut network, "first", [20, 20, 20, 0, 0, 0]);
+    add_disease(&mut network, "second", [20, 20, 20, 1, 0, 0]);
+    (0..3).for_each(|site| network.column(site, "second")[..10].fill(f64::NAN));
+    assert_eq!(network.check(&Model::of("first")), "admitted");
+    assert!(network.check(&Model::of("second")).starts_with("distance who has weight"));
+
+    // The two sets in N differ in one person, and the fits in many.
+    let mut network = six_sites(Standard);
+    add_disease(&mut network, "first", [0; 6]);
+    add_disease(&mut network, "second", [20, 20, 20, 0, 0, 0]);
+    network.column(0, "second")[0] = f64::NAN;
+    assert_eq!(network.check(&Model::of("first")), "admitted");
+    assert!(network.check(&Model::of("second")).starts_with("pair who counts in N"));
+}
+
+#[test]
+fn one_sites_batch_may_not_lose_its_weight_in_a_trait_that_was_scanned() {
+    let mut network = six_sites(Standard);
+    add_disease(&mut network, "first", [0; 6]);
+    network.column(2, "first")[..50].fill(0.0);
+    network.add("second", |_, _, _| 0.0);
+    for site in 0..6 {
+        let values = network.column(site, "first").to_vec();
+        network.column(site, "second").copy_from_slice(&values);
+    }
+    take_weight(&mut network, "second", [0, 0, 50, 0, 0, 0]);
+    assert_eq!(network.check(&Model::of("first")), "admitted");
+    assert!(network.check(&Model::of("second")).starts_with("pair who has weight"));
+}
+
+#[test]
+fn batches_without_weight_do_not_hide_one_sites_controls_by_whom_two_diseases_differ() {
+    for lacking in [0, 1] {
+        let mut network = six_sites(Standard);
+        add_disease(&mut network, "first", [0; 6]);
+        add_disease(&mut network, "second", [20, 20, 20, 0, 0, 0]);
+        for (site, person) in (0..6).flat_map(|site| (0..600).map(move |person| (site, person))) {
+            let cases = ["first", "second"].map(|it| network.column(site, it)[person] == 1.0);
+            for (name, (own, other)) in [("first", (0, 1)), ("second", (1, 0))] {
+                let is_lacking = name == "second" && site == 4 && person < 30 * lacking;
+                if !cases[own] && (cases[other] || is_lacking) {
+                    network.column(site, name)[person] = f64::NAN;
+                }
+            }
+        }
+        for site in 0..6 {
+            for name in ["first", "second"] {
+                network.column(site, name)[600..].fill(0.0);
+            }
+        }
+        assert_eq!(network.check(&Model::of("first")), "admitted");
+        assert_eq!(network.check(&Model::of("second")) == "admitted", lacking == 0);
+    }
+}

@@ -1,0 +1,52 @@
+# Sites and batches without cases
+
+## The problem
+
+With site intercepts, a site without cases has no weight in a logistic fit, and release 0.4.0 left its people out of `N`. A register's endpoints are complete, so each rare one differed from its neighbours by a small site or two.
+Each was rightly held, since the two `ALT_FREQ` gave those sites' allele counts. In a prototype of the checks alone, counting those people took the holds of 90 endpoints from 36 to 5.
+
+## Who counts
+
+The people whom a site's *own* columns separate now count in `N`: a whole site, a level of a site covariate, and a Cox model's site without events. Two neighbouring kinds stay left out.
+
+| people | why they stay out |
+|---|---|
+| those whom shared covariates separate | Without site intercepts their fill would need a pooled mean of the others, which is the total that must stay closed. Whom a site's own columns separate *afterwards* depends on the direction that the search found, so those stay out too, or no oracle could say what `N` is |
+| those at risk at no event, at a site with events | They are single people at every site, so they make no site differ alone |
+
+A missing dosage takes the mean of its site's people *with weight*, so `BETA` and `SE` are those of before. Filling with everybody's mean would have changed the fills of conditioning variants and their exact codings too, for no gain.
+
+## What may be opened
+
+Adding the weightless people's counts to the published total is not enough. The fit opened the total over the people with weight, and the two differ by one site's own count, in a single scan.
+
+- The calls and the dosages are pooled over `N` only. With site intercepts the pooled mean only centres the column and bounds its length, and both hold for any superset of the people.
+- The fit needs a number of calls for its rounding allowances. It assumes that all of `N`'s missing dosages are its own, up to half of its people, where those allowances are largest.
+- `--info`, `--coding` and `--case-freq` add the weightless people's sums too.
+- The projection that finds collinear variants opens an unweighted sum of squares, which for hard calls without homozygotes gives the allele count exactly. Every Cox row and every `--firth all` row takes it.
+
+| for the projection | verdict |
+|---|---|
+| add the weightless people's squares | A proxy of a conditioning variant would no longer be found collinear |
+| give each site a secret factor | Thousands of rare variants with whole counts would give the factors, and then every site's counts |
+| project under the null weights | It is the right regression, but needs new kernels and new error bounds |
+| **each site regresses the variant on all columns by itself, and votes** | Chosen. A site's own fit leaves no more than the pooled one, so one vote proves that the variant is not collinear. Only a variant that nearly every site's covariates explain is still projected |
+
+## The checks
+
+Such a scan has two sets of people. The prototype checked only those in `N`, and ten weightless people then hid the one control by whom two fits differed. So all of the earlier columns stay as they were, and `N` is one more.
+A scan without such people has exactly the columns of before, and takes no further round.
+
+The rule that two columns differ at three sites is waived only for a column that enters nothing but weighted sums, and only between different traits. Working through the other rules found three that had leaned on the waived one.
+
+- The rule for controls skipped two scans whose people differ at one or two sites, as already judged. It now runs twice, with and without the weightless people.
+- The subtraction check excused a remainder at such sites, so a sum of five diseases without one site would have given that site's scores. It no longer does.
+- Unrelated scans were compared by the alleles of the people with weight, which would have held every endpoint that lacks one batch. They are now compared by those in `N`.
+
+The same trait with and without a batch is [still held](bugs/separation-holds-scan.md), since its scores cancel at the other sites. `strict` waives nothing.
+
+`Plan` keeps its format, which no release has yet stored. That of `HistoryUpdate` is raised, since 0.4.0 admitted scans without their second set.
+
+## What it costs
+
+A site that has weightless people decodes each published variant once more. Other sites do no further work, unless the row is projected.

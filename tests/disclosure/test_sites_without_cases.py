@@ -1,0 +1,77 @@
+"""A site or a batch without cases counts in N and ALT_FREQ, so a register's endpoints have the same people."""
+
+import numpy as np
+import pandas as pd
+import pytest
+from e2e.cluster import Cluster
+from known_issues.study import Study, snps, variant_id
+from oracle import read_results
+from oracle.options import Model, compare_model
+
+VARIANTS, PEOPLE = snps(24), 900
+# The sites at which each endpoint has no case.
+ENDPOINTS = {"common": "", "not_a": "a", "not_b": "b", "not_ab": "ab", "with_options": "c"}
+
+
+@pytest.fixture(scope="module")
+def study(tmp_path_factory):
+    study = Study(tmp_path_factory.mktemp("endpoints"), VARIANTS, sites=7, people=PEOPLE)
+    random, table, size = study.random, study.table, len(study.home)
+    table["age"], table["sex"] = random.normal(55, 8, size).round(1), random.integers(1, 3, size)
+    table["batch"] = np.arange(size) % 3
+
+    def endpoint(is_spared):
+        return ((random.random(size) < 0.1) & ~is_spared) * 1
+
+    for name, sites in ENDPOINTS.items():
+        table[name] = endpoint(np.isin(study.home, list(sites)))
+    table["not_batch"] = endpoint(study.at("d") & (table.batch == 0))
+    table["only_cases"] = endpoint(study.at("e")) | study.at("e")
+    for k, variant in enumerate(VARIANTS):
+        dosages = random.binomial(2, np.where(study.at("a"), 0.5, 0.25)) * 1.0
+        if k % 2:
+            dosages = (dosages + random.normal(0, 0.1, size)).clip(0, 2).round(3)
+        is_missing = [False, random.random(size) < 0.05, study.at("a")][k % 3]
+        study.dosages[variant] = np.where(is_missing, np.nan, dosages)
+    study.dosages[VARIANTS[-1]] = table.sex.to_numpy(float)
+    study.truth = study.accept()
+    return study
+
+
+@pytest.fixture(scope="module")
+def cluster(study):
+    with Cluster(
+        study.truth.folder, study.truth.folder.parent / "state", register="sex,batch"
+    ) as up:
+        yield up
+
+
+def scan(study, cluster, model):
+    scan_id = cluster.submit(*model.arguments())
+    status = cluster.outcome(scan_id)
+    assert status["state"] == "complete", status["reason"]
+    assert status["people"] == len(study.home) and status["cases"] == study.table[model.pheno].sum()
+    path = cluster.results(scan_id)
+    compare_model(study.truth, model, read_results(path)).require()
+    return pd.read_csv(path, sep="\t", index_col="ID")
+
+
+def test_rare_endpoints_are_not_held_and_have_the_same_frequencies(study, cluster):
+    options = {"covar": ["age", "sex"], "site_intercepts": True, "needs_voters": True}
+    models = [Model(name, **options) for name in ["common", "not_a", "not_b", "only_cases"]]
+    models.append(Model("not_ab", firth="all", info=True, **options))
+    models.append(Model("not_batch", site_cat_covar=["batch"], **options))
+    first, *others = (scan(study, cluster, model) for model in models)
+    assert (first.STATUS == "OK").sum() == len(VARIANTS) - 1
+    for rows in others:
+        columns = ["N", "N_CALLED", "ALT_FREQ", "STATUS", "SITES"]
+        pd.testing.assert_frame_equal(rows[columns], first[columns], atol=1.1e-6)
+
+
+def test_the_frequencies_of_cases_and_controls_add_up_to_that_of_everybody(study, cluster):
+    model = Model("with_options", site_intercepts=True, needs_voters=True, case_freq=True)
+    rows, is_case = scan(study, cluster, model), study.table.with_options == 1
+    for variant in VARIANTS[:-1:3]:
+        row, dosages = rows.loc[variant_id(variant)], study.dosages[variant]
+        assert row.ALT_FREQ_CASES == pytest.approx(dosages[is_case].mean() / 2, abs=5e-3)
+        assert row.ALT_FREQ_CONTROLS == pytest.approx(dosages[~is_case].mean() / 2, abs=5e-4)
