@@ -3,58 +3,70 @@
 //! Every scan takes each of these steps, even with nothing to send. So the scans of a group stay in
 //! step, and reach their first read of the genotypes together.
 
-use cofit_core::WithholdingRule::{
-    FewCarriers, FounderVariant, RareSexOrGenotype, SharedCovariate,
-};
+use cofit_core::WithholdingRule::{FounderVariant, RareSexOrGenotype};
+use cofit_core::sum::side_by_side;
 use cofit_core::{
     Coding, DisclosureThresholds, Outcome, Row, SecureSum, VariantIndex, WithholdingRule,
 };
 
-use super::calls::{self, GenotypeColumn};
-use super::context::{BatchContext, BatchError};
-use super::voters;
+use super::calls::{self, GenotypeColumn, Passed};
+use super::context::{BatchContext, BatchError, count_sites};
+use super::{voters, weightless};
 use crate::shares::ShareTest;
-use crate::{DosageCounts, SampleGroup, Variation, Workers};
+use crate::{DosageCounts, SampleGroup, SiteModel, Variation, Workers};
 
 /// Takes this site's counts of each variant, and returns the variants that may be fitted. The others
-/// get a row without an estimate.
-pub(super) async fn pass(
-    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+/// get a row without an estimate. It also returns the test of shares, if the policy has one.
+///
+/// A usual variant takes four rounds: its carriers, a coarse total of its information, a vote on that, and its
+/// dosages.
+pub(super) async fn pass<'a>(
+    context: &mut BatchContext<'a, impl SecureSum, impl Workers>,
     thresholds: &DisclosureThresholds,
-    shares: Option<&ShareTest<'_>>,
     mut counted: Vec<(VariantIndex, DosageCounts)>,
     rows: &mut Vec<Row>,
-) -> Result<Vec<GenotypeColumn>, BatchError> {
-    let mut failed = voters::failed_rules(context, thresholds, &counted).await?.into_iter();
-    let mut unshared = Vec::new();
-    counted.retain(|&(variant, _)| {
-        let rule = failed.next().flatten();
-        unshared.extend((rule == Some(SharedCovariate)).then_some(variant));
-        let rule = rule.filter(|&rule| rule != SharedCovariate);
-        rows.extend(rule.map(|rule| Row::withheld(variant, rule)));
-        rule.is_none()
-    });
-    let counts = Vec::from_iter(counted.iter().map(|one| one.1));
-    let passes = calls::have_enough_carriers(context, thresholds, &counts).await?;
-    withhold(&mut counted, passes, FewCarriers, rows);
-    // A row names this rule only if it has enough carriers, as a scan without the covariate would show.
-    let passes = counted.iter().map(|one| unshared.binary_search(&one.0).is_err()).collect();
-    withhold(&mut counted, passes, SharedCovariate, rows);
+) -> Result<(Vec<GenotypeColumn>, Option<ShareTest<'a>>), BatchError> {
+    let (model, all) = (context.model, &counted[..]);
+    let (failed, shares) = side_by_side(
+        context.sum,
+        async |mut sum| voters::failed_rules(model, thresholds, all, &mut sum).await,
+        async |mut sum| Some(model.share_rule.as_ref()?.pool(&mut sum).await),
+    )
+    .await;
+    let shares = shares.transpose()?;
+    withhold_by_rules(&mut counted, failed?, rows);
     let passes = has_each_sex_enough(context, thresholds, &mut counted).await?;
     withhold(&mut counted, passes, RareSexOrGenotype, rows);
 
-    let proxies = match shares {
-        Some(shares) => keep_shared(context, shares, &mut counted, rows).await?,
-        None => Vec::new(),
-    };
-    let called = calls::pool_calls(context, counted).await?;
-    let mut columns = calls::pool_dosages(context, thresholds, &called).await?;
+    let variants = Vec::from_iter(counted.iter().map(|it| it.0));
+    let weightless = weightless::sums(context, &variants).await?;
+    let own_people = model.sample_count() as u32 + model.weightless_people()[1].people;
+    let calls =
+        counted.iter().zip(&weightless).map(|(it, others)| it.1.called + others.all_called());
+    let lacks = Vec::from_iter(calls.map(|calls| calls != own_people));
+    let (test, kept) = (shares.as_ref(), &mut counted);
+    let (proxies, lacking_sites) = side_by_side(
+        context.sum,
+        async |mut sum| match test {
+            Some(test) => keep_shared(model, test, kept, rows, &mut sum).await,
+            None => Ok(Vec::new()),
+        },
+        async |mut sum| count_sites(lacks, &mut sum).await,
+    )
+    .await;
+    let (proxies, mut asked) = (proxies?, variants.into_iter().zip(weightless).zip(lacking_sites?));
+    let passed = Vec::from_iter(counted.into_iter().filter_map(|(variant, own)| {
+        let ((_, weightless), lacking_sites) = asked.find(|it| it.0.0 == variant)?;
+        let calls = (lacking_sites == 0).then(|| model.counted_people());
+        Some(Passed { variant, own, weightless, calls })
+    }));
+    let mut columns = calls::pool_dosages(context, thresholds, &passed).await?;
     let proxies = columns.extract_if(.., |column| proxies.binary_search(&column.variant).is_ok());
     rows.extend(proxies.map(|it| {
         let calls = cofit_core::CallStats { samples: it.counted_calls, ..it.calls };
         Row { variant: it.variant, outcome: Outcome::Collinear(calls) }
     }));
-    Ok(columns)
+    Ok((columns, shares))
 }
 
 /// Withholds the variants whose rows would be nearly one or two sites' own.
@@ -63,25 +75,25 @@ pub(super) async fn pass(
 /// stay in `counted`, and are returned to be reported as collinear. A search for further signals can then
 /// tell that it has missed none in them.
 async fn keep_shared(
-    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    model: &SiteModel,
     shares: &ShareTest<'_>,
     counted: &mut Vec<(VariantIndex, DosageCounts)>,
     rows: &mut Vec<Row>,
+    sum: &mut impl SecureSum,
 ) -> Result<Vec<VariantIndex>, BatchError> {
-    let passes = shares.are_shared(counted, context.sum).await?;
+    let passes = shares.are_shared(counted, sum).await?;
     withhold(counted, passes, FounderVariant, rows);
 
-    let is_conditioned = !context.model.design().conditioning.is_empty();
+    let is_conditioned = !model.design().conditioning.is_empty();
     let all = Vec::from_iter(counted.iter().filter(|_| is_conditioned).copied());
-    let passes = shares.are_shared_after_conditioning(&all, context.sum).await?;
+    let passes = shares.are_shared_after_conditioning(&all, sum).await?;
     let places = Vec::from_iter((0..all.len()).filter(|&place| !passes[place]));
     // Another coding of a proxy is not collinear, but the two codings add up to its dosages.
-    let is_additive = context.model.design().options.coding == Coding::Additive;
+    let is_additive = model.design().options.coding == Coding::Additive;
     let failed = Vec::from_iter(places.iter().filter(|_| is_additive).map(|&place| all[place]));
     let (mut stays, mut proxies) = (vec![true; counted.len()], Vec::new());
     places.iter().for_each(|&place| stays[place] = false);
-    for (is_proxy, place) in shares.are_proxies(&failed, context.sum).await?.into_iter().zip(places)
-    {
+    for (is_proxy, place) in shares.are_proxies(&failed, sum).await?.into_iter().zip(places) {
         stays[place] = is_proxy;
         proxies.extend(is_proxy.then_some(all[place].0));
     }
@@ -96,9 +108,21 @@ fn withhold(
     rule: WithholdingRule,
     rows: &mut Vec<Row>,
 ) {
-    let mut passes = passes.into_iter();
-    let failed = variants.extract_if(.., |_| passes.next() != Some(true));
-    rows.extend(failed.map(|(variant, _)| Row::withheld(variant, rule)));
+    withhold_by_rules(variants, passes.into_iter().map(|it| (!it).then_some(rule)), rows);
+}
+
+/// Replaces each variant that has `failed` some rule by a withheld row.
+fn withhold_by_rules(
+    variants: &mut Vec<(VariantIndex, DosageCounts)>,
+    failed: impl IntoIterator<Item = Option<WithholdingRule>>,
+    rows: &mut Vec<Row>,
+) {
+    let mut failed = failed.into_iter();
+    variants.retain(|&(variant, _)| {
+        let rule = failed.next().expect("each variant has a verdict");
+        rows.extend(rule.map(|rule| Row::withheld(variant, rule)));
+        rule.is_none()
+    });
 }
 
 /// Applies the minimum-carrier filter to males and to females separately, if males' dosages are

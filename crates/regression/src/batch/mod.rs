@@ -35,7 +35,7 @@ mod weightless;
 use cofit_core::{Coding, DisclosureThresholds, Row, SecureSum, VariantIndex};
 
 pub use self::context::BatchError;
-pub(crate) use self::context::{BatchContext, add_fields};
+pub(crate) use self::context::{BatchContext, add_fields, count_sites};
 pub(crate) use self::exact_means::RoundedMean;
 use self::model::Model;
 pub use self::parts::cases::CaseFrequencies;
@@ -102,12 +102,8 @@ pub(crate) async fn fit_with_columns(
     let null = &model.null;
     let (counts, of_parts) = parts::count(&mut context, thresholds, variants).await?;
     let counted = Vec::from_iter(variants.iter().copied().zip(counts));
-    let shares = match &model.share_rule {
-        Some(rule) => Some(rule.pool(context.sum).await?),
-        None => None,
-    };
+    let (mut called, shares) = gate::pass(&mut context, thresholds, counted, &mut rows).await?;
     let shares = shares.as_ref();
-    let mut called = gate::pass(&mut context, thresholds, shares, counted, &mut rows).await?;
     if null.info && null.male_share.is_none() {
         info::add_info(&mut context, &mut called).await?;
     }

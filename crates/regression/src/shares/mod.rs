@@ -23,9 +23,11 @@ mod comparison;
 use std::sync::Arc;
 
 use cofit_core::shares::{MAX_BLUR, blurred, site_weight};
+use cofit_core::sum::Forecast;
 use cofit_core::{Columns, Digest, SecureSum, VariantIndex};
 
 pub(crate) use self::comparison::{Comparer, Term, vote};
+use crate::batch::add_fields;
 use crate::linalg::total;
 use crate::null::squares_about_mean;
 use crate::{BatchError, DosageCounts, NullModel, PrivacyGroups};
@@ -33,6 +35,11 @@ use crate::{BatchError, DosageCounts, NullModel, PrivacyGroups};
 /// A variant is a close proxy of the conditioning variants if they leave less than this share of its
 /// information. A stepwise search passes over such variants.
 const MAX_SHARE_LEFT_OF_PROXY: f64 = 0.1;
+/// If no site's weight in the residuals differs from that in the trait by more than this factor, one coarse total
+/// serves both. Tuned for bytes: it is two steps of the weights' grid.
+const MAX_NEAR_WEIGHT_RATIO: f64 = 1.5;
+/// The unit in which weights are added. It suits totals from about 0.01 to 1e13, and others take one more round.
+const WEIGHT_UNIT: f64 = 1.0 / 65_536.0;
 
 /// How one site takes part in the test of each variant's shares.
 #[derive(Clone)]
@@ -134,21 +141,20 @@ impl ShareRule {
         let sets = Vec::from_iter([&true].into_iter().chain(is_member).map(|&is| f64::from(is)));
         let mine = self.weights.iter().flat_map(|weight| sets.iter().map(move |is| is * weight));
         let mut mine = Vec::from_iter(mine.chain([self.outside_weight]));
-        let (last, differs) = (mine.len() - 1, self.residual_weight != self.weights[1]);
+        let (last, pair) = (mine.len() - 1, [self.residual_weight, self.weights[1]]);
+        let differs_by = |ratio: f64| pair[0] > ratio * pair[1] || pair[1] > ratio * pair[0];
         mine.extend(sets.iter().map(|is| is * self.residual_weight));
         let sent = mine.iter().map(|&it| blurred(it, MAX_BLUR, self.secret));
-        let mut totals = sum.sum_f64(sent.chain([differs.into()]).collect()).await;
-        let any_differs = totals.pop() > Some(0.0);
+        let flags = [1.0, MAX_NEAR_WEIGHT_RATIO].map(|ratio| differs_by(ratio).into());
+        let mut totals = add_weights(sent.chain(flags).collect(), sum).await?;
+        let (any_is_far, any_differs) = (totals.pop() > Some(0.0), totals.pop() > Some(0.0));
         totals.iter_mut().for_each(|total| *total /= 1.0 - MAX_BLUR);
-        if totals.len() != mine.len() {
-            return Err(BatchError::MalformedTotal);
-        }
         let part = |at: usize| if mine[at] > 0.0 { mine[at] / totals[at] } else { 0.0 };
         let compared =
             (0..=last).filter(|&at| totals[at] > 0.0 && (at % sets.len() > 0 || at == last));
         let terms = Vec::from_iter(compared.map(|row| Term { row, variant: 0, value: part(row) }));
         let comparer = Comparer { consents: false, secret: self.secret, people: totals[0] };
-        let are_shared = comparer.are_shared(mine.len(), terms, sum).await?;
+        let are_shared = comparer.decide(mine.len(), terms, sum).await?;
 
         // A set that fails whatever the variant is left to the pair check, which holds any scan without
         // it. And a sum that is shared within every group is shared.
@@ -164,8 +170,32 @@ impl ShareRule {
         let by_residuals = any_differs.then(|| factors(sets.len(), last + 1));
         let outside = (totals[last] > 0.0 && are_shared[last]).then(|| part(last));
         let comparer = Comparer { consents: self.consents, ..comparer };
-        Ok(ShareTest { comparer, rule: self, by_people, by_trait, by_residuals, outside })
+        let are_weights_near = any_differs && !any_is_far;
+        Ok(ShareTest {
+            comparer,
+            rule: self,
+            by_people,
+            by_trait,
+            by_residuals,
+            are_weights_near,
+            outside,
+        })
     }
+}
+
+/// Returns upper bounds on the totals of the sites' `weights`, which are zero only where all those are.
+///
+/// Usual weights travel as integers, and so can share a round with the counts of carriers.
+async fn add_weights(weights: Vec<f64>, sum: &mut impl SecureSum) -> Result<Vec<f64>, BatchError> {
+    let (sites, length) = (sum.site_count() as i64, weights.len());
+    let most = i64::MAX / sites;
+    let field = |weight: &f64| (((weight / WEIGHT_UNIT).ceil() as i64).min(most), Forecast::Any);
+    let totals = add_fields(weights.iter().map(field).collect(), sum).await?;
+    if totals.iter().all(|&total| total == 0 || (64 * sites..most).contains(&total)) {
+        return Ok(totals.into_iter().map(|total| total as f64 * WEIGHT_UNIT).collect());
+    }
+    let totals = sum.sum_f64(weights).await;
+    if totals.len() == length { Ok(totals) } else { Err(BatchError::MalformedTotal) }
 }
 
 /// The factors that turn one of this site's sums into its [`Term`]s.
@@ -183,6 +213,8 @@ pub(crate) struct ShareTest<'a> {
     by_trait: Factors,
     /// This is `None` if it would be the same as `by_trait` at every site.
     by_residuals: Option<Factors>,
+    /// Whether `by_residuals` is set, and no site's two weights differ by over [`MAX_NEAR_WEIGHT_RATIO`].
+    are_weights_near: bool,
     /// The site's part of the people outside the stratum, if those are weighed.
     outside: Option<f64>,
 }
@@ -204,16 +236,16 @@ impl ShareTest<'_> {
         tests_alleles: bool,
         sum: &mut impl SecureSum,
     ) -> Result<Vec<bool>, BatchError> {
-        let mut terms = Vec::new();
-        for (row, &(variant, own)) in variants.iter().enumerate() {
+        let add_terms = |terms: &mut Vec<Term>, row: usize, with_residuals: bool| {
+            let (variant, own) = &variants[row];
+            let (variant, samples) = (*variant, self.rule.samples);
             let factors = self.factors(&self.by_people, variant).filter(|_| tests_alleles);
-            terms.extend(factors.flat_map(|factor| Term::of_alleles(row, variant, &own, factor)));
-            terms.extend(self.information(row, variant, own.variation.adjusted));
-            let samples = self.rule.samples;
+            terms.extend(factors.flat_map(|factor| Term::of_alleles(row, variant, own, factor)));
+            terms.extend(self.information(row, variant, own.variation.adjusted, with_residuals));
             let rate = if samples == 0 { 1.0 } else { f64::from(own.called) / samples as f64 };
             terms.extend(self.outside.map(|part| Term { row, variant, value: part * rate }));
-        }
-        self.comparer.are_shared(variants.len(), terms, sum).await
+        };
+        self.compare(variants.len(), add_terms, sum).await
     }
 
     /// Returns whether the information that the conditioning variants leave of each variant is shared.
@@ -222,11 +254,28 @@ impl ShareTest<'_> {
         variants: &[(VariantIndex, DosageCounts)],
         sum: &mut impl SecureSum,
     ) -> Result<Vec<bool>, BatchError> {
-        let mut terms = Vec::new();
-        for (row, &(variant, own)) in variants.iter().enumerate() {
-            terms.extend(self.information(row, variant, own.variation.conditioned));
-        }
-        self.comparer.are_shared(variants.len(), terms, sum).await
+        let add_terms = |terms: &mut Vec<Term>, row: usize, with_residuals: bool| {
+            let (variant, own) = variants[row];
+            terms.extend(self.information(row, variant, own.variation.conditioned, with_residuals));
+        };
+        self.compare(variants.len(), add_terms, sum).await
+    }
+
+    /// Says for each of this many `rows` whether all its sums are shared. `add_terms` appends those of one row,
+    /// with or without the sums that weigh the sites by their residuals.
+    async fn compare(
+        &self,
+        rows: usize,
+        add_terms: impl Fn(&mut Vec<Term>, usize, bool),
+        sum: &mut impl SecureSum,
+    ) -> Result<Vec<bool>, BatchError> {
+        let margin = if self.are_weights_near { MAX_NEAR_WEIGHT_RATIO.powi(2) } else { 1.0 };
+        let mut terms = Vec::with_capacity(rows);
+        (0..rows).for_each(|row| add_terms(&mut terms, row, !self.are_weights_near));
+        let is_clear = self.comparer.are_clearly_shared(rows, &terms, margin, sum).await?;
+        terms = Vec::new();
+        (0..rows).filter(|&row| !is_clear[row]).for_each(|row| add_terms(&mut terms, row, true));
+        self.comparer.decide(rows, terms, sum).await
     }
 
     /// Returns whether each variant is a close proxy of the conditioning variants.
@@ -251,11 +300,13 @@ impl ShareTest<'_> {
         row: usize,
         variant: VariantIndex,
         squares: f32,
+        with_residuals: bool,
     ) -> impl Iterator<Item = Term> {
         let batches = self.rule.batches.as_ref();
         let weight = batches.and_then(|it| Some(it.relative_weights[(it.pattern_of)(variant)?]));
         let squares = weight.unwrap_or(1.0) * f64::from(squares);
-        let all = std::iter::once(&self.by_trait).chain(&self.by_residuals);
+        let by_residuals = self.by_residuals.as_ref().filter(|_| with_residuals);
+        let all = std::iter::once(&self.by_trait).chain(by_residuals);
         all.flat_map(move |all| self.factors(all, variant)).map(move |factor| Term {
             row,
             variant,

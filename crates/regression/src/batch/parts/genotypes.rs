@@ -6,7 +6,7 @@ use cofit_core::WithholdingRule::{FounderVariant, RareSexOrGenotype};
 use cofit_core::{Coding, DisclosureThresholds, Genotype, Row, SecureSum};
 
 use super::{PartCounts, keep_widely_carried};
-use crate::batch::calls::{self, Called, GenotypeColumn};
+use crate::batch::calls::{self, GenotypeColumn, Passed};
 use crate::batch::context::{BatchContext, BatchError};
 use crate::shares::ShareTest;
 use crate::{DosageCounts, ScanOptions, VariantPart, WeightlessSums, Workers};
@@ -56,11 +56,11 @@ pub(in crate::batch) async fn recode(
         [0, 1, 2].map(|genotype| {
             let dosage = [0.0, column.weightless.genotypes[genotype]];
             let weightless = WeightlessSums { dosage, ..column.weightless };
-            Called {
+            Passed {
                 variant: column.variant,
                 own: own[genotype],
                 weightless,
-                calls: column.counted_calls,
+                calls: Some(column.counted_calls),
             }
         })
     }));

@@ -6,6 +6,7 @@
 pub(super) mod cases;
 pub(super) mod genotypes;
 
+use cofit_core::sum::Fields;
 use cofit_core::{Coding, DisclosureThresholds, Genotype, SecureSum, VariantIndex};
 
 use super::calls::{self, GenotypeColumn};
@@ -70,14 +71,16 @@ async fn keep_widely_carried<const N: usize>(
     thresholds: &DisclosureThresholds,
     variants: &mut Vec<Divided<N>>,
 ) -> Result<(), BatchError> {
-    let (model, mut mine) = (context.model, Vec::new());
+    let (model, mut mine) = (context.model, Fields::default());
+    let forecast = model.set_forecast(context.sum.site_count());
     for (column, parts) in variants.iter() {
         for part in parts {
-            let sets = model.counted_sets(column.variant);
-            mine.extend(sets.map(|(_, weight)| weight * part.counted_carriers.min(1)));
+            for (_, weight) in model.counted_sets(column.variant) {
+                mine.push((weight * part.counted_carriers.min(1)).into(), forecast);
+            }
         }
     }
-    let mut totals = super::voters::add_weights(context, mine).await?.into_iter();
+    let mut totals = context.add_fields(mine).await?.into_iter();
     variants.retain(|(column, _)| {
         let mut passes = true;
         for _ in 0..N {
