@@ -24,6 +24,8 @@ const MIN_BUDGET_BYTES: usize = 64 << 20;
 const MAX_JOB_BYTES: usize = 512 << 20;
 /// The most memory that a coordinator is invited to fill. Its jobs then stay below [`MAX_JOB_BYTES`].
 const MAX_OFFERED_BYTES: usize = 4 * MAX_JOB_BYTES;
+/// A job gives back its memory, and its place in the coordinator's window, once one in this many rows is left.
+const ROWS_PER_ROW_LEFT: usize = 8;
 
 /// The memory for the rows of all jobs on one link.
 pub struct RowBudget {
@@ -65,6 +67,7 @@ pub struct BatchMemory {
     job: Arc<dyn JobLink>,
     members: Vec<MemberMemory>,
     reserved_bytes: usize,
+    has_few_rows_left: bool,
 }
 
 struct MemberMemory {
@@ -81,7 +84,7 @@ impl BatchMemory {
         rows: impl Iterator<Item = u64>,
     ) -> Self {
         let members = rows.map(|rows| MemberMemory { rows, bytes: 0 }).collect();
-        Self { budget, job, members, reserved_bytes: 0 }
+        Self { budget, job, members, reserved_bytes: 0, has_few_rows_left: false }
     }
 
     /// Reserves what some members need for their next round, by their index in the job. If there is no
@@ -102,6 +105,19 @@ impl BatchMemory {
         self.job.reply(Reply::NoRoom(rooms));
         std::future::pending().await
     }
+
+    /// Frees most of the reservation, and tells the coordinator, when first only a few `rows` are left.
+    fn note_rows_left(&mut self, rows: usize) {
+        let all: u64 = self.members.iter().map(|member| member.rows).sum();
+        if self.has_few_rows_left || (rows * ROWS_PER_ROW_LEFT) as u64 > all {
+            return;
+        }
+        self.members.iter_mut().for_each(|member| member.bytes /= ROWS_PER_ROW_LEFT);
+        let kept = self.members.iter().map(|member| member.bytes).sum();
+        self.budget.used_bytes.fetch_sub(self.reserved_bytes - kept, Relaxed);
+        (self.reserved_bytes, self.has_few_rows_left) = (kept, true);
+        self.job.reply(Reply::FewRowsLeft);
+    }
 }
 
 impl Drop for BatchMemory {
@@ -118,6 +134,8 @@ pub(crate) struct WorkersWithinMemory<'a, W> {
     pub models: &'a [Arc<SharedModel>],
     /// The index of each such member in the job.
     pub indices: &'a [usize],
+    /// The job's rows that have not been started.
+    pub later_rows: usize,
 }
 
 impl<W: GroupWorkers> GroupWorkers for WorkersWithinMemory<'_, W> {
@@ -134,6 +152,12 @@ impl<W: GroupWorkers> GroupWorkers for WorkersWithinMemory<'_, W> {
             }
         }
         self.workers.run(tasks).await
+    }
+
+    fn note_rows_left(&mut self, rows: usize) {
+        if let RowMemory::Batch(job) = self.memory {
+            job.note_rows_left(rows + self.later_rows);
+        }
     }
 }
 

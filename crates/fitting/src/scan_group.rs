@@ -10,7 +10,7 @@ use crate::BoxedSum;
 use crate::row_memory::{RowMemory, WorkersWithinMemory};
 use crate::worker_pool::{BatchSession, SharedModel};
 
-/// The members of a job that are fitted together. Each field has one element for each of them.
+/// The members of a job that are fitted together. Each slice has one element for each of them.
 pub struct ScanGroup<'a> {
     /// Each member's model.
     pub models: &'a [Arc<SharedModel>],
@@ -18,6 +18,8 @@ pub struct ScanGroup<'a> {
     pub variants: &'a [&'a [VariantIndex]],
     /// Each member's index in the job.
     pub indices: &'a [usize],
+    /// The number of the job's rows that are fitted after these, with other models.
+    pub later_rows: usize,
 }
 
 impl<'a> ScanGroup<'a> {
@@ -34,14 +36,19 @@ impl<'a> ScanGroup<'a> {
         memory: &'a mut RowMemory,
         mut sum: &'a mut dyn BoxedSum,
     ) -> BoxFuture<'a, Result<Vec<FittedBatch>, GroupError>> {
-        let Self { models, variants, indices } = self;
+        let Self { models, variants, indices, later_rows } = self;
         let members = models.iter().zip(variants);
         let members: Vec<_> = members
             .map(|(shared, &variants)| GroupMember { model: &shared.model, variants })
             .collect();
         Box::pin(async move {
-            let mut workers =
-                WorkersWithinMemory { workers: session.workers(models), memory, models, indices };
+            let mut workers = WorkersWithinMemory {
+                workers: session.workers(models),
+                memory,
+                models,
+                indices,
+                later_rows,
+            };
             fit_group(&members, thresholds, budget, &mut sum, &mut workers).await
         })
     }

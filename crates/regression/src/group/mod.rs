@@ -29,6 +29,9 @@ pub trait GroupWorkers: Send {
     /// Runs each task under the model of the member with that index, and returns one reply for each
     /// task, in order. Tasks on the same chunk should share its decoding.
     fn run(&mut self, tasks: Vec<(usize, Task)>) -> impl Future<Output = Vec<Partials>> + Send;
+
+    /// Notes that only this many rows of all members are unfinished, a number that all sites share.
+    fn note_rows_left(&mut self, _rows: usize) {}
 }
 
 /// The reason why this site cannot finish a scan group's batch.
@@ -61,7 +64,8 @@ pub async fn fit_group(
     sum: &mut impl SecureSum,
     workers: &mut impl GroupWorkers,
 ) -> Result<Vec<FittedBatch>, GroupError> {
-    per_scan::for_each_member(members.len(), sum, workers, |member, mut sum, mut workers| {
+    let rows = members.iter().map(|member| member.variants.len()).collect();
+    per_scan::for_each_member(rows, sum, workers, |member, mut sum, mut workers| {
         let GroupMember { model, variants } = members[member];
         async move {
             fit_with_columns(model, thresholds, variants, budget, &mut sum, &mut workers).await

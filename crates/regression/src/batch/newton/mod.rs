@@ -30,9 +30,9 @@ use super::rounding::{self, Candidate, Sensitivity};
 use crate::fixed_point::FixedPointLayout;
 use crate::{NullModel, Workers};
 
-/// The most rounds that a first pass spends on maximum likelihood. Tuned for speed: ordinary
-/// variants need three or four.
-const MAX_FIRST_PASS_ROUNDS: usize = 6;
+/// The most rounds that a first pass spends on maximum likelihood and the log-F penalty. Tuned for speed:
+/// ordinary variants need three or four, and separated ones up to ten.
+const MAX_FIRST_PASS_ROUNDS: usize = 12;
 /// The most rounds that a first pass spends on Firth's fit, if the analysis asks for that fit. Each
 /// step takes two rounds, and the penalised null model needs its own steps. Tuned for speed.
 const MAX_FIRST_PASS_FIRTH_ROUNDS: usize = 46;
