@@ -26,6 +26,11 @@ const MAX_JOB_BYTES: usize = 512 << 20;
 const MAX_OFFERED_BYTES: usize = 4 * MAX_JOB_BYTES;
 /// A job gives back its memory, and its place in the coordinator's window, once one in this many rows is left.
 const ROWS_PER_ROW_LEFT: usize = 8;
+/// The memory that each row of a job reserves on its link, apart from its uploads. It covers the row's counts
+/// and its expansion at a dozen columns, as far as the reservation for the uploads does not.
+pub const ROW_STATE_BYTES: usize = 256;
+/// What is left of that once few rows are unfinished. It covers their results.
+const FINISHED_ROW_BYTES: usize = 96;
 
 /// The memory for the rows of all jobs on one link.
 pub struct RowBudget {
@@ -67,6 +72,7 @@ pub struct BatchMemory {
     job: Arc<dyn JobLink>,
     members: Vec<MemberMemory>,
     reserved_bytes: usize,
+    on_link: Option<Reservation>,
     has_few_rows_left: bool,
 }
 
@@ -77,14 +83,16 @@ struct MemberMemory {
 }
 
 impl BatchMemory {
-    /// Starts an empty reservation for a job whose members have these numbers of `rows`.
+    /// Starts the reservations of a job whose members have these numbers of `rows`.
     pub fn new(
         budget: Arc<RowBudget>,
         job: Arc<dyn JobLink>,
         rows: impl Iterator<Item = u64>,
     ) -> Self {
-        let members = rows.map(|rows| MemberMemory { rows, bytes: 0 }).collect();
-        Self { budget, job, members, reserved_bytes: 0, has_few_rows_left: false }
+        let members = Vec::from_iter(rows.map(|rows| MemberMemory { rows, bytes: 0 }));
+        let all: u64 = members.iter().map(|member| member.rows).sum();
+        let on_link = Some(job.reserve(ROW_STATE_BYTES * all as usize));
+        Self { budget, job, members, reserved_bytes: 0, on_link, has_few_rows_left: false }
     }
 
     /// Reserves what some members need for their next round, by their index in the job. If there is no
@@ -116,6 +124,8 @@ impl BatchMemory {
         let kept = self.members.iter().map(|member| member.bytes).sum();
         self.budget.used_bytes.fetch_sub(self.reserved_bytes - kept, Relaxed);
         (self.reserved_bytes, self.has_few_rows_left) = (kept, true);
+        drop(self.on_link.take());
+        self.on_link = Some(self.job.reserve(FINISHED_ROW_BYTES * all as usize));
         self.job.reply(Reply::FewRowsLeft);
     }
 }

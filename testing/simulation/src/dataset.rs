@@ -364,13 +364,18 @@ impl Dataset {
     }
 }
 
+/// Returns whether only cases carry the variant.
+pub(crate) fn is_separated(variant: VariantIndex) -> bool {
+    variant % (4 * BATCH_VARIANTS) == 300
+}
+
 /// Draws a sample with three kinds of variant: common ones, rare ones that a reduced site set may
-/// not fit, and ones that only cases carry, which need a penalised fit and so are deferred.
+/// not fit, and ones that only cases carry, which need a penalised fit. Firth's is deferred.
 fn draw_sample(rng: &mut Rng) -> Sample {
     let (age, is_case) = (rng.f64(), rng.f64() < 0.4);
     let mut dosage =
         |variant: VariantIndex| match (variant / BATCH_VARIANTS % 4, variant % BATCH_VARIANTS) {
-            (0, 300) => f64::from(u8::from(is_case && rng.f64() < 0.3)),
+            _ if is_separated(variant) => f64::from(u8::from(is_case && rng.f64() < 0.3)),
             (1, 300) => f64::from(u8::from(rng.f64() < 0.03)),
             _ => f64::from(rng.u16(..=2 * DENOMINATOR)) / f64::from(DENOMINATOR),
         };

@@ -43,8 +43,14 @@ pub(crate) fn fit(
         return Some((beta[2], (squares / (rows.len() - 3) as f64 * covariance[2][2]).sqrt()));
     }
     let is_moderate = |&(beta, se): &(f64, f64)| beta.abs() <= 5.0 && se <= 5.0;
-    let log_f = || fisher_scoring(&[&rows[..], &[([0.0, 0.0, 1.0], 0.5)]].concat());
-    fisher_scoring(&rows).filter(is_moderate).or_else(log_f)
+    let log_f = || fisher_scoring(&[&rows[..], &[([0.0, 0.0, 1.0], 0.5)]].concat(), false);
+    fisher_scoring(&rows, false).filter(is_moderate).or_else(log_f)
+}
+
+/// Returns the variant's beta and standard error for the disease, with Firth's penalty.
+pub(crate) fn firth(samples: &[&Sample], variant: VariantIndex) -> Option<(f64, f64)> {
+    let rows = samples.iter().map(|it| ([1.0, it.age, it.dosages[&variant]], it.disease));
+    fisher_scoring(&Vec::from_iter(rows), true)
 }
 
 /// Returns the score statistic for the hypothesis that the variant's effect on height is `beta`. It is
@@ -57,13 +63,15 @@ pub(crate) fn score_statistic(samples: &[&Sample], variant: VariantIndex, beta: 
 }
 
 /// Fits a logistic model by Fisher scoring with half steps.
-fn fisher_scoring(rows: &[(Vector, f64)]) -> Option<(f64, f64)> {
+fn fisher_scoring(rows: &[(Vector, f64)], is_firth: bool) -> Option<(f64, f64)> {
     let mut beta = [0.0; 3];
     for _ in 0..500 {
         let risk = |x: &Vector| 1.0 / (1.0 + (-dot(x, &beta)).exp());
         let weight = |x: &Vector| risk(x) * (1.0 - risk(x));
         let covariance = inverse(weighted_gram(rows, weight));
-        let residual = |(x, y): &(Vector, f64)| y - risk(x);
+        let hat =
+            |x: &Vector| if is_firth { weight(x) * dot(x, &times(&covariance, x)) } else { 0.0 };
+        let residual = |(x, y): &(Vector, f64)| y - risk(x) + hat(x) * (0.5 - risk(x));
         let step =
             times(&covariance, &from_fn(|j| rows.iter().map(|row| row.0[j] * residual(row)).sum()));
         if step.iter().all(|change| change.abs() < 1e-11) {

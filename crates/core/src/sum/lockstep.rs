@@ -109,13 +109,12 @@ fn lock(slot: &Mutex<Option<Pending>>) -> std::sync::MutexGuard<'_, Option<Pendi
     slot.lock().expect("no holder panicked")
 }
 
-/// Gives each task as many of the totals as it has asked for.
+/// Gives each task as many of the totals as it has asked for. If their number is wrong, no task gets any.
 fn deliver<T: Copy>(replies: Vec<(usize, Reply<T>)>, total: Vec<T>) {
-    let mut rest = &total[..];
+    let is_whole = replies.iter().map(|it| it.0).sum::<usize>() == total.len();
+    let mut rest = if is_whole { &total[..] } else { &[] };
     for (length, reply) in replies {
-        drop(
-            reply.send(rest.split_off(..length).expect("a total has its upload's length").to_vec()),
-        );
+        drop(reply.send(rest.split_off(..length).unwrap_or_default().to_vec()));
     }
 }
 

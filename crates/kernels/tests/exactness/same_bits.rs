@@ -92,18 +92,21 @@ impl Case {
     }
 
     /// Asserts that `parts` together uploaded and opened exactly the words of the whole batch. Zeros are
-    /// left out, because each batch may count the sites that report a fault.
-    fn assert_same_words(&self, parts: &[Batch], how: &str) {
-        let words = |batches: &[Batch], site: Option<usize>| {
+    /// left out, because each batch may count the sites that report a fault. Each batch weighs the sites again, so
+    /// the words of the `repeated` batches are expected too.
+    fn assert_same_words(&self, parts: &[Batch], repeated: &[&Batch], how: &str) {
+        let words = |batches: &[&Batch], site: Option<usize>| {
             let of =
-                |batch: &Batch| site.map_or(&batch.totals, |site| &batch.uploads[site]).clone();
+                |batch: &&Batch| site.map_or(&batch.totals, |site| &batch.uploads[site]).clone();
             let mut words = Vec::from_iter(batches.iter().flat_map(of).filter(|&word| word != 0));
             words.sort_unstable();
             words
         };
         for site in (0..self.whole.uploads.len()).map(Some).chain([None]) {
-            let (got, wanted) =
-                (words(parts, site), words(std::slice::from_ref(&self.whole), site));
+            let (got, wanted) = (
+                words(&Vec::from_iter(parts), site),
+                words(&[&[&self.whole], repeated].concat(), site),
+            );
             assert!(got == wanted, "{}, {how}: other words at site {site:?}", self.name);
         }
     }
@@ -150,7 +153,7 @@ fn in_any_group() {
                 case.assert_same_replies(&batch, group, &how);
                 batch
             };
-            case.assert_same_words(&Vec::from_iter(scans.chunks(size).map(fit)), &how);
+            case.assert_same_words(&Vec::from_iter(scans.chunks(size).map(fit)), &[], &how);
         }
     });
 }
@@ -169,7 +172,8 @@ fn in_any_batch() {
                 case.fit(&scans, |scan, variant| batch_of(scan, variant) == number, workers)
             };
             let parts = Vec::from_iter((0..10).map(fit));
-            case.assert_same_words(&parts, "in smaller batches");
+            let without_variants = case.fit(&scans, |_, _| false, workers);
+            case.assert_same_words(&parts, &[&without_variants; 9], "in smaller batches");
         }
     });
 }

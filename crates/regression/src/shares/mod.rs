@@ -19,6 +19,8 @@
 //! has the rounds.
 
 mod comparison;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

@@ -1,11 +1,11 @@
 //! Checks the promises about the results that clients receive.
 
-use cofit_core::{Coding, Outcome, SiteSet};
+use cofit_core::{Coding, Firth, Outcome, SiteSet};
 use cofit_protocol::OnSiteLoss;
 use cofit_protocol::analyst::ScanState;
 
 use super::{CheckResult, require};
-use crate::dataset::{Cohort, Dataset, TWINS};
+use crate::dataset::{Cohort, Dataset, TWINS, is_separated};
 use crate::trace::{Commit, Trace};
 
 pub(super) fn durable(trace: &Trace) -> CheckResult {
@@ -120,6 +120,9 @@ pub(super) fn exact(dataset: &Dataset, trace: &Trace) -> CheckResult {
                     dataset.first_observed((&cohort, family, variant), (fit.beta, fit.se))
                 }
                 _ if options.polygenic => None,
+                _ if scan.request.analysis.firth == Firth::Fallback && is_separated(variant) => {
+                    crate::pooled::firth(&Vec::from_iter(dataset.people(&cohort)), variant)
+                }
                 _ => dataset.expected_fit(&cohort, family, options.coding, given, variant),
             };
             if options.polygenic && family == cofit_core::Family::Linear && variant == 0 {
