@@ -5,7 +5,7 @@ use cofit_genotypes::{Chunk, Dosages, StoreError};
 use serde::{Deserialize, Serialize};
 
 /// A variant is paired with this many of those that follow it. Twice as many caught few more reversals.
-const NEIGHBOURS: usize = 8;
+pub(super) const NEIGHBOURS: usize = 8;
 /// The most people in the sample. Derived: a correlation's standard error is then about 0.02.
 const MAX_PEOPLE: usize = 2048;
 /// A pair's linkage is 0 if either variant has no more carriers than this, and is shrunk towards 0 above

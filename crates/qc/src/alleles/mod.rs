@@ -9,10 +9,10 @@
 //! beyond a secret limit for each question, so that no vote turns on one person at a known point.
 
 mod ballot;
+mod chain;
 mod frequency;
 mod linkage;
 mod reversals;
-mod runs;
 mod strand;
 #[cfg(test)]
 mod tests;
@@ -23,7 +23,7 @@ use cofit_genotypes::RoughFrequency;
 use self::ballot::{SecretLimits, others_margins};
 use self::frequency::FrequencyVotes;
 pub use self::linkage::{Linkage, neighbour_pairs};
-use self::reversals::VotedPair;
+use self::reversals::LinkageVotes;
 use self::strand::StrandTally;
 pub use self::strand::StrandVerdict;
 
@@ -85,19 +85,19 @@ pub async fn compare_alleles(
         }
         let votes = frequency::vote(&block, limits, sum).await;
         votes.iter().for_each(|it| strands.add(it));
-        let pairs = vote_on_linkage(&votes, source, limits, sum).await;
-        reversed
-            .extend(reversals::find(&votes, &pairs, limits).into_iter().map(|at| block[at].index));
+        let linkage = vote_on_linkage(&votes, source, limits, sum).await;
+        let places = reversals::find(&votes, &linkage, limits);
+        reversed.extend(places.into_iter().map(|at| block[at].index));
     }
 }
 
-/// Takes the votes on the signs of a block's pairs, and returns those on which the other sites agree.
+/// Takes the votes on the signs of a block's pairs.
 async fn vote_on_linkage(
     block: &[FrequencyVotes<'_>],
     source: &impl LinkageSource,
     limits: SecretLimits,
     sum: &mut impl SecureSum,
-) -> Vec<VotedPair> {
+) -> LinkageVotes {
     let places = Vec::from_iter((0..block.len()).filter(|&at| !block[at].is_settled()));
     let variants = Vec::from_iter(places.iter().map(|&at| block[at].variant.index));
     let measured = source.measure(&variants).await;
@@ -109,9 +109,12 @@ async fn vote_on_linkage(
         if abstains { 0 } else { linkage.value().signum() as i8 }
     }));
     let margins = others_margins(&votes, sum).await;
-    let decided = pairs.into_iter().zip(margins).filter(|(_, margin)| margin.abs() >= MIN_MARGIN);
-    Vec::from_iter(decided.map(|((pair, linkage), margin)| VotedPair {
-        places: pair.map(|at| places[at]),
-        agreement: linkage.value() * f64::from(margin.signum()),
-    }))
+    let mut earlier = vec![[chain::Pair::default(); linkage::NEIGHBOURS]; places.len()];
+    for (([first, second], linkage), margin) in pairs.into_iter().zip(margins) {
+        let agrees =
+            (margin.abs() >= MIN_MARGIN).then_some((linkage.value() > 0.0) == (margin > 0));
+        earlier[second][second - first - 1] =
+            chain::Pair { strength: linkage.value().abs(), agrees };
+    }
+    LinkageVotes { places, pairs: earlier }
 }

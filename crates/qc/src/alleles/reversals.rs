@@ -4,14 +4,17 @@
 //! A reversed variant has the opposite correlation with each neighbour, and the mirrored frequency. The site
 //! first looks for variants at which that is plain. A step that reverses one variant reverses others, so
 //! if there are enough of those, it also takes the ones that are only likely. A sound site so loses next
-//! to nothing. Linked variants that are reversed together are judged before the others, as [`runs`].
+//! to nothing. Linked variants that are reversed together vouch for each other, so [`chain`] finds those first.
 //!
 //! Evidence is weighed as log odds. The weights were tuned on real and simulated cohorts: see
 //! `journal/reversed-alleles.md`.
 
+use cofit_core::CHUNK_VARIANTS;
+
 use super::ballot::SecretLimits;
+use super::chain;
 use super::frequency::FrequencyVotes;
-use super::runs::{self, Neighbours};
+use super::linkage::NEIGHBOURS;
 
 /// The log odds for each squared correlation that has the opposite of the others' sign.
 const CONTRADICTION_WEIGHT: f64 = 8.0;
@@ -26,9 +29,8 @@ const PLAIN_THRESHOLDS: [f64; 2] = [4.8, 5.2];
 const LIKELY_THRESHOLDS: [f64; 2] = [2.2, 2.6];
 /// The likely ones are taken if there are at most this many for each plain one. More are put down to ancestry.
 const MAX_LIKELY_PER_PLAIN: usize = 12;
-/// The plain runs are taken if, for each, at most this many others are opposed at a frequency up to 0.3.
-/// More show a distant ancestry, at which some sound runs look plain.
-const MAX_DOUBTFUL_RUNS_PER_PLAIN: usize = 4;
+/// The chain's variants are reversed above a secret chance in this range.
+const CHAIN_THRESHOLDS: [f64; 2] = [0.88, 0.92];
 /// Towards being plain, a contradiction counts in full at these log odds, and a weaker one in proportion.
 const STRONG_CONTRADICTION: f64 = 5.0;
 /// A frequency counts at most this much, since ancestry can now and then give any.
@@ -46,11 +48,47 @@ const BANDS: usize = 5;
 /// on one person at a known point.
 const BAND_SHIFTS: [f64; 2] = [-0.025, 0.025];
 
-/// Two variants, by their places in a block, on the sign of whose correlation the other sites agree.
-pub(super) struct VotedPair {
-    pub places: [usize; 2],
-    /// This site's linkage, which is negative if its sign is not theirs.
-    pub agreement: f64,
+/// What one site knows of the votes on a block's linkage.
+pub(super) struct LinkageVotes {
+    /// The places in the block of the variants that were asked about.
+    pub places: Vec<usize>,
+    /// Their pairs with those before them.
+    pub pairs: Vec<[chain::Pair; NEIGHBOURS]>,
+}
+
+/// Each variant's neighbours, with the log odds that the pair's sign is that of the other sites.
+type Neighbours = [Vec<(usize, f64)>];
+
+impl LinkageVotes {
+    fn neighbours(&self, variants: usize) -> Vec<Vec<(usize, f64)>> {
+        let mut neighbours = vec![Vec::new(); variants];
+        for (at, (pairs, &second)) in self.pairs.iter().zip(&self.places).enumerate() {
+            for (pair, &first) in pairs.iter().zip(self.places[..at].iter().rev()) {
+                if let Some(agrees) = pair.agrees.filter(|_| pair.strength > MIN_LINKAGE) {
+                    let weight = CONTRADICTION_WEIGHT * pair.strength * pair.strength;
+                    let weight = if agrees { weight } else { -weight };
+                    neighbours[first].push((second, weight));
+                    neighbours[second].push((first, weight));
+                }
+            }
+        }
+        neighbours
+    }
+
+    /// Returns the chance that each of the `block`'s variants is reversed, according to the chain.
+    fn chances(&self, block: &[FrequencyVotes], classes: &[Option<FrequencyClass>]) -> Vec<f64> {
+        let chunk = |at: &usize| block[*at].variant.index / CHUNK_VARIANTS;
+        let stretches = self.places.chunk_by(|a, b| chunk(a) == chunk(b)).map(<[_]>::len);
+        let stretches = Vec::from_iter(stretches);
+        let is_inexplicable = inexplicable(classes);
+        let asked = self.places.iter().map(|&at| (classes[at], is_inexplicable[at]));
+        let (classes, is_inexplicable): (Vec<_>, Vec<_>) = asked.unzip();
+        let of_frequency = |is_sound: &[bool]| frequency_log_odds(&classes, |at| is_sound[at]);
+        let found = chain::chances(&self.pairs, &stretches, &is_inexplicable, of_frequency);
+        let mut chances = vec![0.0; block.len()];
+        self.places.iter().zip(found).for_each(|(&at, chance)| chances[at] = chance);
+        chances
+    }
 }
 
 /// How a variant's frequency at this site compares with the others' votes.
@@ -79,16 +117,10 @@ impl FrequencyClass {
 /// Returns the places of the reversed variants in a block, in ascending order.
 pub(super) fn find(
     block: &[FrequencyVotes],
-    pairs: &[VotedPair],
+    linkage: &LinkageVotes,
     limits: SecretLimits,
 ) -> Vec<usize> {
-    let mut neighbours = vec![Vec::new(); block.len()];
-    for pair in pairs.iter().filter(|it| it.agreement.abs() > MIN_LINKAGE) {
-        let ([a, b], weight) =
-            (pair.places, CONTRADICTION_WEIGHT * pair.agreement * pair.agreement.abs());
-        neighbours[a].push((b, weight));
-        neighbours[b].push((a, weight));
-    }
+    let neighbours = linkage.neighbours(block.len());
     let classes = Vec::from_iter(block.iter().map(|votes| FrequencyClass::of(votes, limits)));
     let is_sound = |at: usize| neighbours[at].iter().map(|it| it.1).sum::<f64>() > MIN_SUPPORT;
     let is_above = |thresholds| {
@@ -96,28 +128,22 @@ pub(super) fn find(
             !limits.is_below(odds, &("reversed", block[at].variant.index), thresholds)
         }
     };
-    let plain_variants = |log_odds: &[f64], neighbours: &Neighbours, known: &[bool]| {
-        let discount = |odds: f64| odds * (odds / STRONG_CONTRADICTION).min(1.0);
-        worst_variants(log_odds, neighbours, known, discount, is_above(PLAIN_THRESHOLDS))
-    };
-
-    // Ancestry also opposes whole runs, so a run is taken only if its reversal is plain.
-    let is_opposed = Vec::from_iter(classes.iter().map(|class| class.map(|it| it.is_opposed)));
-    let runs = runs::find(&is_opposed, &neighbours);
-    let log_odds = plain_log_odds(&classes, &frequency_log_odds(&classes, is_sound));
-    let (log_odds, merged) = runs::merge(&runs, log_odds, &neighbours);
-    let mut known = vec![false; block.len()];
-    let leaders = plain_variants(&log_odds, &merged, &known);
-    let (plain_runs, others): (Vec<_>, Vec<_>) =
-        runs.iter().partition(|run| leaders.binary_search(&run[0]).is_ok());
-    let is_far = |&at: &usize| classes[at].is_some_and(|it| it.is_opposed && it.band < 3);
-    let doubtful = others.iter().filter(|run| run.iter().any(is_far)).count();
-    if doubtful <= MAX_DOUBTFUL_RUNS_PER_PLAIN * plain_runs.len() {
-        plain_runs.into_iter().flatten().for_each(|&at| known[at] = true);
-    }
+    let chances = linkage.chances(block, &classes);
+    let is_taken = (0..block.len()).map(|at| is_above(CHAIN_THRESHOLDS)(at, chances[at]));
+    let mut is_taken = Vec::from_iter(is_taken);
+    // The chain's runs are turned round first. Its finds do not count as plain, since at a site of
+    // weak linkage they would let in likely variants that are mostly sound.
+    let is_in_run = |at: usize| is_taken[at] && neighbours[at].iter().any(|it| is_taken[it.0]);
+    let known = Vec::from_iter((0..block.len()).map(is_in_run));
 
     let of_frequency = frequency_log_odds(&classes, |at| is_sound(at) && !known[at]);
-    let plain = plain_variants(&plain_log_odds(&classes, &of_frequency), &neighbours, &known);
+    let plain = worst_variants(
+        &plain_log_odds(&classes, &of_frequency),
+        &neighbours,
+        &known,
+        |odds| odds * (odds / STRONG_CONTRADICTION).min(1.0),
+        is_above(PLAIN_THRESHOLDS),
+    );
     let likely = worst_variants(
         &of_frequency,
         &neighbours,
@@ -125,7 +151,10 @@ pub(super) fn find(
         |odds| odds,
         is_above(LIKELY_THRESHOLDS),
     );
-    if likely.len() <= MAX_LIKELY_PER_PLAIN * plain.len() { likely } else { plain }
+    let in_runs = known.iter().filter(|&&it| it).count();
+    let takes_likely = likely.len() - in_runs <= MAX_LIKELY_PER_PLAIN * (plain.len() - in_runs);
+    if takes_likely { likely } else { plain }.into_iter().for_each(|at| is_taken[at] = true);
+    (0..block.len()).filter(|&at| is_taken[at]).collect()
 }
 
 /// Returns the places of the variants that are `known` to be reversed, or whose log odds pass `is_above`.
@@ -187,17 +216,20 @@ fn frequency_log_odds(
 
 /// Returns how much of each variant's log odds `of_frequency` counts towards a plain reversal.
 fn plain_log_odds(classes: &[Option<FrequencyClass>], of_frequency: &[f64]) -> Vec<f64> {
+    let log_odds = |(is_inexplicable, &odds): (bool, &f64)| {
+        if is_inexplicable { PLAIN_THRESHOLDS[1] } else { odds.min(MAX_PLAIN_FREQUENCY_LOG_ODDS) }
+    };
+    inexplicable(classes).into_iter().zip(of_frequency).map(log_odds).collect()
+}
+
+/// Returns whether each variant has the opposite rare allele, with no sign of a distant ancestry to explain it.
+fn inexplicable(classes: &[Option<FrequencyClass>]) -> Vec<bool> {
     let opposed_share = |is_counted: fn(&FrequencyClass) -> bool| {
         let counted = classes.iter().flatten().filter(|it| is_counted(it));
         counted.clone().filter(|it| it.is_opposed).count() as f64 / counted.count().max(1) as f64
     };
     let is_unexplained = opposed_share(|it| it.band < 3)
         <= MAX_EXCESS_OF_OPPOSITION * opposed_share(FrequencyClass::is_rare_everywhere);
-    let log_odds = |(class, &odds): (&Option<FrequencyClass>, &f64)| match class {
-        Some(it) if it.is_opposed && it.is_rare_everywhere() && is_unexplained => {
-            PLAIN_THRESHOLDS[1]
-        }
-        _ => odds.min(MAX_PLAIN_FREQUENCY_LOG_ODDS),
-    };
-    classes.iter().zip(of_frequency).map(log_odds).collect()
+    let is_opposite = |it: FrequencyClass| it.is_opposed && it.is_rare_everywhere();
+    classes.iter().map(|class| is_unexplained && class.is_some_and(is_opposite)).collect()
 }
