@@ -6,6 +6,7 @@
     the analyst     python3 bench/consortium analyst BUNDLE --at TIME --pcs own|shared --out rows
     anywhere        .venv/bin/python bench/consortium check BUNDLE rows/*.tsv --pcs own|shared
                     python3 bench/consortium rates BUNDLE *.log
+                    python3 bench/consortium phases BUNDLE *.log
 
 That is the whole week with its faults. TIME is the Unix time at which it begins, which must leave
 room for drawing the shards and freezing them. To rehearse on few variants, shorten `--minute`.
@@ -23,6 +24,7 @@ import checks
 import load
 import machines
 import meters
+import phases
 import unattended
 
 parser = argparse.ArgumentParser(
@@ -62,6 +64,7 @@ command(unattended.whole_week, at=0.0, minute=60.0, pcs="own", out="rows", look_
 command(machines.prepare, "address")
 command(meters.watch, "address", every=10.0)
 command(meters.rates, "logs+", since=0.0, seconds=float("inf"))
+command(phases.phases, "logs+")
 command(machines.slow, "address", site="site01", factor=3.0, seconds=600.0)
 command(machines.churn, "address", every=10.0, seconds=600.0)
 command(load.freeze)
