@@ -71,7 +71,7 @@ Projected to 9 million variants, the vote adds about one core-hour over all work
 ## Variants that are reversed together
 
 The trials above reversed variants independently, and so hid that [reversed neighbours vouched for each other](bugs/variants-reversed-together.md).
-A *run* is a set of variants that agreeing pairs connect, and none of which has the other sites' commoner allele. It is now judged first and as one variant, by the pairs that leave it and its most telling frequency. That needs no further vote.
+A *run* is a set of variants that agreeing pairs connect, and none of which has the other sites' commoner allele. Our first remedy judged it first and as one variant, by the pairs that leave it and its most telling frequency. That needs no further vote.
 
 - Taking every plain run cost the sound African array 0.38% of its variants. In numpy, a least length or a lower weight for the frequency cut that loss, but caught fewer runs at a like ancestry.
 - So the plain runs are taken only if there are at most four other clearly opposed runs for each. In numpy, twelve caught more at a distant site, but lost 0.23% at the African one.
@@ -88,6 +88,43 @@ The sites' secret limits differ from run to run, so the old rule's figures diffe
 | East Asian array | 94.3%, 0.028% | 94.6%, 0.014% | 25.0%, 0.018% | 33.7%, 0.023% |
 | African | 95.3%, 0.093% | 94.9%, 0.081% | 49.3%, 0.141% | 51.2%, 0.130% |
 | African array | 75.9%, 0.222% | 75.0%, 0.166% | 14.2%, 0.055% | 13.2%, 0.032% |
+
+## A hidden Markov model for runs
+
+That rule missed most runs at a distant ancestry, so we asked what the votes can tell at best. In numpy we gave a model the true rate of reversals, and the true chances that a sound frequency or pair opposes the others'.
+Its state is which of the last eight variants are reversed, so it covers every pair. The cells have the reversals caught in the African array when 0.15% of sound variants are lost, on two seeds.
+
+| evidence | 2% singly | 0.3% singly | 2% in runs of ten |
+|---|---|---|---|
+| the votes, with pairs taken as independent | 41% | 46% | 77% |
+| the votes, with a variant's pairs counted as the root of their number | 81% | 79% | 99% |
+| the same, with the other sites' true frequencies and correlations | 91% | 90% | 100% |
+
+So runs were within reach, and single variants had little left. We then let the model learn all its chances from the site's own votes.
+
+- **Frequencies in a block are one observation.** Adding them up cost a sound African site 0.15 to 0.33%, in whole haplotypes that had drifted. Dividing each by one plus its squared correlations cut that to 0.01%. A rare allele that ancestry cannot explain is exempt, or an isolated rare block passes.
+- **It cannot replace the rule for single variants,** which we had hoped to delete. In nine settings it caught at most 91% at the African site for the rule's 96%, and none without linkage.
+- **Its finds must not count as plain.** They then let in the likely variants, and a site of weak linkage lost 0.4%. Letting the model veto those left 0.3%.
+
+It replaces the merging of runs and its limit on doubtful ones. The table is from the crate's own code, run on the benchmark's cohorts without processes. Each cell has the reversals caught and the sound variants lost, before and now.
+The weights were chosen on the first six rows. The last three are of a seed that nothing was tuned on. The four other sites lost nothing in any run.
+
+| the first site | none reversed | 2% singly | 2% in runs of 3 | of 10 | of 50 |
+|---|---|---|---|---|---|
+| 1000 Genomes, a sparse array | 0; 0 | 98%, 0.01%; 99%, 0.01% | 93%, 0.01%; 99%, 0.01% | 90%, 0.01%; 100%, 0.01% | 70%, 0.01%; 100%, 0.01% |
+| mice | 0; 0 | 100%, 0; 100%, 0 | 97%, 0; 100%, 0 | 97%, 0; 100%, 0 | 97%, 0; 100%, 0 |
+| the tests' site of weak linkage | 0; 0 | 8%, 0.06%; 75%, 0.06% | 4%, 0.09%; 84%, 0.09% | 5%, 0.05%; 96%, 0.05% | 14%, 0.14%; 96%, 0.17% |
+| East Asian array | 0; 0 | 96%, 0.04%; 97%, 0.04% | 83%, 0.08%; 97%, 0.05% | 42%, 0.10%; 99%, 0.03% | 18%, 0.02%; 100%, 0.03% |
+| African | 0.001%; 0.005% | 96%, 0.06%; 97%, 0.07% | 89%, 0.15%; 97%, 0.09% | 56%, 0.11%; 99%, 0.07% | 40%, 0.06%; 100%, 0.06% |
+| African array | 0; 0 | 76%, 0.18%; 76%, 0.18% | 44%, 0.18%; 78%, **0.21%** | 12%, 0.07%; 90%, 0.08% | 9%, 0.04%; 84%, 0.03% |
+| East Asian array, new seed | 0; 0 | 98%, 0.03%; 99%, 0.02% | 88%, 0.05%; 99%, 0.04% | 37%, 0.10%; 99%, 0.02% | 18%, 0.04%; 100%, 0.02% |
+| African, new seed | 0.002%; 0.002% | 97%, 0.06%; 98%, 0.06% | 93%, 0.15%; 97%, 0.06% | 53%, 0.14%; 100%, 0.06% | 39%, 0.06%; 100%, 0.05% |
+| African array, new seed | 0; 0 | 82%, 0.19%; 82%, 0.19% | 36%, 0.14%; 77%, 0.11% | 17%, 0.16%; 91%, **0.33%** | 16%, 0.11%; 98%, **0.21%** |
+
+**An African array that has reversed runs can lose more than the aim of 0.2%,** as the bold cells show. With 0.3% reversed singly it still catches only 57 to 61%.
+The model takes 256 states for each variant, in one pass at a sound site and four elsewhere. Before we stopped early at sound sites, the trials took 39 s for the old rule's 10.
+
+The first freeze of 9 million variants at 14 sound sites, under the earlier rule, set aside 25 variants at three of them.
 
 ## How a variant becomes missing
 

@@ -9,6 +9,7 @@ import pytest
 from faults.shards import WatchedSite
 from known_issues.study import MODEL, Study, call, snps, variant_id, write_records
 from oracle import Variant, read_results
+from scipy.special import expit, logit
 from scipy.stats import norm
 
 from .cluster import NO_ADMISSION, Cluster, Failed, cofit, until
@@ -147,6 +148,35 @@ def test_neighbours_that_are_reversed_together_are_set_aside(start, tmp_path):
     cluster = start(study)
     expected = [list(map(variant_id, wrong)), [], [], [], []]
     assert [listed(cluster, site) for site in study.sites] == expected
+
+
+def share_caught(start, study, variants):
+    """Reverses these variants at site a, and returns the share of them that it sets aside."""
+    for variant in variants:
+        truth = study.dosages[variant]
+        study.dosages[variant] = np.where(study.at("a"), 2 - truth, truth)
+    study.write()
+    caught = listed(start(), "a")
+    return np.mean([variant_id(variant) in caught for variant in variants])
+
+
+def distant_array(folder, linkage_kept):
+    """Site a has drifted frequencies and weaker linkage, as the benchmark's African array does."""
+    study = Study(folder, variants := snps(2000))
+    latent = study.random.normal(size=(2, len(study.home)))
+    for variant in variants:
+        linkage = study.random.uniform(0.5, 1) * np.where(study.at("a"), linkage_kept, 1)
+        latent = linkage * latent + np.sqrt(1 - linkage**2) * study.random.normal(size=latent.shape)
+        drift = 1.3 * study.random.normal() * study.at("a")
+        frequency = expit(logit(study.random.uniform(0.05, 0.5)) + drift)
+        study.dosages[variant] = 1.0 * (latent < norm.ppf(frequency)).sum(axis=0)
+    return study, variants
+
+
+def test_reversed_runs_in_the_array_of_a_distant_ancestry_are_set_aside(start, tmp_path):
+    study, variants = distant_array(tmp_path, linkage_kept=0.7)
+    runs = [it for first in range(100, 2000, 250) for it in variants[first : first + 10]]
+    assert share_caught(lambda: start(study), study, runs) >= 0.75
 
 
 def test_a_whole_block_of_rare_alleles_that_is_reversed_is_set_aside(start, tmp_path):
