@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cofit_genotypes::EncodedChunk;
-use cofit_regression::{Task, Work};
+use cofit_regression::Task;
 use cofit_transport::Sender;
 use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::time::Instant;
@@ -17,7 +17,7 @@ use super::queue::{TaskGroup, TaskQueue};
 use super::task::{PendingTask, TaskKind};
 use super::worker_state::WorkerState;
 use cofit_importer::worker_link::WorkerId;
-use cofit_worker::messages::{ChunkQuery, MAX_SCANS_READ_EARLY, PinnedChunk, TaskOutput, ToWorker};
+use cofit_worker::messages::{ChunkQuery, PinnedChunk, TaskOutput, ToWorker};
 
 /// A worker lends only once a task has waited this long for it, which is several times what a copy
 /// takes.
@@ -34,14 +34,9 @@ const MAX_BORROWED_BYTES_PER_THREAD: u64 = 128 << 20;
 /// A borrowed chunk is released once it has not been used for this long.
 const MAX_UNUSED_TIME: Duration = Duration::from_secs(30);
 
-/// Returns whether these tasks on one chunk take longer than copying it. A few scans' first reads do
-/// not, because the worker that counted the chunk has done most of them.
-pub(super) fn is_worth_a_loan(tasks: &[&Task]) -> bool {
-    let is_left = |task: &&&Task| {
-        tasks.len() > MAX_SCANS_READ_EARLY || !matches!(task.work(), Work::Expand(_))
-    };
-    tasks.iter().filter(is_left).map(|task| task.variants().len()).sum::<usize>()
-        >= MIN_LOAN_VARIANTS
+/// Returns whether these tasks on one chunk take longer than copying it.
+pub(super) fn is_worth_a_loan<'a>(tasks: impl Iterator<Item = &'a Task>) -> bool {
+    tasks.map(|task| task.variants().len()).sum::<usize>() >= MIN_LOAN_VARIANTS
 }
 
 /// The chunks that are on their way to a borrower.
@@ -184,21 +179,5 @@ impl BorrowedChunks {
         for (chunk, _) in self.0.extract_if(.., |_, (used, _)| *used + MAX_UNUSED_TIME < now) {
             worker.send(&ToWorker::Release(chunk));
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use cofit_regression::SampleGroup;
-
-    use super::*;
-
-    #[test]
-    fn a_lone_scan_borrows_for_its_counts_but_not_for_its_first_read() {
-        let counting = Work::Count { group: SampleGroup::All, enough: 1 };
-        let [few, counts] = [8, 128].map(|count| Task::new((0..count).collect(), counting.clone()));
-        let read = Task::new((0..128).collect(), Work::Expand(Vec::new()));
-        assert!(is_worth_a_loan(&[&counts]) && is_worth_a_loan(&[&read; 5]));
-        assert!(!is_worth_a_loan(&[&few]) && !is_worth_a_loan(&[&read]));
     }
 }

@@ -72,8 +72,10 @@ pub(super) struct TaskQueue {
     fit_priorities: BTreeMap<(Lane, PinnedChunk), u64>,
 }
 
-/// Groups by priority, chunk and a query's task, each with the earliest time at which it may be sent.
-type TaskGroups = BTreeMap<(u64, PinnedChunk, Option<TaskId>), (TaskGroup, Instant)>;
+/// A group's priority, its chunk and a query's task.
+type GroupKey = (u64, PinnedChunk, Option<TaskId>);
+/// Groups in order, each with the earliest time at which it may be sent.
+type TaskGroups = BTreeMap<GroupKey, (TaskGroup, Instant)>;
 
 impl TaskQueue {
     /// Queues a group to be sent at `not_before` or later. A group of fits is merged with any that
@@ -97,20 +99,31 @@ impl TaskQueue {
         groups.insert((group.priority, group.chunk, query), (group, not_before));
     }
 
-    /// Removes the first group in `lane` that is due and that `is_eligible` accepts.
-    pub(super) fn pop(
-        &mut self,
+    /// Returns the place of the first group in `lane` that is due and that `is_eligible` accepts.
+    pub(super) fn find(
+        &self,
         now: Instant,
         lane: Lane,
         is_eligible: impl Fn(&TaskGroup) -> bool,
-    ) -> Option<TaskGroup> {
-        let groups = self.groups.get_mut(&lane)?;
+    ) -> Option<(Lane, GroupKey)> {
+        let groups = self.groups.get(&lane)?;
         let (&key, _) = groups
             .iter()
             .find(|(_, (group, not_before))| *not_before <= now && is_eligible(group))?;
-        let (group, _) = groups.remove(&key)?;
+        Some((lane, key))
+    }
+
+    /// Removes the group that [`Self::find`] has just found.
+    pub(super) fn remove(&mut self, (lane, key): (Lane, GroupKey)) -> TaskGroup {
+        let found = self.groups.get_mut(&lane).and_then(|groups| groups.remove(&key));
+        let (group, _) = found.expect("the group is still queued");
         self.fit_priorities.remove(&(lane, group.chunk));
-        Some(group)
+        group
+    }
+
+    /// Returns whether any fits wait in the lane and on the chunk of `group`.
+    pub(super) fn has_fits(&self, group: &TaskGroup) -> bool {
+        self.fit_priorities.contains_key(&(group.lane, group.chunk))
     }
 
     /// Returns the groups of fits, each with the time from which it has been due.
@@ -150,7 +163,9 @@ mod tests {
         for task in [1, 2, 1] {
             queue.push(TaskGroup::new(0, chunk, Lane::Queries, TaskId(task)), now);
         }
-        let groups = std::iter::from_fn(|| queue.pop(now, Lane::Queries, |_| true));
+        let groups = std::iter::from_fn(|| {
+            queue.find(now, Lane::Queries, |_| true).map(|it| queue.remove(it))
+        });
         assert_eq!(Vec::from_iter(groups.map(|group| group.tasks[0].0)), [1, 2]);
     }
 }

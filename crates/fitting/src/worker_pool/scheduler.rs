@@ -13,6 +13,7 @@ use std::time::Duration;
 use cofit_core::Digest;
 use cofit_protocol::room::Room;
 use cofit_protocol::site::MissingChunks;
+use cofit_regression::Work;
 use cofit_transport::Sender;
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -42,6 +43,9 @@ const GRACE_PERIOD: Duration = Duration::from_secs(2);
 const SCANS_PER_GRACE_PERIOD: usize = 4;
 /// How often the scheduler looks for chunks to lend, which takes a look at the whole queue for each idle worker.
 const LOAN_INTERVAL: Duration = Duration::from_millis(20);
+/// For this long, a chunk's first reads go only to the worker that has counted it. The rounds in between take
+/// seconds, unless a site is away.
+const MAX_TIME_SINCE_COUNT: Duration = Duration::from_secs(15 * 60);
 /// How long the tasks of a failed request wait before they are sent again.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How long a request waits while its worker's link is full of designs.
@@ -383,12 +387,15 @@ impl Scheduler {
 
     /// Asks busy workers for copies of their chunks, on behalf of those that have run out of work.
     fn lend_to_idle_workers(&mut self, now: Instant) {
+        let mut loans = std::mem::take(&mut self.loans);
         let is_worth_copying = |group: &TaskGroup| {
             let fits = group.tasks.iter().filter_map(|id| self.pending.get(id)?.kind.fit());
-            is_worth_a_loan(&Vec::from_iter(fits.map(|fit| &fit.task)))
-                && reader_ahead(&self.workers, &self.pending, group).is_none()
+            is_worth_a_loan(fits.map(|fit| &fit.task))
+                && self.counter_of(group).is_none()
+                && self.reader_ahead(group).is_none()
         };
-        let copies = self.loans.arrange(&self.workers, &self.queue, is_worth_copying, now);
+        let copies = loans.arrange(&self.workers, &self.queue, is_worth_copying, now);
+        self.loans = loans;
         if !copies.is_empty() {
             copies.into_iter().for_each(|copy| self.enqueue(copy, now));
             self.dispatch(now);
@@ -412,12 +419,17 @@ impl Scheduler {
             state.suits(group)
                 && !holds_already(group)
                 && !avoided.contains(&group.chunk)
-                && reader_ahead(&self.workers, &self.pending, group)
-                    .is_none_or(|it| it == worker || state.borrowed.contains(group.chunk))
+                && match self.counter_of(group) {
+                    Some(counter) => counter == worker,
+                    None => {
+                        state.borrowed.contains(group.chunk)
+                            || self.reader_ahead(group).is_none_or(|it| it == worker)
+                    }
+                }
         };
         let mut lanes = Lane::ALL.into_iter().filter(|&lane| state.has_free_slot(lane, now));
-        let group = lanes.find_map(|lane| self.queue.pop(now, lane, is_eligible));
-        let Some(mut group) = group else { return false };
+        let place = lanes.find_map(|lane| self.queue.find(now, lane, is_eligible));
+        let Some(mut group) = place.map(|place| self.queue.remove(place)) else { return false };
         group.tasks.retain(|id| self.pending.get(id).is_some_and(|task| !task.reply.is_closed()));
         if group.tasks.is_empty() {
             return true;
@@ -465,6 +477,36 @@ impl Scheduler {
         true
     }
 
+    /// Returns the work of the group's first task, if it is a long scan's fit.
+    fn bulk_work(&self, group: &TaskGroup) -> Option<&Work> {
+        group.tasks.iter().find_map(|id| self.pending.get(id))?.kind.bulk_work()
+    }
+
+    /// Notes that `worker` holds a chunk's first reads once it has counted it, until it has handed them over.
+    fn note_counter(&mut self, worker: WorkerId, group: &TaskGroup, now: Instant) {
+        let work = self.bulk_work(group);
+        let has_counted = matches!(work, Some(Work::Count { .. }));
+        if has_counted || matches!(work, Some(Work::Expand(_))) && !self.queue.has_fits(group) {
+            self.workers.values_mut().for_each(|it| _ = it.counted.remove(&group.chunk.number));
+        }
+        if let Some(state) = self.workers.get_mut(&worker).filter(|_| has_counted) {
+            state.counted.insert(group.chunk.number, now);
+        }
+    }
+
+    /// Returns the worker that has done a group's first reads together with its counts, if there is one.
+    fn counter_of(&self, group: &TaskGroup) -> Option<WorkerId> {
+        self.bulk_work(group).filter(|work| matches!(work, Work::Expand(_)))?;
+        self.workers.iter().find(|(_, state)| state.has_counted(group.chunk)).map(|(&id, _)| id)
+    }
+
+    /// Returns the worker that has done most of a group's work ahead, if there is one.
+    fn reader_ahead(&self, group: &TaskGroup) -> Option<WorkerId> {
+        self.bulk_work(group)
+            .filter(|work| matches!(work, Work::Count { .. } | Work::Expand(_)))?;
+        self.workers.iter().find(|(_, state)| state.has_read_ahead(group.chunk)).map(|(&id, _)| id)
+    }
+
     /// Delivers a response's outputs. If the request failed, this starts a repair and queues it
     /// again.
     fn handle_response(&mut self, worker: WorkerId, response: WorkerResponse, now: Instant) {
@@ -479,6 +521,9 @@ impl Scheduler {
         let is_stand_in = self.workers[&worker].stands_in_for.contains(&group.chunk);
         if !is_stand_in {
             self.count_outcome(worker, group.chunk, outputs.is_ok());
+        }
+        if outputs.is_ok() {
+            self.note_counter(worker, &group, now);
         }
         match outputs {
             Ok(outputs) => group.tasks.iter().zip(outputs).for_each(|(id, o)| self.deliver(id, o)),
@@ -588,6 +633,7 @@ impl Scheduler {
 
         let in_use = self.models.lock().expect("no holder panicked").parts_in_use(now);
         for state in self.workers.values_mut() {
+            state.counted.retain(|_, &mut counted| now - counted < MAX_TIME_SINCE_COUNT);
             state.borrowed.release_unused(&state.sender, now);
             for id in state.parts.extract_if(.., |id| !in_use.contains(id)) {
                 state.expected.remove(&id);
@@ -595,14 +641,4 @@ impl Scheduler {
             }
         }
     }
-}
-
-/// Returns the worker that has done most of a group's work ahead, if there is one.
-fn reader_ahead(
-    workers: &BTreeMap<WorkerId, WorkerState>,
-    pending: &BTreeMap<TaskId, PendingTask>,
-    group: &TaskGroup,
-) -> Option<WorkerId> {
-    group.tasks.iter().find_map(|id| pending.get(id)).filter(|it| it.kind.can_be_read_ahead())?;
-    workers.iter().find(|(_, state)| state.has_read_ahead(group.chunk)).map(|(&id, _)| id)
 }

@@ -68,10 +68,12 @@ impl TaskKind {
         }
     }
 
-    /// Returns whether this is of a kind that workers read ahead.
-    pub(super) fn can_be_read_ahead(&self) -> bool {
-        matches!(self, Self::Fit { task, urgency: Urgency::Bulk, .. }
-            if matches!(task.task.work(), Work::Count { .. } | Work::Expand(_)))
+    /// Returns the work of a long scan's fit. Only that is ever done before it is asked for.
+    pub(super) fn bulk_work(&self) -> Option<&Work> {
+        match self {
+            Self::Fit { task, urgency: Urgency::Bulk, .. } => Some(task.task.work()),
+            _ => None,
+        }
     }
 
     pub(super) fn fit(&self) -> Option<&FitTask<Arc<SharedModel>>> {

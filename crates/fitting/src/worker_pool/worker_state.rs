@@ -62,6 +62,8 @@ pub(super) struct WorkerState {
     share: Option<StoreShare>,
     /// The chunks within which it has read its share ahead, as of its last response.
     read_ahead: Range<u32>,
+    /// The chunks that it has lately been the last to count, each with the time. It has their first reads too.
+    pub counted: BTreeMap<u32, Instant>,
     pub borrowed: BorrowedChunks,
     /// The chunks of absent workers that it reads from the genotype files.
     pub stands_in_for: BTreeSet<PinnedChunk>,
@@ -120,6 +122,7 @@ impl WorkerState {
             expected: BTreeSet::new(),
             share: None,
             read_ahead: 0..0,
+            counted: BTreeMap::new(),
             requests: BTreeMap::new(),
             mean_latency: None,
             failures: BTreeMap::new(),
@@ -177,8 +180,17 @@ impl WorkerState {
         self.read_ahead.contains(&chunk.number)
             && self.stores(chunk)
             && self.share.and_then(first) == Some(chunk)
-            && !self.is_stuck()
-            && !self.failures.contains_key(&chunk)
+            && self.is_sound_for(chunk)
+    }
+
+    /// Returns whether the worker has taken the first reads of `chunk` with its counts, and can be expected to
+    /// hand them over.
+    pub(super) fn has_counted(&self, chunk: PinnedChunk) -> bool {
+        self.counted.contains_key(&chunk.number) && self.can_fit(chunk) && self.is_sound_for(chunk)
+    }
+
+    fn is_sound_for(&self, chunk: PinnedChunk) -> bool {
+        !self.is_stuck() && !self.failures.contains_key(&chunk)
     }
 
     /// Returns how many scans' work on a chunk a request in `lane` may have to wait for, however small
@@ -279,10 +291,11 @@ impl WorkerState {
     /// Sends the models ahead for which the link has room, and returns whether none is left.
     pub(super) fn send_models_ahead(&mut self) -> bool {
         while let Some(next) = self.models_ahead.front() {
-            if let Some(model) = next.upgrade()
-                && (self.sender.backlog_bytes() >= MAX_BYTES_AHEAD || !self.provide(&model))
-            {
-                return false;
+            if let Some(model) = next.upgrade() {
+                if self.sender.backlog_bytes() >= MAX_BYTES_AHEAD || !self.provide(&model) {
+                    return false;
+                }
+                self.announce(&model);
             }
             self.models_ahead.pop_front();
         }

@@ -4,15 +4,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cofit_protocol::site::MissingChunks;
+use cofit_regression::{GroupWorkers, Partials, SampleGroup, Task, Work};
 use cofit_transport::Link;
 use tokio::time::{sleep, timeout};
 
-use super::model_site::{ModelSite, join, shard, start_pool};
+use super::model_site::{ModelSite, join, register_models, shard, start_pool};
 use crate::worker_pool::WorkerPool;
 use crate::worker_pool::crashes::watch_crashes;
 use crate::worker_pool::scheduler::PoolEvent;
 use cofit_importer::worker_link::WorkerId;
-use cofit_worker::messages::{RequestId, TaskOutput, ToWorker, WorkerResponse};
+use cofit_worker::messages::{RequestId, TaskOutput, ToWorker, Urgency, WorkerResponse};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -103,6 +104,44 @@ async fn stand_ins_share_a_lost_shard_evenly_and_keep_their_shares_when_another_
     assert!(first.iter().all(|share| (200..300).contains(&share.len())));
     assert!(first.iter().zip(&second).all(|(before, after)| before.is_subset(after)));
     assert_eq!(second.iter().map(BTreeSet::len).sum::<usize>(), 2000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_read_goes_to_the_worker_that_has_counted_its_chunk_unless_that_hangs() {
+    let pool = start_pool();
+    let mut links = [0, 1, 2].map(|id| join(&pool, id, shard(0, 1, 1), false));
+    let models = register_models(&pool).await;
+    let start = |work| {
+        let (mut session, models) = (pool.start_batch(Urgency::Bulk), models.clone());
+        tokio::spawn(async move {
+            session.workers(&models).run(vec![(0, Task::new(vec![0], work))]).await
+        })
+    };
+    let mut next_fit = async || {
+        let fits = links.iter_mut().map(|[_, link]| {
+            Box::pin(async {
+                loop {
+                    if let ToWorker::Fit(request, ..) = link.receiver.recv().await.unwrap() {
+                        return request;
+                    }
+                }
+            })
+        });
+        let (request, worker, _) = futures::future::select_all(fits).await;
+        (worker as u64, request)
+    };
+    // The first worker to be asked answers late, so the counts come from another than the usual choice.
+    let counting = start(Work::Count { group: SampleGroup::All, enough: 1 });
+    let [late, counter] = [next_fit().await, next_fit().await];
+    for (worker, request) in [counter, late] {
+        let outputs = Ok(vec![TaskOutput::Partials(Partials::Counts(vec![Default::default()]))]);
+        let response = WorkerResponse { request, outputs, read_ahead: None, shows_speed: false };
+        drop(pool.events.send(PoolEvent::Responded(WorkerId(worker), response)));
+    }
+    counting.await.unwrap();
+    let _reading = start(Work::Expand(Vec::new()));
+    assert_eq!(next_fit().await.0, counter.0);
+    assert_ne!(timeout(HOUR, next_fit()).await.unwrap().0, counter.0);
 }
 
 #[tokio::test(start_paused = true)]

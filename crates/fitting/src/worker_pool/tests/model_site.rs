@@ -132,7 +132,7 @@ pub(super) fn shard(index: u32, shards: u32, chunks: u32) -> Inventory {
     }
 }
 
-async fn register_models(pool: &WorkerPool) -> Vec<Arc<SharedModel>> {
+pub(super) async fn register_models(pool: &WorkerPool) -> Vec<Arc<SharedModel>> {
     let (analysed, outcome) = (vec![true; 4], vec![1.0, 2.0, 4.0, 8.0]);
     let columns = Columns { family: Family::Linear, analysed, outcome, ..Columns::default() };
     let null = fit_null(&columns, &mut cofit_core::sum::local_sums(1)[0]).await.unwrap();
