@@ -1,6 +1,7 @@
 """A look-up fetches only its own variants, and gives what a scan of all variants gives for them."""
 
 import json
+import shutil
 from pathlib import Path
 
 import pytest
@@ -64,3 +65,21 @@ def test_the_sites_check_their_data_once_while_a_look_up_runs(tmp_path):
             assert status["published"] < status["variants"]
         assert cluster.outcome(scan_id)["state"] == "complete"
         assert checks() == 1
+
+
+def test_a_look_up_overtakes_the_admission_of_many_scans(tmp_path):
+    data = synth(tmp_path / "data", preset="borealis", sites=3, people=9000, variants=600)
+    traits = [f"common{number:02}" for number in range(1, 11)]
+    with Cluster(data, tmp_path / "state", policy="standard") as cluster:
+        # Only a job for one scan passes this point.
+        point = cluster.state / "pause-points/admission"
+        point.mkdir(parents=True)
+        (point / "1").touch()
+        submitted = cluster.run("scan", "submit", "--pheno", *traits, *MODEL[2:], "--json")
+        week = json.loads(submitted.stdout)["ids"]
+        until(point.with_suffix(".waiting").exists, "their admission to begin")
+        assert rows_of(cluster.scan(*MODEL, "--region", "1"))
+        assert {cluster.scan_status(scan)["state"] for scan in week} == {"queued"}
+        shutil.rmtree(point)
+        for scan in week:
+            cluster.wait(scan)

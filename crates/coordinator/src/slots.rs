@@ -75,11 +75,7 @@ impl Slots {
         let finishing: Vec<_> =
             open.extract_if(.., is_finishing).take(MAX_FINISHING_SCANS).collect();
         let mut ranked = in_turn(open);
-        let is_look_up = |(_, scan): &mut (usize, &RegisteredScan)| {
-            let request = &scan.request.body;
-            let freeze = registry.freeze.as_ref().filter(|freeze| freeze.digest == request.freeze);
-            request.is_look_up(freeze.map_or(u32::MAX, |freeze| freeze.variants))
-        };
+        let is_look_up = |(_, scan): &mut (usize, &RegisteredScan)| registry.is_look_up(scan);
         let look_ups = ranked.extract_if(.., is_look_up).take(MAX_EXTRA_LOOK_UPS);
         let look_ups = look_ups.map(|(_, scan)| scan).collect();
         let chosen = [look_ups, self.fill(ranked, room), declined, finishing];
@@ -151,6 +147,16 @@ impl Slots {
                 waits.push(wait);
             }
         }
+    }
+}
+
+impl ScanRegistry {
+    /// Returns whether a scan is a [look-up](cofit_protocol::ScanRequest::is_look_up). The size of an earlier
+    /// freeze is not known here, and is taken to be large.
+    pub(crate) fn is_look_up(&self, scan: &RegisteredScan) -> bool {
+        let request = &scan.request.body;
+        let freeze = self.freeze.as_ref().filter(|freeze| freeze.digest == request.freeze);
+        request.is_look_up(freeze.map_or(u32::MAX, |freeze| freeze.variants))
     }
 }
 

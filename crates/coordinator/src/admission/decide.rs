@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::job::entries;
 use super::state::{AdmissionEvent, Decided};
+use super::turns::{AdmissionQueue, MANY_SCANS, Precedence};
 use crate::ledger_view::{RegisteredScan, TerminalStatus};
 use crate::scan::{RunError, StoredPlans};
 use crate::sites::{JobFailure, SharedJobContext, UploadedBytes};
@@ -41,21 +42,6 @@ pub(crate) struct AdmissionQueues {
     queues: Mutex<BTreeMap<SiteSet, Arc<AdmissionQueue>>>,
     /// The undecided scans that have already waited for other submissions. None does so twice.
     gathered: Mutex<BTreeSet<ScanId>>,
-}
-
-#[derive(Default)]
-struct AdmissionQueue {
-    turn: tokio::sync::Mutex<()>,
-    /// A scan that a site has declined takes this first, so at most one of those is ahead of any other scan.
-    retry: tokio::sync::Mutex<()>,
-}
-
-impl AdmissionQueue {
-    /// Waits for the turn of `scan`, which lasts until the result is dropped.
-    async fn turn_of(&self, scan: &RegisteredScan) -> impl Send + use<'_> {
-        let retry = if scan.is_declined() { Some(self.retry.lock().await) } else { None };
-        (self.turn.lock().await, retry)
-    }
 }
 
 impl AdmissionQueues {
@@ -99,8 +85,8 @@ impl Applicant<'_> {
                     return Ok(Err(reason));
                 }
             } else {
-                let _turn = queue.turn_of(&scan).await;
-                self.take_turn().await?;
+                let _turn = queue.turn_of(self.scan, self.precedence(&scan)).await;
+                self.take_turn(&queue).await?;
                 view.catch_up().await?;
             }
         }
@@ -113,7 +99,7 @@ impl Applicant<'_> {
         separated: Option<Certified<Plan>>,
     ) -> Result<Option<String>, RunError> {
         let queue = self.coordinator.admissions.of(self.sites);
-        let _turn = queue.turn_of(&self.registered()?).await;
+        let _turn = queue.turn_of(self.scan, self.precedence(&self.registered()?)).await;
         let scan = self.registered()?;
         let basis = match (separated, scan.admission.admitted.get(self.sites)) {
             (Some(plan), _) => Basis::Separation(plan),
@@ -127,6 +113,14 @@ impl Applicant<'_> {
         Ok(refusal)
     }
 
+    fn precedence(&self, scan: &RegisteredScan) -> Precedence {
+        match self.coordinator.view.registry.borrow().is_look_up(scan) {
+            _ if scan.is_declined() => Precedence::Declined,
+            true => Precedence::LookUp,
+            false => Precedence::Usual,
+        }
+    }
+
     fn registered(&self) -> Result<RegisteredScan, LedgerError> {
         let scan = self.coordinator.view.scan(self.scan);
         scan.ok_or_else(|| LedgerError::Unavailable(format!("it has no scan {}", self.scan)))
@@ -134,20 +128,20 @@ impl Applicant<'_> {
 
     /// Runs one job for the site set while no other coordinator does, unless this scan has been
     /// decided meanwhile. The lease only saves work: the sites order the jobs themselves.
-    async fn take_turn(&self) -> Result<(), RunError> {
+    async fn take_turn(&self, queue: &AdmissionQueue) -> Result<(), RunError> {
         let coordinator = self.coordinator;
         if !self.registered()?.awaits_admission() {
             return Ok(());
         }
         coordinator.site_connections.ready_connections(self.sites).await;
         if coordinator.charter().coordinators.len() == 1 {
-            return self.decide_waiting_scans().await;
+            return self.decide_waiting_scans(queue).await;
         }
         let name = format!("admission/{:.16}", Digest::of("cofit site set", self.sites));
         match coordinator.leases.take(&name).await? {
             Some(lease) => coordinator
                 .leases
-                .while_holding(&lease, self.decide_waiting_scans())
+                .while_holding(&lease, self.decide_waiting_scans(queue))
                 .await
                 .map_err(|_| LedgerError::Unavailable("the admission lease was lost".into()))?,
             None => {
@@ -157,7 +151,7 @@ impl Applicant<'_> {
         }
     }
 
-    async fn decide_waiting_scans(&self) -> Result<(), RunError> {
+    async fn decide_waiting_scans(&self, queue: &AdmissionQueue) -> Result<(), RunError> {
         let scans = self.gather().await?;
         let Some(own) = scans.iter().find(|scan| scan.id == *self.scan).cloned() else {
             return Ok(());
@@ -167,10 +161,17 @@ impl Applicant<'_> {
             scans.into_iter().partition(|scan| self.valid_approval(scan).is_some());
         let scans = if approved.is_empty() { plain } else { approved };
         let is_alone = matches!(&scans[..], [scan] if scan.id == own.id);
-        match self.decide(scans).await {
+        let ids = Vec::from_iter(scans.iter().map(|scan| scan.id.clone()));
+        let view = &self.coordinator.view;
+        let needs_job = |id: &_| view.scan(id).is_some_and(|scan| scan.awaits_admission());
+        let job = async {
+            crate::pause::point("admission", scans.len()).await;
+            self.decide(scans).await
+        };
+        match queue.run_unless_overtaken(&ids, needs_job, job).await {
             // One scan's problem must not stop the others, so each then tries by itself.
-            Err(RunError::Job(_)) if !is_alone => self.decide(vec![own]).await,
-            outcome => outcome,
+            Some(Err(RunError::Job(_))) if !is_alone => self.decide(vec![own]).await,
+            outcome => outcome.unwrap_or(Ok(())),
         }
     }
 
@@ -212,8 +213,7 @@ impl Applicant<'_> {
 
     /// Returns whether the only one of `scans` is a look-up, whose analyst is waiting for it.
     fn is_lone_look_up(&self, scans: &[RegisteredScan]) -> bool {
-        let freeze = self.coordinator.view.registry.borrow().freeze;
-        matches!((scans, freeze), ([scan], Some(freeze)) if scan.request.body.is_look_up(freeze.variants))
+        matches!(scans, [scan] if self.coordinator.view.registry.borrow().is_look_up(scan))
     }
 
     fn waiting_scans(&self) -> Result<Vec<RegisteredScan>, LedgerError> {
@@ -242,6 +242,13 @@ impl Applicant<'_> {
         let has_pcs = |scan: &RegisteredScan| scan.request.body.analysis.options.site_pcs > 0;
         if own.is_none() && !registry.scans.get(self.scan).is_some_and(has_pcs) {
             scans.retain(|scan| !has_pcs(scan));
+        }
+        // A few look-ups do not share a long job.
+        let look_ups = scans.iter().filter(|scan| registry.is_look_up(scan)).count();
+        if own.is_none() && look_ups < MANY_SCANS && scans.len() - look_ups >= MANY_SCANS {
+            let is_look_up =
+                registry.scans.get(self.scan).is_some_and(|it| registry.is_look_up(it));
+            scans.retain(|scan| registry.is_look_up(scan) == is_look_up);
         }
         scans.sort_by_key(|scan| scan.submitted);
         // Each analyst has an equal share of a job, so one's wide scans do not keep another's out.

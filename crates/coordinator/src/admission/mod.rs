@@ -5,7 +5,7 @@
 //! their data or participants have withdrawn.
 //!
 //! [`state`] is what the ledger's events say about admission. [`job`] runs one job on the history,
-//! [`decide`] chooses the scans that are checked together, and [`requests`] serves approvers and
+//! [`decide`] chooses the scans that are checked together, [`turns`] orders those jobs, and [`requests`] serves approvers and
 //! sites' operators.
 
 mod decide;
@@ -13,6 +13,7 @@ mod earlier_holds;
 mod job;
 mod requests;
 mod state;
+mod turns;
 
 pub(crate) use decide::{AdmissionQueues, Applicant};
 pub(crate) use earlier_holds::check_earlier_holds;
