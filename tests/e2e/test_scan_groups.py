@@ -181,17 +181,17 @@ def test_a_long_scans_jobs_take_several_batches_and_give_the_same_rows(tmp_path)
     assert whole[: len(part)] == part
 
 
-def test_two_analysts_scans_share_large_jobs_and_give_the_rows_of_a_lone_scan(tmp_path):
-    data = synth(tmp_path / "data", sites=3, people=600, variants=260 * BATCH, format="bed")
+def test_two_analysts_scans_share_jobs_and_give_the_rows_of_a_lone_scan(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=600, variants=140 * BATCH, format="bed")
     model = ("--pheno", "height", "--covar", "age", "--json")
-    with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=1, threads=12) as cluster:
+    with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=1) as cluster:
         alone = cluster.scan(*model[:-1]).read_text()
         other = add_analyst(cluster, cluster.state / "charter.toml", "other")
         cluster.signal(WORKER, SIGSTOP)
         first = start(cluster, "disease")
         until(lambda: jobs_of(cluster, first), "a full window")
         scans = []
-        for profile in [cluster.profile, other] * 3:
+        for profile in [cluster.profile, other] * 2:
             submitted = cluster.run("scan", "submit", *model, "--profile", profile)
             scans.append(json.loads(submitted.stdout)["id"])
             until(lambda: cluster.scan_status(scans[-1])["people"], "its plan")
@@ -201,4 +201,4 @@ def test_two_analysts_scans_share_large_jobs_and_give_the_rows_of_a_lone_scan(tm
             cluster.wait(scan)
             assert cluster.results(scan).read_text() == alone
         jobs = map(MEMBER.findall, audit_log(cluster).splitlines())
-        assert sorted(scans * 4) in (sorted(scan for scan, _ in job) for job in jobs)
+        assert sorted(scans * 2) in (sorted(scan for scan, _ in job) for job in jobs)

@@ -100,7 +100,11 @@ impl Scheduler {
         is_for_look_ups: bool,
     ) -> Self {
         let wait = if is_for_look_ups { MAX_LOOK_UP_ADMISSION_WAIT } else { MAX_ADMISSION_WAIT };
-        let schedule = Schedule::new(wait, *lock(&coordinator.scans.schedulers.last_failed_commit));
+        let schedule = Schedule::new(
+            sites.len(),
+            wait,
+            *lock(&coordinator.scans.schedulers.last_failed_commit),
+        );
         Self {
             coordinator,
             sites,

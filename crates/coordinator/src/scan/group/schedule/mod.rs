@@ -111,6 +111,8 @@ pub(super) struct Schedule {
     last_serial: u64,
     /// The jobs that wait for an attempt.
     waiting: BTreeSet<JobSerial>,
+    /// The parked jobs that have become able to run. They may be thousands, so they wait apart.
+    released: BTreeSet<JobSerial>,
     /// The chunks that some site cannot read at present.
     missing_chunks: BTreeSet<u32>,
     /// The jobs that wait for some of those, each with its chunks.
@@ -134,16 +136,17 @@ struct Job {
 }
 
 impl Schedule {
-    /// Creates a schedule without scans. Its window is narrow for a while after a `setback`.
-    pub(super) fn new(admission_wait: Duration, setback: Option<Instant>) -> Self {
+    /// Creates a schedule without scans, for so many `sites`. Its window is narrow for a while after a `setback`.
+    pub(super) fn new(sites: usize, admission_wait: Duration, setback: Option<Instant>) -> Self {
         Self {
             admission_wait,
-            window: BatchWindow::after(setback),
+            window: BatchWindow::new(sites, setback),
             passes: BTreeMap::new(),
             scans: BTreeMap::new(),
             jobs: BTreeMap::new(),
             last_serial: 0,
             waiting: BTreeSet::new(),
+            released: BTreeSet::new(),
             missing_chunks: BTreeSet::new(),
             parked: BTreeMap::new(),
             load: Load::default(),
@@ -190,7 +193,7 @@ impl Schedule {
     pub(super) fn set_missing_chunks(&mut self, chunks: BTreeSet<u32>) {
         if chunks != self.missing_chunks {
             let released = self.parked.extract_if(.., |_, own| !own.is_subset(&chunks));
-            self.waiting.extend(released.map(|(serial, _)| serial));
+            self.released.extend(released.map(|(serial, _)| serial));
             self.missing_chunks = chunks;
         }
     }
@@ -311,6 +314,7 @@ impl Schedule {
     fn remove_job(&mut self, serial: JobSerial) -> Option<Job> {
         let job = self.jobs.remove(&serial)?;
         self.waiting.remove(&serial);
+        self.released.remove(&serial);
         self.parked.remove(&serial);
         self.load.remove(job.lane, &job.work);
         if job.is_running {
@@ -335,7 +339,11 @@ impl Schedule {
     /// Chooses among the jobs that wait. The oldest goes first, so that some finish between restarts.
     /// Of the halves the smallest does, so that a fault of every variant is noticed soon.
     fn next_waiting(&self, limits: Limits) -> Option<JobSerial> {
-        let waiting = self.waiting.iter().map(|&serial| (serial, &self.jobs[&serial]));
+        let waiting = self
+            .waiting
+            .iter()
+            .chain(self.released.first())
+            .map(|&serial| (serial, &self.jobs[&serial]));
         let with_room =
             waiting.filter(|(_, job)| limits.may_run(job.lane, &self.running, &self.load));
         let rank = |job: &Job| (job.lane == Lane::Halves).then(|| job.work.rows());
@@ -366,6 +374,7 @@ impl Schedule {
             return self.park_missing_variants(serial);
         }
         self.waiting.remove(&serial);
+        self.released.remove(&serial);
         job.is_running = true;
         self.running.add(job.lane, &job.work);
         self.actions.push_back(Action::Attempt {

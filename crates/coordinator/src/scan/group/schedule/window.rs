@@ -45,6 +45,11 @@ const MAX_RUNNING_HALVES: usize = 16;
 /// The most places of one job. Its rounds cost the nodes the same whatever they carry, but each visit to
 /// the workers waits for the slowest of more chunks. Tuned in `journal/larger-jobs.md`.
 const MAX_JOB_PLACES: usize = 4;
+/// So jobs grow only if more than this many would finish in a second. Derived: their rounds then take a
+/// quarter of a gateway's core.
+const MAX_JOBS_PER_SECOND: f64 = 10.0;
+/// With more sites than this, fewer jobs must do, since a round costs the coordinator in proportion to its sites.
+const MAX_SITES_AT_FULL_RATE: usize = 14;
 /// Jobs grow only as far as this many still fit in the window's bytes. With fewer, the slowest site's workers
 /// run dry between them. Tuned in the same journal entry.
 const MIN_JOBS_IN_BYTES: usize = 24;
@@ -59,6 +64,8 @@ pub(super) struct Limits {
     places: usize,
     /// The limit on the estimated bytes of all jobs in flight.
     pub bytes: usize,
+    /// The places that a job should take, so that the jobs' rounds cost little.
+    job_places: usize,
 }
 
 /// How far a job may grow by taking further batches.
@@ -85,7 +92,7 @@ impl Limits {
     }
 
     pub(super) fn job_size(self) -> JobSize {
-        let places = (self.places / MIN_WINDOW_PLACES).clamp(1, MAX_JOB_PLACES);
+        let places = self.job_places.min(self.places / MIN_WINDOW_PLACES).clamp(1, MAX_JOB_PLACES);
         JobSize { places, bytes: self.bytes / MIN_JOBS_IN_BYTES }
     }
 
@@ -123,6 +130,7 @@ pub(super) struct BatchWindow {
     pub worker_threads: usize,
     /// The number of other coordinators that take jobs, each of which has a link to fill.
     pub relays: usize,
+    sites: usize,
     /// When each place was given up by a job that had finished.
     finished: VecDeque<Instant>,
     /// The ratio of recent batches' uploads to their estimates, once there are any.
@@ -134,9 +142,9 @@ pub(super) struct BatchWindow {
 }
 
 impl BatchWindow {
-    /// Returns the window of a new scheduler, which is narrow for a while after a `setback`.
-    pub(super) fn after(setback: Option<Instant>) -> Self {
-        Self { narrowed: setback.map(|at| (at, 0)), ..Self::default() }
+    /// Returns the window of a new scheduler of so many `sites`. It is narrow for a while after a `setback`.
+    pub(super) fn new(sites: usize, setback: Option<Instant>) -> Self {
+        Self { sites, narrowed: setback.map(|at| (at, 0)), ..Self::default() }
     }
 
     pub(super) fn count_finished(&mut self, places: usize, now: Instant) {
@@ -172,7 +180,13 @@ impl BatchWindow {
 
     pub(super) fn limits(&mut self, now: Instant) -> Limits {
         let factor = self.upload_factor.unwrap_or(INITIAL_UPLOAD_FACTOR).max(1.0);
-        Limits { places: self.size(now), bytes: (MAX_BYTES_IN_FLIGHT as f64 / factor) as usize }
+        let places_per_second = self.recently_finished(now) as f64 / TARGET_LATENCY.as_secs_f64();
+        let crowding = (self.sites as f64 / MAX_SITES_AT_FULL_RATE as f64).max(1.0);
+        Limits {
+            places: self.size(now),
+            bytes: (MAX_BYTES_IN_FLIGHT as f64 / factor) as usize,
+            job_places: (places_per_second * crowding / MAX_JOBS_PER_SECOND).ceil() as usize,
+        }
     }
 
     /// Returns the number of places.
@@ -228,9 +242,19 @@ mod tests {
     #[test]
     fn a_new_window_is_narrow_only_soon_after_a_setback() {
         let setback = Instant::now();
-        let mut window = BatchWindow::after(Some(setback));
+        let mut window = BatchWindow::new(3, Some(setback));
         assert_eq!(window.size(setback), 2);
         assert_eq!(window.size(setback + RESTART_RECOVERY_TIME), MIN_WINDOW_PLACES);
+    }
+
+    #[test]
+    fn jobs_grow_with_the_rate_and_with_the_sites() {
+        let places = |(sites, finished)| {
+            let mut window = BatchWindow { worker_threads: 37, ..BatchWindow::new(sites, None) };
+            window.count_finished(finished, Instant::now());
+            window.limits(Instant::now()).job_size().places
+        };
+        assert_eq!([(14, 0), (14, 20), (14, 40), (3, 500), (250, 20)].map(places), [1, 1, 2, 4, 4]);
     }
 
     const WEEK_BATCH_BYTES: usize = 30 * 512 * 100;

@@ -159,8 +159,6 @@ impl Pass {
     }
 
     /// Takes the next batch, and more of them up to `size` while the scans' end is far.
-    ///
-    /// Scans that have published nothing get jobs of one place, so that their first rows come soon.
     pub(super) fn next_batches(
         &mut self,
         size: JobSize,
@@ -176,12 +174,10 @@ impl Pass {
                 .iter()
                 .map(|id| &self.scans[id])
                 .all(|scan| !scan.work.is_on_trial && !scan.is_wide(Stage::FIRST_PASS));
-        let has_begun = members.iter().any(|id| self.scans[id].has_published);
         let scans = candidates.all.len().min(MAX_GROUP_MEMBERS);
         let (per_place, mut batches) = ((PARTS_PER_PLACE / scans).max(1), 1);
-        let max_batches = per_place * if has_begun { size.places } else { 1 };
         while may_bundle
-            && batches < max_batches
+            && batches < per_place * size.places
             && (batches < per_place || work.bytes + first_bytes <= size.bytes)
             && work.parts.len() + scans <= MAX_JOB_PARTS
             && members.iter().any(|id| self.scans[id].work.batches.len() >= MIN_BATCHES_TO_BUNDLE)

@@ -91,15 +91,14 @@ fn a_batch_whose_round_would_not_fit_in_a_message_is_divided_by_variants() {
 }
 
 #[test]
-fn a_weeks_jobs_grow_after_its_first_rows_as_far_as_the_window_allows() {
+fn a_weeks_jobs_grow_as_far_as_the_window_allows_until_they_near_their_end() {
     let mut pass = pass_of((0..30).map(|_| work(0..150)));
     let places = |pass: &mut Pass, bytes| {
         let work = next_job(pass, JobSize { places: 4, bytes }).unwrap();
         assert_eq!(work.parts.len(), 30 * work.places);
         work.places
     };
-    assert_eq!(places(&mut pass, usize::MAX), 1);
-    pass.note_published(MemberId(0), Stage::FIRST_PASS, &[], Instant::now());
+    assert_eq!(places(&mut pass, 2 << 20), 1);
     assert_eq!(places(&mut pass, 4 << 20), 2);
     assert_eq!([(); 6].map(|()| places(&mut pass, usize::MAX)), [4, 4, 4, 4, 4, 1]);
 }

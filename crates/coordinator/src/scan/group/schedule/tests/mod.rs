@@ -59,7 +59,7 @@ fn failed_check() -> JobFailure {
 impl Sites {
     /// Submits scans `A` and `B`, each of this many batches.
     fn new(batches: u32, fit: fn(Row) -> Result<u32, JobFailure>) -> Self {
-        let (mut schedule, start) = (Schedule::new(Duration::ZERO, None), Instant::now());
+        let (mut schedule, start) = (Schedule::new(3, Duration::ZERO, None), Instant::now());
         for id in [A, B] {
             schedule.reserve(id, pass_key("analyst"));
             schedule.join(id, ScanWork { submitted: id.0, ..whole_batches(0..batches) }, start);

@@ -69,7 +69,7 @@ impl RunningJob {
 
 impl Week {
     fn new(batches: u32) -> Self {
-        let (mut schedule, start) = (Schedule::new(Duration::ZERO, None), Instant::now());
+        let (mut schedule, start) = (Schedule::new(14, Duration::ZERO, None), Instant::now());
         schedule.set_capacity(WORKERS as usize, 0);
         for id in (0..SCANS).map(MemberId) {
             schedule.reserve(id, pass_key("analyst"));
