@@ -250,6 +250,16 @@ def test_a_rebuild_keeps_a_scan_that_is_conditioned_on_such_a_variant(start, tmp
     assert_same_fit(cluster.scan(*words).read_text(), first)
 
 
+def test_a_scan_names_a_conditioning_variant_that_a_site_has_set_aside(start, tmp_path):
+    cluster = start(write_reversed(linked_study(tmp_path)))
+    sound = next(it for it in VARIANTS if it not in REVERSED)
+    for variant, count in [(REVERSED[0], 1), (sound, 0)]:
+        cluster.wait(scan := cluster.submit(*MODEL.arguments(), "--condition", variant_id(variant)))
+        named = [it for it in cluster.scan_status(scan)["notices"] if "no row is conditioned" in it]
+        assert len(named) == count
+        assert all(f"site a: it has set aside {variant_id(variant)}" in it for it in named)
+
+
 def test_no_two_freezes_differ_by_an_unchanged_sites_part(start, tmp_path):
     """Three sites are reversed alike and tie with the others, until two correct their files."""
     study = write_reversed(linked_study(tmp_path, sites=6), "abc")

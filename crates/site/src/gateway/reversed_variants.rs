@@ -6,7 +6,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cofit_core::{Digest, SiteWarning, VariantIndex};
+use cofit_core::{Digest, NamedVariant, SiteWarning, VariantIndex};
 use cofit_protocol::{Freeze, ReversedVariants};
 use serde::{Deserialize, Serialize};
 
@@ -65,7 +65,12 @@ pub(super) fn noted_missing(
 
 /// Returns the warnings about this site's reversed variants. The freeze names them, so each warning
 /// concerns only the scans that use one.
-pub(super) fn warnings(site: &GatewayState, freeze: &Freeze) -> Vec<SiteWarning> {
+/// Rows are not adjusted here for a missing `conditioning` variant, so those are named.
+pub(super) fn warnings(
+    site: &GatewayState,
+    freeze: &Freeze,
+    conditioning: &[NamedVariant],
+) -> Vec<SiteWarning> {
     let ReversedVariants { missing, withheld } = freeze.reversed_at(&site.name);
     let effects = [
         ("reversed variants", missing, "they are missing at that site"),
@@ -84,5 +89,13 @@ pub(super) fn warnings(site: &GatewayState, freeze: &Freeze) -> Vec<SiteWarning>
         let warning = SiteWarning::new(check, verdict, format!("{} variants", variants.len()));
         SiteWarning { variants: variants.iter().map(|&it| it..it + 1).collect(), ..warning }
     };
-    effects.into_iter().filter(|it| !it.1.is_empty()).map(warning).collect()
+    let unadjusted = conditioning.iter().filter(|it| missing.binary_search(&it.variant).is_ok());
+    let names = Vec::from_iter(unadjusted.map(|it| &*it.name)).join(", ");
+    let verdict = format!(
+        "it has set aside {names} as reversed, so no row is conditioned on that among its people, and \
+         linked variants keep part of that signal; condition on a close proxy instead"
+    );
+    let unadjusted = (!names.is_empty())
+        .then(|| SiteWarning::new("reversed conditioning variants", verdict, names));
+    effects.into_iter().filter(|it| !it.1.is_empty()).map(warning).chain(unadjusted).collect()
 }

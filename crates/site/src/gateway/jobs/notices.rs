@@ -44,8 +44,9 @@ pub(super) async fn gather(
 ) -> Vec<String> {
     let Freeze { model, models_in_use, .. } = &scan.freeze.record;
     let other_model = other_model_warning(&manifest.panel_models, model.as_deref(), models_in_use);
-    let (mut warnings, reversed) =
-        (Vec::new(), reversed_variants::warnings(site, &scan.freeze.record));
+    let conditioning = &scan.request.analysis.conditioning;
+    let reversed = reversed_variants::warnings(site, &scan.freeze.record, conditioning);
+    let mut warnings = Vec::new();
     for warning in
         manifest.warnings.iter().cloned().chain(other_model).chain(reversed).chain(others)
     {
