@@ -108,6 +108,13 @@ pub(crate) trait SimdVector:
         &mut bytemuck::cast_slice_mut(std::slice::from_mut(self))[index]
     }
 
+    /// Moves the codes whose bits are set in `mask` to the front. The others are unspecified.
+    #[inline(always)]
+    fn select_codes(codes: [u16; SELECTED_CODES], mask: u8) -> [u16; SELECTED_CODES] {
+        let bytes: [u8; 2 * SELECTED_CODES] = bytemuck::cast(codes);
+        bytemuck::cast(SELECTIONS[usize::from(mask)].map(|place| bytes[usize::from(place)]))
+    }
+
     /// Returns 1 or -1 in each lane, according to its sign bit.
     #[inline(always)]
     fn sign(self) -> Self {
@@ -185,6 +192,24 @@ const INVERSE_FACTORIALS: [f64; 14] = {
         n += 1;
     }
     inverses
+};
+
+/// The number of codes that [`SimdVector::select_codes`] takes.
+pub(crate) const SELECTED_CODES: usize = 8;
+
+/// For each mask, the places of the bytes of the codes that it selects.
+static SELECTIONS: [[u8; 2 * SELECTED_CODES]; 256] = {
+    let (mut all, mut mask) = ([[0; 2 * SELECTED_CODES]; 256], 0usize);
+    while mask < 256 {
+        let (mut left, mut place) = (mask, 0);
+        while left != 0 {
+            all[mask][place] = 2 * left.trailing_zeros() as u8;
+            all[mask][place + 1] = all[mask][place] + 1;
+            (left, place) = (left & (left - 1), place + 2);
+        }
+        mask += 1;
+    }
+    all
 };
 
 /// The number of lanes in the widest vector.

@@ -4,7 +4,7 @@ use std::ops::{Add, Div, Mul, Sub};
 
 use bytemuck::{Pod, Zeroable};
 
-use super::{Doubles, HalfLine, SimdVector};
+use super::{Doubles, HalfLine, SELECTED_CODES, SimdVector};
 
 /// A vector with twice the lanes of `V`.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -56,6 +56,11 @@ impl<V: SimdVector> SimdVector for Pair<V> {
     fn from_codes(codes: &[u16]) -> Self {
         let codes = &codes[..Self::COUNT];
         Self([V::from_codes(codes), V::from_codes(&codes[V::COUNT..])])
+    }
+
+    #[inline(always)]
+    fn select_codes(codes: [u16; SELECTED_CODES], mask: u8) -> [u16; SELECTED_CODES] {
+        V::select_codes(codes, mask)
     }
 
     #[inline(always)]

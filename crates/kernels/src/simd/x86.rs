@@ -9,7 +9,7 @@ use std::ops::{Add, Div, Mul, Sub};
 
 use bytemuck::{Pod, Zeroable, cast, cast_slice, pod_read_unaligned};
 
-use super::{Doubles, HalfLine, SimdVector};
+use super::{Doubles, HalfLine, SELECTED_CODES, SELECTIONS, SimdVector};
 
 pub(super) fn has_avx2() -> bool {
     is_x86_feature_detected!("avx2")
@@ -95,6 +95,10 @@ macro_rules! lanes {
             #[inline(always)]
             fn from_codes($codes: &[u16]) -> Self {
                 Self(unsafe { $from_codes })
+            }
+            #[inline(always)]
+            fn select_codes(codes: [u16; SELECTED_CODES], mask: u8) -> [u16; SELECTED_CODES] {
+                cast(unsafe { _mm_shuffle_epi8(cast(codes), cast(SELECTIONS[usize::from(mask)])) })
             }
             #[inline(always)]
             fn from_rows(row: impl Fn(usize) -> HalfLine) -> [Self; 8] {

@@ -85,6 +85,10 @@ struct ProductSums<'a, V> {
 impl<V: Doubles> Sums<V> for ProductSums<'_, V> {
     const NEEDS_DESIGN: bool = true;
 
+    fn needs_whole_store(&self) -> bool {
+        self.coding.is_exact()
+    }
+
     fn add(&mut self, tile: &mut Tile<V>, work: &mut Workspace<V>) {
         let is_exact = self.coding.apply(tile, work);
         let Some((genotype, design)) = tile.with_genotype().split_last() else { return };

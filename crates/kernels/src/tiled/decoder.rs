@@ -10,6 +10,7 @@ use cofit_core::VariantIndex;
 use cofit_genotypes::{Chunk, Dosages, FloatDecoder, MISSING, QuantisedDecoder};
 use cofit_regression::NewtonPoint;
 
+use super::analysed::AnalysedSamples;
 use super::dosage_slice::{DosageSlice, DosageValues};
 use super::products::MAX_TILE_SAMPLES;
 use crate::simd::MAX_LANES;
@@ -113,7 +114,7 @@ impl<'a> SharedDecoder<'a> {
         samples: Range<usize>,
     ) -> Option<DosageSlice<'_>> {
         let (variant, SampleBlock(codes)) = (&mut self.variants[slot.0], &mut self.blocks[slot.0]);
-        if samples.start >= variant.end {
+        while samples.start >= variant.end {
             variant.advance(self.samples.min(variant.end + BLOCK_SAMPLES), codes)?;
         }
         let within = samples.start % BLOCK_SAMPLES..samples.start % BLOCK_SAMPLES + samples.len();
@@ -254,6 +255,36 @@ impl CarrierList {
             Dosages::Sparse { .. } => return Self::of(chunk, variant),
         };
         Some(Self { base, indices, dosages, has_missing: chunk.has_missing(variant) })
+    }
+
+    /// Returns the part of the list that a scan analyses.
+    pub(crate) fn among(&self, analysed: &AnalysedSamples) -> Self {
+        fn filter<T: Copy + Default>(
+            indices: &[u32],
+            values: &[T],
+            analysed: &AnalysedSamples,
+        ) -> (Vec<u32>, Vec<T>) {
+            let (mut kept, mut count) = ((indices.to_vec(), values.to_vec()), 0);
+            for (&sample, &value) in indices.iter().zip(values) {
+                (kept.0[count], kept.1[count]) = (sample, value);
+                count += usize::from(analysed.contains(sample));
+            }
+            kept.0.truncate(count);
+            kept.1.truncate(count);
+            kept.1.extend([T::default(); MAX_LANES]);
+            kept
+        }
+        let (indices, dosages) = match &self.dosages {
+            &CarrierDosages::Codes { ref codes, denominator } => {
+                let (indices, codes) = filter(&self.indices, codes, analysed);
+                (indices, CarrierDosages::Codes { codes, denominator })
+            }
+            CarrierDosages::Reals(values) => {
+                let (indices, values) = filter(&self.indices, values, analysed);
+                (indices, CarrierDosages::Reals(values))
+            }
+        };
+        Self { indices, dosages, ..*self }
     }
 
     /// Returns the dosages at these places in the list.

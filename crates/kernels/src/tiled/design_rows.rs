@@ -11,6 +11,7 @@ use bytemuck::{cast, cast_slice, pod_read_unaligned};
 use cofit_core::Family;
 use cofit_regression::{BasisSummary, CovariateRows, Design, SiteBasis};
 
+use super::analysed::AnalysedSamples;
 use super::expansion::Moments;
 use super::newton::NonCarrierExpansion;
 use super::row_matrix::RowMatrix;
@@ -58,6 +59,8 @@ pub(crate) struct DesignRows {
     pub(super) family: Family,
     /// The number of samples in the store, analysed or not.
     pub(super) samples: usize,
+    /// The analysed ones, if many are not.
+    pub(super) analysed: Option<AnalysedSamples>,
     pub(super) design_columns: usize,
     /// The value of the design's first column.
     pub(super) design_constant: f64,
@@ -121,6 +124,7 @@ impl DesignRows {
         Self {
             family: design.family,
             samples,
+            analysed: AnalysedSamples::new(&design.analysed),
             design_columns: design.columns.len(),
             design_constant: design.constant(),
             constant,
@@ -146,7 +150,8 @@ impl DesignRows {
             (rows.singles.memory_bytes() + rows.doubles.memory_bytes()) / Arc::strong_count(rows)
         });
         let conditioning = self.conditioning.len() * self.samples * size_of::<f64>();
-        self.singles.memory_bytes() + self.doubles.memory_bytes() + conditioning + shared
+        let listed = self.analysed.as_ref().map_or(0, AnalysedSamples::memory_bytes);
+        self.singles.memory_bytes() + self.doubles.memory_bytes() + conditioning + shared + listed
     }
 
     /// Returns the sources that can stand for the site covariates of `design`, if there are such.

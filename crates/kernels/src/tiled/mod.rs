@@ -7,6 +7,7 @@
 //! A variant's sums have the same bits in any company and with any instruction set. Throughout, a result
 //! of `None` means that a record did not decode, unless a comment says otherwise.
 
+mod analysed;
 mod cross_products;
 mod decoder;
 mod design_rows;

@@ -5,6 +5,7 @@
 //! company does not change a bit of its sums.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use cofit_genotypes::Chunk;
 use cofit_regression::linalg::add_scaled;
 use cofit_regression::{ExactCoding, GenotypeCoding};
 
+use super::analysed::{AnalysedSamples, SelectedDosages};
 use super::decoder::{BLOCK_SAMPLES, CarrierList, SampleBlock, SharedDecoder};
 use super::design_rows::DesignRows;
 use super::dosage_slice::{Centre, DosageSlice};
@@ -132,6 +134,10 @@ impl TileCoding<'_> {
         Self { combination: genotype.to_coding(coding), exact: None, next: 0 }
     }
 
+    pub(super) fn is_exact(&self) -> bool {
+        self.exact.is_some()
+    }
+
     /// Sets the tile's genotype column. Returns whether the coding is exact, in which case the first spare
     /// column holds the digits that it lost before the combination was added.
     pub(super) fn apply<V: Doubles>(
@@ -197,6 +203,11 @@ pub(super) trait Sums<V> {
     /// Whether the tile must hold the design's columns, and not the sources.
     const NEEDS_DESIGN: bool = false;
 
+    /// Returns whether the tiles must hold every sample of the store in turn, analysed or not.
+    fn needs_whole_store(&self) -> bool {
+        false
+    }
+
     /// Adds one tile's terms.
     fn add(&mut self, tile: &mut Tile<V>, work: &mut Workspace<V>);
 }
@@ -246,6 +257,29 @@ pub(super) struct Visit<'a, S> {
     pub sums: S,
 }
 
+impl<'a, S> Visit<'a, S> {
+    /// Returns a key that visits to everybody share if they have the same tiles.
+    fn tiles<V>(&self) -> (*const DesignRows, bool)
+    where
+        S: Sums<V>,
+    {
+        (std::ptr::from_ref(self.genotype.rows), self.sums.needs_whole_store())
+    }
+
+    /// Returns one block's tiles of a visit to everybody.
+    fn tiles_of<V: SimdVector>(&self, block: Range<usize>) -> Vec<Samples<'a>>
+    where
+        S: Sums<V>,
+    {
+        match self.genotype.rows.analysed.as_ref().filter(|_| !self.sums.needs_whole_store()) {
+            Some(analysed) => {
+                analysed.among(block).chunks(Tile::<V>::SAMPLES).map(Samples::Listed).collect()
+            }
+            None => block.step_by(Tile::<V>::SAMPLES).map(Samples::From).collect(),
+        }
+    }
+}
+
 /// Carries out visits, and keeps the buffers for them.
 pub(super) struct Visitor<V> {
     pub tile: Tile<V>,
@@ -267,32 +301,35 @@ impl<V: SimdVector> Visitor<V> {
         blocks: &mut Vec<SampleBlock>,
     ) -> Option<()> {
         let mut visits = Vec::from_iter(visits);
-        visits.sort_by_key(|visit| std::ptr::from_ref(visit.genotype.rows));
-        let (listed, whole): (Vec<_>, Vec<_>) =
+        visits.sort_by_key(|visit| visit.tiles());
+        let (mut listed, whole): (Vec<_>, Vec<_>) =
             visits.into_iter().partition(|visit| visit.carriers.is_some());
-        self.visit_carriers(listed);
+        for scan in listed.chunk_by_mut(|a, b| std::ptr::eq(a.genotype.rows, b.genotype.rows)) {
+            self.visit_carriers(scan);
+        }
         if whole.is_empty() { Some(()) } else { self.visit_everybody(whole, blocks) }
     }
 
-    fn visit_carriers<S: Sums<V>>(&mut self, visits: Vec<&mut Visit<S>>) {
-        let lists = Vec::from_iter(
-            visits.iter().filter_map(|visit| Some((visit.genotype, visit.carriers.clone()?))),
-        );
-        // A scan's tiles are taken in the order of their last samples, so that their rows are still cached.
+    /// Completes visits of one scan.
+    fn visit_carriers<S: Sums<V>>(&mut self, visits: &mut [&mut Visit<S>]) {
+        let lists = Vec::from_iter(visits.iter().filter_map(|visit| {
+            let (genotype, list) = (visit.genotype, visit.carriers.clone()?);
+            let analysed = genotype.rows.analysed.as_ref().map(|it| Rc::new(list.among(it)));
+            Some((genotype, analysed.unwrap_or(list)))
+        }));
+        // The tiles are taken in the order of their last samples, so that their rows are still cached.
         let mut tiles = Vec::new();
-        for (number, (genotype, list)) in lists.iter().enumerate() {
+        for (number, (_, list)) in lists.iter().enumerate() {
             let starts =
                 (0..).step_by(Tile::<V>::SAMPLES).zip(list.indices.chunks(Tile::<V>::SAMPLES));
-            tiles.extend(starts.map(|(start, tile)| {
-                ((std::ptr::from_ref(genotype.rows), tile[tile.len() - 1]), number, start)
-            }));
+            tiles.extend(starts.map(|(start, tile)| (tile[tile.len() - 1], number, start)));
         }
         tiles.sort_unstable();
         let rows_of = |&(_, number, start): &(_, usize, usize)| {
             (lists[number].0.rows, Samples::Listed(&lists[number].1.indices[start..]))
         };
         let mut visits = Vec::from_iter(
-            visits.into_iter().map(|visit| (Centre::at(visit.genotype.level), visit)),
+            visits.iter_mut().map(|visit| (Centre::at(visit.genotype.level), visit)),
         );
         for (place, tile @ &(_, number, start)) in tiles.iter().enumerate() {
             self.load::<S>(rows_of(tile), tiles.get(place + 1).map(rows_of));
@@ -318,36 +355,34 @@ impl<V: SimdVector> Visitor<V> {
             let Genotype { chunk, variant, level, .. } = visit.genotype;
             started.push((decoder.slot(chunk, variant)?, Centre::at(level), visit));
         }
-        let mut scans = Vec::from_iter(started.iter().map(|one| one.2.genotype.rows));
-        scans.dedup_by(|a, b| std::ptr::eq(*a, *b));
+        let mut scans = Vec::from_iter(started.chunk_by_mut(|a, b| a.2.tiles() == b.2.tiles()));
+        let (mut tiles, selected) = (Vec::new(), &mut *SelectedDosages::new());
         for block in (0..samples).step_by(BLOCK_SAMPLES) {
-            let end = samples.min(block + BLOCK_SAMPLES);
-            for (number, scan) in started
-                .chunk_by_mut(|a, b| std::ptr::eq(a.2.genotype.rows, b.2.genotype.rows))
-                .enumerate()
-            {
-                for first in (block..end).step_by(Tile::<V>::SAMPLES) {
-                    let (rows, next) = (scan[0].2.genotype.rows, first + Tile::<V>::SAMPLES);
-                    let next = match next < end {
-                        true => Some((rows, Samples::From(next))),
-                        false => scans
-                            .get(number + 1)
-                            .map(|&rows| (rows, Samples::From(block)))
-                            .or((end < samples).then(|| (scans[0], Samples::From(end)))),
-                    };
-                    self.load::<S>((rows, Samples::From(first)), next);
-                    for (slot, centre, visit) in &mut *scan {
-                        let lanes = first..first + self.tile.steps * V::COUNT;
-                        V::enabled(
-                            #[inline(always)]
-                            || {
-                                self.write(&visit.genotype, centre, decoder.slice(*slot, lanes)?);
-                                Some(())
-                            },
-                        )?;
-                        visit.sums.add(&mut self.tile, &mut self.work);
-                    }
-                }
+            for (number, scan) in scans.iter().enumerate() {
+                let (visit, block) = (&scan[0].2, block..samples.min(block + BLOCK_SAMPLES));
+                let rows = visit.genotype.rows;
+                tiles.extend(visit.tiles_of(block).into_iter().map(|tile| (number, (rows, tile))));
+            }
+        }
+        for (place, &(number, (rows, tile))) in tiles.iter().enumerate() {
+            self.load::<S>((rows, tile), tiles.get(place + 1).map(|next| next.1));
+            let (span, listed) = match tile {
+                Samples::From(first) => (first..first + self.tile.steps * V::COUNT, None),
+                Samples::Listed(list) => (AnalysedSamples::span(list), Some(list)),
+            };
+            for (slot, centre, visit) in &mut *scans[number] {
+                V::enabled(
+                    #[inline(always)]
+                    || {
+                        let mut dosages = decoder.slice(*slot, span.clone())?;
+                        if let Some((analysed, list)) = rows.analysed.as_ref().zip(listed) {
+                            dosages = analysed.select::<V>(list, dosages, selected);
+                        }
+                        self.write(&visit.genotype, centre, dosages);
+                        Some(())
+                    },
+                )?;
+                visit.sums.add(&mut self.tile, &mut self.work);
             }
         }
         Some(())

@@ -145,6 +145,10 @@ impl<V: Doubles> PointSums<'_, V> {
 impl<V: Doubles> Sums<V> for PointSums<'_, V> {
     const NEEDS_DESIGN: bool = true;
 
+    fn needs_whole_store(&self) -> bool {
+        self.coding.is_exact()
+    }
+
     fn add(&mut self, tile: &mut Tile<V>, work: &mut Workspace<V>) {
         if self.drops_residues {
             V::enabled(
