@@ -13,7 +13,7 @@ use cofit_regression::NewtonPoint;
 use super::analysed::AnalysedSamples;
 use super::dosage_slice::{DosageSlice, DosageValues};
 use super::products::MAX_TILE_SAMPLES;
-use crate::simd::MAX_LANES;
+use crate::simd::{MAX_LANES, Real};
 
 /// The number of samples that are decoded at a time, which is a whole number of tiles at any vector
 /// width.
@@ -167,20 +167,35 @@ fn scatter(base: u16, indices: &[u32], dosages: &[u16], samples: Range<usize>, t
     }
 }
 
-/// Returns the indices of the few `values` that are wanted, and those values followed by a vector of zeros.
-fn select<T: Copy + Default>(values: &[T], is_wanted: impl Fn(T) -> bool) -> (Vec<u32>, Vec<T>) {
-    const RUN: usize = 32;
-    let mut indices = Vec::new();
-    for (first, run) in (0..).step_by(RUN).zip(values.chunks(RUN)) {
-        if run.iter().fold(false, |any, &value| any | is_wanted(value)) {
-            indices.extend(
-                (first..).zip(run).filter(|(_, value)| is_wanted(**value)).map(|(index, _)| index),
-            );
+/// Returns whether a dosage that is this far from the major homozygote is only a residue.
+///
+/// The limit is a little beyond [`NewtonPoint::MAX_RESIDUE`], where no code's dosage is near it. Lists and
+/// kernels in either precision therefore agree on every sample.
+#[inline(always)]
+pub(super) fn is_residue<R: Real>(distance: R) -> bool {
+    (distance.wide() as f32).abs() < (NewtonPoint::MAX_RESIDUE * (1.0 + 4e-6)) as f32
+}
+
+/// Appends the few of a block's `values` that are wanted, and their indices. The block starts at `first`.
+fn select<T: Copy>(
+    (first, values): (usize, &[T]),
+    is_wanted: impl Fn(T) -> bool,
+    (indices, wanted): (&mut Vec<u32>, &mut Vec<T>),
+) {
+    for (first, run) in (first..).step_by(64).zip(values.chunks(64)) {
+        let mut flags = [0; 64];
+        flags.iter_mut().zip(run).for_each(|(flag, &value)| *flag = u8::from(is_wanted(value)));
+        // The product gathers the lowest bits of eight bytes in the highest one.
+        let bits =
+            |eight: &[u8; 8]| u64::from_le_bytes(*eight).wrapping_mul(0x0102_0408_1020_4080) >> 56;
+        let mut mask =
+            flags.as_chunks().0.iter().rev().fold(0, |mask, eight| mask << 8 | bits(eight));
+        while mask != 0 {
+            indices.push(first as u32 + mask.trailing_zeros());
+            wanted.push(run[mask.trailing_zeros() as usize]);
+            mask &= mask - 1;
         }
     }
-    let wanted = indices.iter().map(|&index| values[index as usize]);
-    let wanted = wanted.chain([T::default(); MAX_LANES]).collect();
-    (indices, wanted)
 }
 
 impl<'a> StoredDosages<'a> {
@@ -234,25 +249,33 @@ impl CarrierList {
         Some(Self { base, indices, dosages, has_missing: chunk.has_missing(variant) })
     }
 
-    /// Lists at least the samples whose dosage is missing or is more than a residue from the major
-    /// homozygote.
+    /// Lists the samples whose dosage is missing, or is more than [a residue](is_residue) from the major
+    /// homozygote. The site must have the variant.
     pub(crate) fn beyond_residues(chunk: &Chunk, variant: VariantIndex) -> Option<Self> {
-        let (base, mut decoded) = (f64::from(chunk.major_homozygote(variant)), Dosages::default());
-        chunk.decode(variant, &mut decoded).ok()?;
-        let (indices, dosages) = match decoded {
-            Dosages::Dense { codes, denominator } => {
-                let level = base as u16 * denominator;
-                let most = (NewtonPoint::MAX_RESIDUE * f64::from(denominator)) as u16;
-                let (indices, codes) =
-                    select(&codes, |code| code.abs_diff(level) > most || code == MISSING);
-                (indices, CarrierDosages::Codes { codes, denominator })
+        let (base, samples) =
+            (f64::from(chunk.major_homozygote(variant)), chunk.sample_count() as usize);
+        let (mut blocks, mut indices) = (Vec::new(), Vec::new());
+        let (mut decoder, mut codes, mut reals) =
+            (SharedDecoder::new(samples, &mut blocks), Vec::new(), Vec::new());
+        let slot = decoder.slot(chunk, variant)?;
+        for first in (0..samples).step_by(BLOCK_SAMPLES) {
+            match decoder.slice(slot, first..samples.min(first + BLOCK_SAMPLES))?.values {
+                DosageValues::Codes { codes: block, denominator } => {
+                    let level = base as u16 * denominator;
+                    let most = (NewtonPoint::MAX_RESIDUE * f64::from(denominator)) as u16;
+                    let is_wanted = |code: u16| (code.abs_diff(level) > most) | (code == MISSING);
+                    select((first, block), is_wanted, (&mut indices, &mut codes));
+                }
+                DosageValues::Reals(block) => {
+                    select((first, block), |it| !is_residue(it - base), (&mut indices, &mut reals))
+                }
             }
-            Dosages::Float(all) => {
-                let (indices, values) =
-                    select(&all, |it| (it - base).abs() > NewtonPoint::MAX_RESIDUE || it.is_nan());
-                (indices, CarrierDosages::Reals(values))
-            }
-            Dosages::Sparse { .. } => return Self::of(chunk, variant),
+        }
+        codes.extend([0; MAX_LANES]);
+        reals.extend([0.0; MAX_LANES]);
+        let dosages = match decoder.variants[slot.0].denominator {
+            Some(denominator) => CarrierDosages::Codes { codes, denominator },
+            None => CarrierDosages::Reals(reals),
         };
         Some(Self { base, indices, dosages, has_missing: chunk.has_missing(variant) })
     }
@@ -264,7 +287,8 @@ impl CarrierList {
             values: &[T],
             analysed: &AnalysedSamples,
         ) -> (Vec<u32>, Vec<T>) {
-            let (mut kept, mut count) = ((indices.to_vec(), values.to_vec()), 0);
+            let (mut kept, mut count) =
+                ((vec![0; indices.len()], vec![T::default(); values.len()]), 0);
             for (&sample, &value) in indices.iter().zip(values) {
                 (kept.0[count], kept.1[count]) = (sample, value);
                 count += usize::from(analysed.contains(sample));

@@ -74,7 +74,7 @@ impl Vectorised for TiledTasks<'_> {
         }
         let visitor = &mut Visitor::<V::Wide>::new();
         let mut products = cross_products::compute(visitor, &products, self.blocks)?.into_iter();
-        let mut evaluations = newton::evaluate(visitor, &points, self.blocks)?.into_iter();
+        let mut evaluations = newton::evaluate::<V>(visitor, &points, self.blocks)?.into_iter();
         let reply = |TiledTask { task, .. }: &TiledTask| match (task.work(), task.variants().len())
         {
             (Work::Evaluate(_), rows) => {

@@ -77,9 +77,18 @@ impl<'a> Genotype<'a> {
         self.mean * (1.0 - 0.5 * self.mean)
     }
 
-    /// Returns whether the column is zero for a major homozygote.
-    pub(super) fn is_level(&self) -> bool {
+    /// Returns whether the column holds the dosages' distances from the major homozygote, so that a kernel
+    /// can tell which are residues.
+    pub(super) fn may_have_residues(&self) -> bool {
         self.level == f64::from(self.chunk.major_homozygote(self.variant))
+            && self.rows.male_share.is_none()
+            && (self.chunk.differing_count(self.variant).is_some()
+                || !is_absent(self.chunk, self.variant))
+    }
+
+    /// Returns the same dosages for a visit to the samples with residues, in which a missing one is no residue.
+    pub(super) fn for_residues(self) -> Self {
+        Self { mean: self.level + 1.0, ..self }
     }
 
     /// Returns the same dosages for a visit to everybody, centred as far as that needs no constant.
@@ -174,16 +183,30 @@ fn is_absent(chunk: &Chunk, variant: VariantIndex) -> bool {
 
 /// The lists of carriers that have been decoded, which all scans share.
 #[derive(Default)]
-pub(super) struct CarrierLists(BTreeMap<(*const Chunk, VariantIndex), Rc<CarrierList>>);
+pub(super) struct CarrierLists(BTreeMap<(*const Chunk, VariantIndex, bool), Rc<CarrierList>>);
 
 impl CarrierLists {
     /// Returns the list of a genotype that has a carrier count, or `None` if it does not decode.
     pub(super) fn of(&mut self, genotype: &Genotype) -> Option<Rc<CarrierList>> {
-        let key = (std::ptr::from_ref(genotype.chunk), genotype.variant);
+        self.find_or_decode(genotype, false)
+    }
+
+    /// Returns the samples that have more than a residue, of a genotype that may have those.
+    pub(super) fn beyond_residues(&mut self, genotype: &Genotype) -> Option<Rc<CarrierList>> {
+        self.find_or_decode(genotype, true)
+    }
+
+    fn find_or_decode(
+        &mut self,
+        genotype: &Genotype,
+        skips_residues: bool,
+    ) -> Option<Rc<CarrierList>> {
+        let key = (std::ptr::from_ref(genotype.chunk), genotype.variant, skips_residues);
         if let Some(list) = self.0.get(&key) {
             return Some(list.clone());
         }
-        let list = Rc::new(CarrierList::of(genotype.chunk, genotype.variant)?);
+        let decode = if skips_residues { CarrierList::beyond_residues } else { CarrierList::of };
+        let list = Rc::new(decode(genotype.chunk, genotype.variant)?);
         self.0.insert(key, list.clone());
         Some(list)
     }

@@ -1,6 +1,7 @@
 //! Checks the first read and its counts against exact sums, and that company never changes a bit.
 
 mod counts;
+mod residues;
 mod second_read;
 mod site;
 

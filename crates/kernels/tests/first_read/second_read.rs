@@ -24,13 +24,18 @@ fn site(rng: &mut Rng) -> (Vec<Dosages>, Vec<Chunk>, Vec<Design>) {
     (site.variants.clone(), site.chunks(), designs)
 }
 
-fn expansions(chunk: &Chunk, design: &PreparedDesign, task: &Task) -> Expansions {
+pub(crate) fn expansions(chunk: &Chunk, design: &PreparedDesign, task: &Task) -> Expansions {
     let Partials::Expansions(all) = answer(chunk, design, task) else { panic!() };
     all
 }
 
 /// Returns a task with points near the profile, whose sizes and limits call for every method.
-fn second_read(design: &Design, all: &[Dosages], variants: Vec<u32>, rng: &mut Rng) -> Task {
+pub(crate) fn second_read(
+    design: &Design,
+    all: &[Dosages],
+    variants: Vec<u32>,
+    rng: &mut Rng,
+) -> Task {
     let basis = SiteBasis::new(design);
     let mut points = SeriesPoints::new(basis.columns.len());
     for &variant in &variants {
@@ -54,7 +59,7 @@ fn second_read(design: &Design, all: &[Dosages], variants: Vec<u32>, rng: &mut R
 
 /// Checks each coefficient against the reference kernel's at the same point, and each bound against
 /// what it bounds. `rounding` is the error that is allowed beyond the slack, as a share of the terms.
-fn check_row(
+pub(crate) fn check_row(
     design: &Design,
     basis: &SiteBasis,
     g: &[f64],

@@ -44,9 +44,20 @@ pub struct NewtonPoint {
     /// The worker may take the non-carriers' sums from a Taylor series at the null fit, if no
     /// non-carrier's linear predictor has changed by more than this. Zero forbids the series.
     pub series_radius: f64,
-    /// Whether the worker may treat the dosages within [`Self::MAX_RESIDUE`] of the major homozygote as
-    /// that homozygote. It does so at all points of a variant, or at none.
-    pub may_drop_residues: bool,
+    /// How exact the sums over the dosages within [`Self::MAX_RESIDUE`] of the major homozygote must be.
+    pub residues: Residues,
+}
+
+/// What a worker may do with a rare variant's *residues*, which imputation leaves in the dosages of clear
+/// non-carriers.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Residues {
+    /// They count like any dosage.
+    Exact,
+    /// Their terms may be estimated, and left out of the information on the design's columns.
+    Estimated,
+    /// They may be taken for the major homozygote. A worker does so at all points of a variant, or at none.
+    Dropped,
 }
 
 /// A point at which a round of Cox regression needs an [`Evaluation`](crate::Evaluation) of the partial likelihood.
@@ -61,6 +72,6 @@ pub struct CoxPoint {
 }
 
 impl NewtonPoint {
-    /// The largest *residue*, which is what imputation leaves in the dosage of a clear non-carrier. Tuned.
+    /// The largest of the [`Residues`]. Tuned.
     pub const MAX_RESIDUE: f64 = 1.0 / 256.0;
 }

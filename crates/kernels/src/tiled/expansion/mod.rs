@@ -5,6 +5,7 @@
 //! carriers if the series for the others is close enough, and it uses float32 unless too much cancels.
 //! The choice depends on the row alone, so it is the same in any company.
 
+mod mixed;
 mod moments;
 mod non_carriers;
 mod point;
@@ -120,6 +121,7 @@ impl<'a> Vectorised for Expander<'a, '_> {
             in_doubles.extend(self.read(&mut singles, higher, rows)?);
         }
         for rows in batches(in_doubles, plan_of) {
+            let rows = self.read_mixed((&mut singles, &mut doubles), rows)?;
             self.read(&mut doubles, higher, rows)?;
         }
         Some(())

@@ -3,22 +3,23 @@
 
 mod moments;
 mod non_carriers;
+mod residues;
 
 use std::f64::consts::LN_2;
-use std::rc::Rc;
 
 use cofit_regression::linalg::{PackedTriangle, add_scaled};
-use cofit_regression::{Evaluation, NewtonPoint};
+use cofit_regression::{Evaluation, NewtonPoint, Residues};
 
 pub(super) use self::non_carriers::NonCarrierExpansion;
-use super::decoder::{CarrierList, SampleBlock};
+use self::residues::ResidueSums;
+use super::decoder::{SampleBlock, is_residue};
 use super::prefetches::Prefetches;
 use super::products::{TILE_VECTORS, TileColumn, WeightedGram, add_products, write_combination};
 use super::tile::Tile;
 use super::visits::{
     Accumulators, CarrierLists, Genotype, Sums, TileCoding, Visit, Visitor, Workspace,
 };
-use crate::simd::{Doubles, MAX_EXPONENT, reals, reals_mut};
+use crate::simd::{Doubles, MAX_EXPONENT, SimdVector, reals, reals_mut};
 
 /// Only the carriers are visited if there is at most one in this many samples. Tuned, not derived:
 /// it is roughly the cost of a carrier relative to a sample that is read in order.
@@ -34,18 +35,23 @@ const SCORE: usize = 1;
 ///
 /// For a rare variant, it takes the sums as if every sample were a major homozygote from the
 /// [`NonCarrierExpansion`], and corrects them for the carriers.
-pub(super) fn evaluate<V: Doubles>(
-    visitor: &mut Visitor<V>,
+pub(super) fn evaluate<V: SimdVector<Real = f32>>(
+    visitor: &mut Visitor<V::Wide>,
     requests: &[(Genotype, &NewtonPoint)],
     blocks: &mut Vec<SampleBlock>,
 ) -> Option<Vec<Evaluation>> {
     let (mut all, mut lists) = (Vec::with_capacity(requests.len()), CarrierLists::default());
     let most = requests.iter().map(|(_, point)| sum_count(point)).max().unwrap_or(1);
     for requests in requests.chunks(MAX_ACCUMULATOR_BYTES.div_ceil(2 * most * size_of::<V>())) {
-        let (mut visits, mut places) =
-            (Vec::<Visit<PointSums<V>>>::new(), Vec::with_capacity(requests.len()));
+        let (mut visits, mut places) = (Vec::new(), Vec::with_capacity(requests.len()));
+        let (mut of_residues, mut estimated) = (Vec::new(), Vec::new());
         for &(genotype, point) in requests {
-            let visit = plan(genotype, point, &mut lists)?;
+            let visit = plan::<V::Wide>(genotype, point, &mut lists)?;
+            if visit.sums.drops_residues && point.residues == Residues::Estimated {
+                let sums = ResidueSums::new(genotype, point);
+                of_residues.push(Visit { genotype, carriers: None, sums });
+                estimated.push(all.len() + places.len());
+            }
             // A measured remainder asks for one point twice, and often gets the same method.
             if !visits.last().is_some_and(|last| is_same(last, &visit)) {
                 visits.push(visit);
@@ -55,6 +61,12 @@ pub(super) fn evaluate<V: Doubles>(
         visitor.run(&mut visits, blocks)?;
         let sums = Vec::from_iter(visits.into_iter().map(|visit| visit.sums.finish()));
         all.extend(places.into_iter().map(|place| sums[place].clone()));
+        if !of_residues.is_empty() {
+            Visitor::<V>::new().run(&mut of_residues, blocks)?;
+        }
+        for (place, visit) in estimated.into_iter().zip(of_residues) {
+            all[place].add_scaled(1.0, &visit.sums.finish());
+        }
     }
     Some(all)
 }
@@ -68,20 +80,27 @@ fn plan<'a, V: Doubles>(
 ) -> Option<Visit<'a, PointSums<'a, V>>> {
     let is_few = |count: usize| count * MIN_SAMPLES_PER_CARRIER <= genotype.rows.samples;
     let is_sparse = genotype.carrier_count.is_some_and(is_few);
+    let may_drop = match point.residues {
+        Residues::Exact => false,
+        Residues::Estimated => genotype.rows.suits_singles() && point.hat_root.is_none(),
+        Residues::Dropped => true,
+    };
     let may_list = point.series_radius > 0.0
         && point.genotype.exact.is_none()
-        && (is_sparse || point.may_drop_residues && genotype.is_level());
+        && (is_sparse || may_drop && genotype.may_have_residues());
     let expansion = may_list.then(|| NonCarrierExpansion::of::<V>(genotype.rows)).flatten();
     let list = match expansion {
         Some(_) if is_sparse => Some(lists.of(&genotype)?),
-        Some(_) => Some(Rc::new(CarrierList::beyond_residues(genotype.chunk, genotype.variant)?)),
+        Some(_) => Some(lists.beyond_residues(&genotype)?),
         None => None,
     };
     let list = list.filter(|list| is_few(list.indices.len()));
-    let drops_residues = list.is_some() && !is_sparse;
     let series = expansion
         .filter(|_| list.is_some())
         .and_then(|it| it.evaluate::<V>(genotype.to_coding(&point.genotype), point));
+    // An estimate needs the series' radius too.
+    let drops_residues =
+        list.is_some() && !is_sparse && (series.is_some() || point.residues == Residues::Dropped);
     let (genotype, coding) = match series.is_some() || drops_residues {
         true => (genotype, TileCoding::of(genotype, &point.genotype)),
         false => genotype.for_everybody(&point.genotype),
@@ -155,7 +174,7 @@ impl<V: Doubles> Sums<V> for PointSums<'_, V> {
                 #[inline(always)]
                 || {
                     for g in reals_mut(&mut work.genotype[..tile.steps]) {
-                        *g = if g.abs() > NewtonPoint::MAX_RESIDUE { *g } else { 0.0 };
+                        *g = if is_residue(*g) { 0.0 } else { *g };
                     }
                 },
             );

@@ -2,7 +2,8 @@
 //!
 //! The quick sums take the non-carriers from a Taylor series, and drop the residues in their dosages. What
 //! they leave out changes very slowly with the coefficients. So a site measures it, which may read every
-//! sample, and adds it for as long as the fit stays near that point. Each site decides this alone.
+//! sample, and adds it for as long as the fit stays near that point. Each site decides this alone. Until the
+//! fit is near its maximum, an estimate of the residues' part serves as the measurement.
 //!
 //! Firth's fit drops no residues, and measures only in its last rounds.
 
@@ -11,7 +12,7 @@ use cofit_core::{SecureSum, VariantIndex};
 use super::approximation::{APPROXIMATE_SERIES_RADIUS, ApproximationPolicy, ApproximationStage};
 use crate::batch::context::{BatchContext, BatchError};
 use crate::linalg::dot;
-use crate::{Evaluation, NewtonPoint, Partials, SiteModel, Work, Workers};
+use crate::{Evaluation, NewtonPoint, Partials, Residues, SiteModel, Work, Workers};
 
 /// The most that an extrapolated remainder may be off in the genotype's score, in the approximate stage.
 /// Derived: at SE 5 that moves a step by a quarter of the margin with which maximum likelihood is given up.
@@ -55,16 +56,18 @@ pub(super) async fn evaluate(
     let modes: Vec<EvaluationMode> =
         requests.iter().map(|request| request.mode(context.model)).collect();
     let mut points = Vec::with_capacity(requests.len());
-    for (&EvaluationRequest { variant, ref point, is_firth, .. }, mode) in
+    for (&EvaluationRequest { variant, ref point, is_firth, policy, .. }, mode) in
         requests.iter().zip(&modes)
     {
         if !matches!(mode, EvaluationMode::Correct) {
-            points.push((variant, point.clone()));
+            let is_rough = policy.is_approximate() && !is_firth;
+            let residues = if is_rough { Residues::Estimated } else { Residues::Exact };
+            points.push((variant, NewtonPoint { residues, ..point.clone() }));
         }
         if !matches!(mode, EvaluationMode::Direct) {
-            let (series_radius, may_drop_residues) = (APPROXIMATE_SERIES_RADIUS, !is_firth);
-            points
-                .push((variant, NewtonPoint { series_radius, may_drop_residues, ..point.clone() }));
+            let residues = if is_firth { Residues::Exact } else { Residues::Dropped };
+            let series_radius = APPROXIMATE_SERIES_RADIUS;
+            points.push((variant, NewtonPoint { series_radius, residues, ..point.clone() }));
         }
     }
     let unpack = |reply| if let Partials::Evaluations(all) = reply { Some(all) } else { None };

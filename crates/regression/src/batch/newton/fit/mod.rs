@@ -35,7 +35,7 @@ use crate::batch::calls::GenotypeColumn;
 use crate::batch::settling::{MIN_HIDING_DECREMENT, Settling};
 use crate::fixed_point::{FixedPointLayout, WordCount};
 use crate::linalg::{PackedTriangle, add_scaled};
-use crate::{Evaluation, NewtonPoint, NullModel, SiteModel};
+use crate::{Evaluation, NewtonPoint, NullModel, Residues, SiteModel};
 
 /// The state of one variant's fit between Newton-Raphson rounds.
 pub(crate) struct NewtonFit {
@@ -205,7 +205,7 @@ impl NewtonFit {
             coefficients,
             hat_root,
             series_radius: policy.series_radius(is_firth),
-            may_drop_residues: false,
+            residues: Residues::Exact,
         };
         EvaluationRequest {
             variant: self.column.variant,
