@@ -8,9 +8,11 @@ use cofit_core::Digest;
 use cofit_regression::Ancestry;
 use cofit_regression::linalg::total;
 
-use super::columns::{BLOCK, Dither, RUN};
+use super::aside::kept_codes;
+use super::columns::{BLOCK, Dither, RUN, RUNS};
 use super::members::Members;
-use super::planes::{ByteRange, ROUNDED_PLANES, SAMPLED_PLANE};
+use super::planes::{PlaneRange, ROUNDED_PLANES};
+use super::records::DenseRecord;
 
 /// The most regressions that are remembered in each of two generations. That is many more than a worker
 /// has between their counts and their first reads.
@@ -23,8 +25,10 @@ pub(super) struct PreparedAncestry {
     pub samples: usize,
     /// For each run of samples, the negated values of each ancestry column in turn.
     pub negated: Vec<[f32; RUN]>,
-    /// For each run of samples, what else the planes need of them.
-    pub runs: Vec<SampleRun>,
+    /// For each block of samples, what else the planes need of them.
+    pub blocks: Vec<SampleBlock>,
+    /// The least number that a dosage is multiplied by.
+    least_factor: f64,
     /// The members, whose columns give the slopes.
     pub members: Arc<Members>,
     /// The least and the greatest value of each ancestry column.
@@ -37,18 +41,17 @@ pub(super) struct PreparedAncestry {
     fits: Mutex<[HashMap<u128, DosageFit>; 2]>,
 }
 
-/// What the planes need of a few consecutive samples, besides their ancestry columns.
+/// What the planes need of one block of samples, besides their ancestry columns.
 #[repr(C, align(64))]
-pub(super) struct SampleRun {
+pub(super) struct SampleBlock {
     /// Is 1 for the members, and 0 for the others.
-    pub members: [f32; RUN],
+    pub members: [f32; BLOCK],
     /// What each sample's dosage is multiplied by: ½ if it is halved, and otherwise 1.
-    pub factors: [f32; RUN],
+    pub factors: [f32; BLOCK],
     /// Each rounded plane's dither, plus its offset.
-    pub dithers: [[f32; RUN]; SAMPLED_PLANE],
-    /// The sample that stands for the run in the sampled plane, and its dither there.
-    pub drawn: u8,
-    pub drawn_dither: f32,
+    pub dithers: [[f32; BLOCK]; ROUNDED_PLANES.len()],
+    /// The sample that stands for each run in the sampled plane.
+    pub drawn: [u8; RUNS],
 }
 
 /// The regression of one variant's codes on an intercept and the ancestry columns.
@@ -59,7 +62,17 @@ pub(super) struct SampleRun {
 pub(super) struct DosageFit {
     pub intercept: f32,
     pub slopes: Box<[f32]>,
-    pub range: ByteRange,
+    pub range: PlaneRange,
+    /// The least and the greatest code that the planes hold, if the variant is so rare that the others are
+    /// [set aside](super::aside).
+    pub kept: Option<[u16; 2]>,
+}
+
+impl DosageFit {
+    /// Returns whether any of the record's samples may be set aside.
+    pub(super) fn sets_aside(&self, record: &DenseRecord) -> bool {
+        record.has_missing || self.kept.is_some()
+    }
 }
 
 impl PreparedAncestry {
@@ -78,7 +91,7 @@ impl PreparedAncestry {
         let factor = |sample: usize| if is_halved(sample) { 0.5 } else { 1.0 };
         let value = |column: &[f64], sample: usize| column.get(sample).copied().unwrap_or(0.0);
 
-        let (mut dither, mut negated, mut runs) =
+        let (mut dither, mut negated, mut blocks) =
             (Dither::new(key, "planes"), Vec::new(), Vec::new());
         for start in (0..samples).step_by(BLOCK) {
             let dithers =
@@ -87,14 +100,13 @@ impl PreparedAncestry {
             for first in (start..start + BLOCK).step_by(RUN) {
                 let run_of = |column: &Vec<f64>| from_fn(|i| -value(column, first + i) as f32);
                 negated.extend(columns.iter().map(run_of));
-                runs.push(SampleRun {
-                    members: from_fn(|i| (members.get(first + i) == Some(&true)).into()),
-                    factors: from_fn(|i| factor(first + i) as f32),
-                    dithers: from_fn(|plane| from_fn(|i| dithers[plane][first - start + i])),
-                    drawn: ((draws[first - start] + 0.5) * RUN as f32) as u8,
-                    drawn_dither: dithers[SAMPLED_PLANE][first - start],
-                });
             }
+            blocks.push(SampleBlock {
+                members: from_fn(|i| (members.get(start + i) == Some(&true)).into()),
+                factors: from_fn(|i| factor(start + i) as f32),
+                dithers,
+                drawn: from_fn(|run| ((draws[run] + 0.5) * RUN as f32) as u8),
+            });
         }
         let factors = Vec::from_iter((0..samples).filter(|&sample| members[sample]).map(factor));
         let widen = |[low, high]: [f64; 2], &value: &f64| [low.min(value), high.max(value)];
@@ -104,7 +116,8 @@ impl PreparedAncestry {
             key: *key,
             samples,
             negated,
-            runs,
+            blocks,
+            least_factor: factors.iter().copied().fold(1.0, f64::min),
             members: Members::shared(ancestry),
             extremes: columns.iter().map(|it| it.iter().fold([0.0; 2], widen)).collect(),
             longest_row: (0..samples).map(squared_length).fold(0.0, f64::max).sqrt(),
@@ -121,13 +134,14 @@ impl PreparedAncestry {
     /// Regresses a variant's codes, with their mean in place of the missing ones.
     ///
     /// `members` and each of `regressors` give two sums for that column: its product with the called
-    /// codes less `denominator`, and its total over the samples without a call.
+    /// codes less their denominator, and its total over the samples without a call.
     pub(super) fn fit(
         &self,
-        denominator: u16,
+        record: &DenseRecord,
         members: [f64; 2],
         regressors: impl Iterator<Item = [f64; 2]>,
     ) -> DosageFit {
+        let denominator = record.denominator;
         let centred_mean = members[0] / (self.members.count as f64 - members[1]).max(1.0);
         let mean = centred_mean + f64::from(denominator);
         let slope = |([product, uncalled], [exact, rounded]): ([f64; 2], &[f64; 2])| {
@@ -138,11 +152,15 @@ impl PreparedAncestry {
         let intercept = (mean * self.mean_factor / unit).round() * unit;
         let slopes: Box<[f32]> = regressors.zip(&self.members.totals).map(slope).collect();
         let [below, above] = [-1.0, 1.0].map(|sign| self.reach(&slopes, sign));
-        let bounds = [-intercept - above, 2.0 * f64::from(denominator) - intercept + below];
+        let kept = kept_codes(record, mean);
+        let [least, greatest] =
+            kept.map_or([0.0, 2.0 * f64::from(denominator)], |it| it.map(f64::from));
+        let bounds = [self.least_factor * least - intercept - above, greatest - intercept + below];
         DosageFit {
             intercept: intercept as f32,
             slopes,
-            range: ByteRange::new(denominator, bounds),
+            range: PlaneRange::new(denominator, bounds),
+            kept,
         }
     }
 
@@ -183,10 +201,10 @@ impl PreparedAncestry {
         let term =
             |(values, &slope): (&[f32; RUN], &f32)| f64::from(values[place]) * f64::from(slope);
         let fitted = f64::from(fit.intercept) - terms.map(term).sum::<f64>();
-        (self.runs[run].factors[place], fitted)
+        (self.blocks[sample / BLOCK].factors[sample % BLOCK], fitted)
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
-        size_of_val(&self.negated[..]) + size_of_val(&self.runs[..]) + self.members.memory_bytes()
+        size_of_val(&self.negated[..]) + size_of_val(&self.blocks[..]) + self.members.memory_bytes()
     }
 }

@@ -28,7 +28,7 @@ pub(super) struct VariantSizes {
     steps: [f64; ROUNDED_PLANES.len()],
     /// What was added to the integers of each rounded plane.
     offsets: [f32; ROUNDED_PLANES.len()],
-    /// The largest |h| of any member with a call, in dosages.
+    /// The largest |h| of any member that is not set aside, in dosages.
     pub largest: f64,
 }
 
@@ -37,11 +37,10 @@ impl VariantSizes {
     pub(super) fn new(denominator: u16, fit: &DosageFit, largest_square: f32) -> Self {
         let mut units = [1.0; 7];
         (1..7).for_each(|power| units[power] = units[power - 1] / f64::from(denominator));
-        let mut scales = ROUNDED_PLANES.map(|plane| plane.scale(denominator));
         let mut offsets = ROUNDED_PLANES.map(|plane| plane.offset());
-        scales[RANGED_PLANE] = fit.range.scale;
         offsets[RANGED_PLANE] += fit.range.shift;
-        let step = |plane: usize| units[ROUNDED_PLANES[plane].power] / f64::from(scales[plane]);
+        let step =
+            |plane: usize| units[ROUNDED_PLANES[plane].power] / f64::from(fit.range.scale(plane));
         Self {
             units,
             steps: std::array::from_fn(step),
@@ -90,13 +89,15 @@ impl SumValues {
 #[derive(Default)]
 pub(super) struct RowSums {
     pub values: SumValues,
+    /// The part of Σ w h² that was summed in float32.
+    rounded_squares: f64,
     phi_sd: [f64; PHI_TERMS],
     gamma_sd: [[f64; GAMMA_TERMS]; 2],
     bound_sd: [f64; 3],
 }
 
 impl RowSums {
-    /// Takes the sums over the samples with a call, for the record numbered `lane`.
+    /// Takes the sums over the samples in the planes, for the record numbered `lane`.
     pub(super) fn set(
         &mut self,
         scan: &ScanColumns,
@@ -141,6 +142,7 @@ impl RowSums {
             }
         }
         phi[1] += sizes.units[1] * read.fractions[lane];
+        self.rounded_squares = phi[2];
     }
 
     /// Fills in an expansion of zeros, for a variant with this regression and a pooled mean of zero.
@@ -169,7 +171,7 @@ impl RowSums {
             });
         }
         expansion.phi_slack[2] = 0.5
-            * (FLOAT32_SHARE * dot(gamma[1], gamma[1]) + MAX_SUMMING_ERROR * self.values.phi[2]);
+            * (FLOAT32_SHARE * dot(gamma[1], gamma[1]) + MAX_SUMMING_ERROR * self.rounded_squares);
         expansion.largest = self.values.largest;
         self.bound_the_rest(scan, gamma[1], expansion);
     }

@@ -3,21 +3,23 @@
 //! A site regresses each variant's dosages on its ancestry columns, and cuts powers of the residual h
 //! into [`planes`] that no scan affects. Each scan has [rounded columns](scan) that no other scan
 //! affects. One [`product`] of the planes with all scans' columns gives the sums in the [`recipe`], and
-//! those give each scan's [`expansion`] at its null fit. Samples without a call are zero in the planes,
-//! and are [added one by one](missing). [`linear`] scans need less, and have planes of their own.
+//! those give each scan's [`expansion`] at its null fit. A few samples are set [`aside`], and added one
+//! by one. [`linear`] scans need less, and have planes of their own.
 //!
 //! A row has the same bits in any company, in any lane and with any instruction set.
 
 mod ancestry;
+mod aside;
+mod aside_sums;
 mod centring;
 mod columns;
 mod counted_samples;
 mod counts;
+mod cutter;
 mod expansion;
 mod group;
 mod linear;
 mod members;
-mod missing;
 mod panel;
 mod places;
 mod planes;
@@ -31,7 +33,6 @@ mod sparse_counts;
 mod sums;
 mod survey;
 mod task;
-mod uncalled;
 mod words;
 
 use std::ops::Range;

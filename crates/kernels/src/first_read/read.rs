@@ -3,11 +3,12 @@
 use bytemuck::cast_slice;
 
 use super::ancestry::{DosageFit, PreparedAncestry};
+use super::aside_sums::AsideSums;
 use super::columns::BLOCK;
+use super::cutter::PlaneCutter;
 use super::expansion::{RowSums, VariantSizes};
 use super::group::{Group, Row};
-use super::missing::MissingCalls;
-use super::planes::{MAX_RESIDUAL, PLANE_REGISTERS, PlaneCutter};
+use super::planes::PLANE_REGISTERS;
 use super::product::Planes;
 use super::records::{DenseRecord, SPAN};
 use super::scan::ScanColumns;
@@ -65,10 +66,12 @@ fn read<V: Register>(
     let scans = Vec::from_iter(group.readers.iter().map(|rows| tasks[rows[0].0.request].scan));
     let (ancestry, mut records) = (&*scans[0].ancestry, group.records.clone());
     let registers = records.chunks(V::LANES).zip(fits.chunks(V::LANES));
-    let mut cutters =
-        Vec::from_iter(registers.map(|(records, fits)| PlaneCutter::<V>::new(records, fits)));
+    let wanted = |plane| scans.iter().flat_map(|it| &it.terms).any(|it| it.term.plane == plane);
+    let mut cutters = Vec::from_iter(
+        registers.map(|(records, fits)| PlaneCutter::<V>::new(records, fits, wanted)),
+    );
     let mut sums = GroupSums::new(&scans, cutters.len() * V::LANES, spare);
-    let mut missing = MissingCalls::new(tasks, group, fits);
+    let mut aside = AsideSums::new(tasks, group, fits);
     pairs.grow::<V>(BLOCK / 2);
     buffer.grow::<V>(cutters.len() * PLANE_REGISTERS);
 
@@ -76,13 +79,19 @@ fn read<V: Register>(
         let end = ancestry.samples.min(start + SPAN);
         for (sweep, lanes) in sweeps::<V>(records.len(), scans.len()) {
             span.decode::<V>(&mut records[lanes.clone()], end - start)?;
+            aside.take::<V>(span, lanes.clone(), start..end);
             let has_fractions = records[lanes.clone()].iter().any(DenseRecord::has_fractions);
             for block in start / BLOCK..end.div_ceil(BLOCK) {
                 let buffers = buffer.view_mut().chunks_exact_mut(PLANE_REGISTERS);
                 for (register, (cutter, buffer)) in
                     cutters[sweep.clone()].iter_mut().zip(buffers).enumerate()
                 {
-                    cutter.cut(ancestry, (span, register, block), has_fractions, (pairs, buffer));
+                    cutter.cut(
+                        ancestry,
+                        (span, register, block),
+                        has_fractions,
+                        (pairs.view_mut(), buffer),
+                    );
                 }
                 let planes = Planes {
                     buffers: buffer.view(),
@@ -92,7 +101,6 @@ fn read<V: Register>(
                 };
                 sums.add(&planes, &cutters[sweep.clone()], has_fractions);
             }
-            missing.add::<V>(span, lanes, start..end);
         }
     }
 
@@ -101,7 +109,10 @@ fn read<V: Register>(
     let sizes = Vec::from_iter(
         sizes.map(|((record, fit), &square)| VariantSizes::new(record.denominator, fit, square)),
     );
-    let is_wild = |lane: usize| sizes[lane].largest > MAX_RESIDUAL || sizes[lane].largest.is_nan();
+    let is_wild = |lane: usize| {
+        let limit = fits[lane].range.limit / f64::from(records[lane].denominator);
+        sizes[lane].largest > limit || sizes[lane].largest.is_nan()
+    };
     let mut row_sums = RowSums::default();
     for (reader, rows) in group.readers.iter().enumerate() {
         let scan_sums = sums.of::<V>(reader);
@@ -109,7 +120,7 @@ fn read<V: Register>(
             rows.iter().enumerate().filter(|(_, row)| !is_wild(row.1))
         {
             row_sums.set(scans[reader], &sizes[lane], &scan_sums, lane);
-            missing.complete(reader, place, &mut row_sums);
+            aside.complete(reader, place, &mut row_sums);
             let (scan, reply) = (scans[reader], &mut replies[request].expansions);
             row_sums.expand(scan, (&fits[lane], &sizes[lane]), reply.row_mut(row));
             scan.centring.apply(tasks[request].points[row].mean, reply.row_mut(row));

@@ -119,8 +119,8 @@ impl DecodedSpan {
     }
 
     /// Returns one variant's codes.
-    pub(super) fn codes(&self, row: usize) -> &[u16] {
-        &self.codes.view()[row * ROW..][..SPAN]
+    pub(super) fn codes_mut(&mut self, row: usize) -> &mut [u16] {
+        &mut self.codes.view_mut()[row * ROW..][..SPAN]
     }
 
     /// Transposes one block's codes, for one register of variants. Each lane gets two samples.

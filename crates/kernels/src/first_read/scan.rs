@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cofit_regression::linalg::PackedTriangle;
 use cofit_regression::{BasisSummary, Design, SiteBasis};
 
-use super::ancestry::{PreparedAncestry, SampleRun};
+use super::ancestry::PreparedAncestry;
 use super::centring::Centring;
 use super::columns::{BLOCK, Columns, Dither, RUN, RUNS, block_dot, sizes};
 use super::places::Places;
@@ -67,9 +67,9 @@ impl ScanColumns {
                 || {
                     places.advance(analysed);
                     block.gather(basis, &places);
-                    let runs = &ancestry.runs[number * RUNS..][..RUNS];
+                    let drawn = &ancestry.blocks[number].drawn;
                     for term in &mut terms {
-                        term.add_block((number, &block, runs), &mut columns, &mut dither);
+                        term.add_block((number, &block, drawn), &mut columns, &mut dither);
                     }
                     for (column, sums) in
                         design.ancestry.columns.iter().zip(&mut ancestry_coordinates)
@@ -186,7 +186,7 @@ impl TermBuilder {
     #[inline(always)]
     fn add_block(
         &mut self,
-        (number, block, runs): (usize, &BasisBlock, &[SampleRun]),
+        (number, block, drawn): (usize, &BasisBlock, &[u8; RUNS]),
         all: &mut Columns,
         dither: &mut Dither,
     ) {
@@ -199,8 +199,8 @@ impl TermBuilder {
             block.column(term.sum, entry, rounded);
             if term.plane == Plane::Rounded(SAMPLED_PLANE) {
                 squares.iter_mut().zip(&*rounded).for_each(|(sum, value)| *sum += value * value);
-                for (place, run) in runs.iter().enumerate() {
-                    rounded[place] = RUN as f64 * rounded[place * RUN + usize::from(run.drawn)];
+                for (place, &drawn) in drawn.iter().enumerate() {
+                    rounded[place] = RUN as f64 * rounded[place * RUN + usize::from(drawn)];
                 }
                 rounded[RUNS..].fill(0.0);
             }

@@ -2,7 +2,8 @@
 //! sums of squares, from which the rounding errors' variances follow.
 
 use super::columns::BLOCK;
-use super::planes::{Plane, PlaneCutter, ROUNDED_PLANES};
+use super::cutter::PlaneCutter;
+use super::planes::{Plane, ROUNDED_PLANES};
 use super::product::{Planes, Product};
 use super::recipe::TERMS;
 use super::scan::ScanColumns;

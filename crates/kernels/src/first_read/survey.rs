@@ -35,7 +35,7 @@ pub(super) struct Purpose<'a> {
 /// The sums of some records. A pair has those of [`CENTRED`] and of [`UNCALLED`].
 pub(super) struct Survey<'a> {
     purpose: Purpose<'a>,
-    denominators: Vec<u16>,
+    records: &'a [DenseRecord<'a>],
     /// The sums over all members, if anything needs them.
     everybody: Option<[ListSums<'a>; 2]>,
     /// The sums over each set's list.
@@ -51,7 +51,7 @@ pub(super) struct Survey<'a> {
 impl<'a> Survey<'a> {
     /// Reads the records of a group, which have this many `samples`. Returns `None` if a record is malformed.
     pub(super) fn of<V: Register>(
-        records: &[DenseRecord],
+        records: &'a [DenseRecord<'a>],
         samples: usize,
         purpose: Purpose<'a>,
         Buffers { span, planes: buffer, spare, .. }: &mut Buffers,
@@ -96,7 +96,7 @@ impl<'a> Survey<'a> {
     }
 
     fn zeros<V: Register>(
-        records: &[DenseRecord],
+        records: &'a [DenseRecord<'a>],
         purpose: Purpose<'a>,
         spare: &mut Vec<Aligned>,
     ) -> Self {
@@ -124,7 +124,7 @@ impl<'a> Survey<'a> {
             slots.map(|slot| product(&[slot], |set| &set.columns.own));
         Self {
             purpose,
-            denominators: records.iter().map(|record| record.denominator).collect(),
+            records,
             everybody,
             listed,
             own: [centred, uncalled],
@@ -190,7 +190,7 @@ impl<'a> Survey<'a> {
                 },
             );
         (sums.missing, sums.total, sums.squares) = (-uncalled, total, squares as f64);
-        let one = f64::from(self.denominators[lane]);
+        let one = f64::from(self.records[lane].denominator);
         let both = |product: &Product| [number, sets + number].map(|it| product.sums(it)[lane]);
         let [away_from_zero, away_from_two] = both(&self.carries).map(|negated| -negated as u32);
         let ([high, low], counts) = (both(&self.fractions), set.counts([one; 2], sums));
@@ -200,14 +200,14 @@ impl<'a> Survey<'a> {
 
     /// Returns each record's regression, or nothing if the survey had no ancestry.
     pub(super) fn fits(&self) -> impl Iterator<Item = DosageFit> {
-        let fit = |(lane, &denominator): (usize, &u16)| {
+        let fit = |(lane, record)| {
             let ancestry = self.purpose.ancestry?;
             let [centred, uncalled] = self.everybody.as_ref()?.each_ref().map(|it| it.of(lane));
             let sums = |column| [centred.product(column), -uncalled.product(column)];
             let regressors = (0..ancestry.columns()).map(sums);
-            Some(ancestry.fit(denominator, [centred.total(), -uncalled.total()], regressors))
+            Some(ancestry.fit(record, [centred.total(), -uncalled.total()], regressors))
         };
-        self.denominators.iter().enumerate().filter_map(fit)
+        self.records.iter().enumerate().filter_map(fit)
     }
 }
 

@@ -6,7 +6,7 @@ mod second_read;
 mod site;
 
 use cofit_core::{CHUNK_VARIANTS, Family};
-use cofit_genotypes::{Chunk, Dosages, SimdLevel};
+use cofit_genotypes::{Chunk, Dosages, MISSING, SimdLevel};
 use cofit_kernels::{ChunkTask, EarlyRead, Engine, PreparedDesign, Scratch, run_fused};
 use cofit_regression::linalg::{PackedTriangle, add_scaled, dot};
 use cofit_regression::{
@@ -167,11 +167,44 @@ fn check_row(
     }
 }
 
+/// Replaces some of the site's variants by rare ones, at which everybody has a little of the minor allele.
+fn add_residues(site: &mut Site, every: usize, rng: &mut Rng) {
+    for (number, variant) in site.variants.iter_mut().step_by(every).enumerate() {
+        let (denominator, frequency) = ([255, 1000, 16384, 32767][number % 4], 0.02 * rng.f64());
+        let mut code = |component: &f64| {
+            let is_carrier = rng.f64() < frequency * (0.5 + component.abs());
+            let minor = if is_carrier { 2.0 * rng.f64().powi(2) } else { 0.01 * rng.f64() };
+            let dosage = if number % 3 == 0 { 2.0 - minor } else { minor };
+            let is_missing = number % 5 == 0 && rng.f64() < 0.01;
+            if is_missing { MISSING } else { (dosage * f64::from(denominator)).round() as u16 }
+        };
+        *variant = Dosages::Dense {
+            codes: site.components[0].iter().map(&mut code).collect(),
+            denominator,
+        };
+    }
+}
+
 #[test]
 fn every_sum_is_within_its_stated_deviation_and_every_bound_holds() {
     let (site, designs) = hard_site(0.08, &mut Rng::with_seed(1));
+    let (errors, without_slopes) = check_site(&site, &designs);
+    assert!(errors > 20_000 && (10..1000).contains(&without_slopes), "{errors} {without_slopes}");
+}
+
+#[test]
+fn that_holds_too_where_a_rare_variants_large_dosages_are_set_aside() {
+    let rng = &mut Rng::with_seed(9);
+    let (mut site, designs) = hard_site(0.08, rng);
+    add_residues(&mut site, 1, rng);
+    assert!(check_site(&site, &designs).0 > 10_000);
+}
+
+/// Checks every row that the planes serve. Returns the number of rounding errors that it has seen, and of the
+/// rows that were read without slopes.
+fn check_site(site: &Site, designs: &[Design]) -> (usize, usize) {
     let (chunks, mut errors, mut without_slopes) = (site.chunks(), Vec::new(), 0);
-    for design in &designs {
+    for design in designs {
         let (basis, prepared) = (SiteBasis::new(design), PreparedDesign::new(design.clone()));
         for (chunk, task) in chunks.iter().map(|chunk| (chunk, first_read(variants_of(chunk)))) {
             let Partials::Expansions(all) = answer(chunk, &prepared, &task) else { panic!() };
@@ -188,12 +221,8 @@ fn every_sum_is_within_its_stated_deviation_and_every_bound_holds() {
         }
     }
     let spread = (dot(&errors, &errors) / errors.len() as f64).sqrt();
-    assert!(
-        errors.len() > 20_000 && (0.3..1.0).contains(&spread),
-        "{} errors, {spread}",
-        errors.len()
-    );
-    assert!((10..1000).contains(&without_slopes), "{without_slopes}");
+    assert!((0.3..1.0).contains(&spread), "{spread}");
+    (errors.len(), without_slopes)
 }
 
 /// Each carrier comes first in a sum of float32, on which the other people's terms all round the same way.
@@ -205,7 +234,11 @@ fn a_very_rare_variants_information_is_within_its_slack() {
     for gap in (2048..8192).step_by(256) {
         let code = |person: usize| if person.is_multiple_of(gap) { 16_400 } else { rng.u16(1..3) };
         let codes = (0..people).map(code).collect();
-        site.variants.push(Dosages::Dense { codes, denominator: 16_384 });
+        let (coded, mut floats) = (Dosages::Dense { codes, denominator: 16_384 }, Vec::new());
+        // The carriers of a record of floats are not set aside.
+        coded.to_f64(&mut floats);
+        floats.iter_mut().for_each(|dosage| *dosage *= 1.0 + 1e-9);
+        site.variants.extend([coded, Dosages::Float(floats)]);
     }
     let (log_odds, components) = (Some(-1.0), 0);
     let kind = ScanKind { log_odds, components, has_other_covariates: false, halves_males: false };
@@ -261,7 +294,8 @@ fn an_early_read_changes_no_bit() {
 #[test]
 fn a_row_has_the_same_bits_alone_in_any_company_and_with_any_instructions() {
     let rng = &mut Rng::with_seed(3);
-    let (site, designs) = hard_site(0.02, rng);
+    let (mut site, designs) = hard_site(0.02, rng);
+    add_residues(&mut site, 7, rng);
     let chunks = site.chunks();
     let count =
         |variants| Task::new(variants, Work::Count { group: SampleGroup::All, enough: 300 });

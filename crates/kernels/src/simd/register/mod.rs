@@ -124,7 +124,16 @@ pub(crate) fn with_registers<W: OnRegisters>(level: SimdLevel, work: W) -> W::Ou
 pub(crate) fn prefetch_line<T>(start: *const T, bytes: usize) {
     let address = start.cast::<u8>().wrapping_add(bytes);
     #[cfg(target_arch = "x86_64")]
-    x86::prefetch(address);
+    x86::prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(address);
+    let _ = address;
+}
+
+/// Does the same for the first-level cache.
+#[inline(always)]
+pub(crate) fn prefetch_near<T>(start: *const T, bytes: usize) {
+    let address = start.cast::<u8>().wrapping_add(bytes);
+    #[cfg(target_arch = "x86_64")]
+    x86::prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address);
     let _ = address;
 }
 

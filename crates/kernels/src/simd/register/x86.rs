@@ -41,9 +41,9 @@ fn with_vnni<R>(body: impl FnOnce() -> R) -> R {
 }
 
 #[inline(always)]
-pub(super) fn prefetch(address: *const u8) {
+pub(super) fn prefetch<const HINT: i32>(address: *const u8) {
     // SAFETY: every x86-64 has the instruction, and it never faults, whatever the address.
-    unsafe { _mm_prefetch::<_MM_HINT_T1>(address.cast()) }
+    unsafe { _mm_prefetch::<HINT>(address.cast()) }
 }
 
 /// Defines methods that each apply one instruction to `self` and the named registers.
@@ -99,6 +99,21 @@ fn insert_bytes(mut into: __m512i, mask: u64, from: __m512i, order: __m512i) -> 
         );
     }
     into
+}
+
+/// Takes the bits that `mask` has from `chosen`, and the rest from `others`. This is assembly because the
+/// compiler would load a mask register in each step of a loop.
+#[target_feature(enable = "avx512f")]
+#[inline]
+fn blend_bits(mut chosen: __m512i, others: __m512i, mask: __m512i) -> __m512i {
+    unsafe {
+        asm!(
+            "vpternlogd {}, {}, {}, 0xe4",
+            inout(zmm_reg) chosen, in(zmm_reg) others, in(zmm_reg) mask,
+            options(pure, nomem, nostack, preserves_flags),
+        );
+    }
+    chosen
 }
 
 impl Register for Vnni {
@@ -162,7 +177,7 @@ impl Register for Vnni {
 
     #[inline(always)]
     fn blend_words(self, high: Self) -> Self {
-        Self(unsafe { _mm512_mask_blend_epi16(0xaaaa_aaaa, self.0, high.0) })
+        Self(unsafe { blend_bits(self.0, high.0, _mm512_set1_epi32(0xffff)) })
     }
 
     #[inline(always)]

@@ -1,60 +1,58 @@
-//! Adds the samples without a call to a first read's sums, without rounding.
-//!
-//! Their dosage is the scan's pooled mean, which differs between scans. So they cannot be in the planes.
+//! Adds the samples that are [set aside](super::aside) to a first read's sums, without rounding.
 
 use std::ops::Range;
 
 use bytemuck::cast;
 
 use super::ancestry::DosageFit;
+use super::aside::{AsideSamples, BATCH, Batch};
 use super::expansion::{RowSums, SumValues};
 use super::group::Group;
 use super::recipe::mean_derivatives;
 use super::records::{DecodedSpan, SPAN};
 use super::scan::ScanColumns;
 use super::task::FirstReadTask;
-use super::uncalled::{BATCH, Uncalled, UncalledSamples};
 use crate::simd::register::Register;
 use crate::simd::{SimdVector, Vectorised, dispatch};
 use crate::tiled::{DesignRows, NullSamples};
 
-/// The number of samples whose missing calls are added together. With 1% missing, a span alone would spend
+/// The number of samples from which those set aside are added together. With 1% of them, a span alone would spend
 /// most of its time in starting and finishing each row's loops.
 const STRETCH: usize = 16 * SPAN;
 /// The number of powers of h in Γ.
 const POWERS: usize = 3;
 
-/// The sums over the samples without a call, for each row of a group.
-pub(super) struct MissingCalls<'a> {
+/// The sums over the samples that are set aside, for each row of a group.
+pub(super) struct AsideSums<'a> {
     tasks: &'a [FirstReadTask<'a, ScanColumns>],
     group: &'a Group<'a>,
     fits: &'a [DosageFit],
-    /// The sums of each reader's rows that have any. They are empty if no record has a missing dosage.
+    /// The sums of each reader's rows that have any. They are empty if no record has such.
     sums: Vec<Vec<Option<Box<SumValues>>>>,
-    uncalled: UncalledSamples,
+    aside: AsideSamples,
     /// What one row's samples add to each power's part of Γ, for each unit of their z.
     factors: Vec<[[f64; BATCH]; POWERS]>,
 }
 
-impl<'a> MissingCalls<'a> {
+impl<'a> AsideSums<'a> {
     pub(super) fn new(
         tasks: &'a [FirstReadTask<'a, ScanColumns>],
         group: &'a Group<'a>,
         fits: &'a [DosageFit],
     ) -> Self {
         let (mut sums, mut factors) = (Vec::new(), Vec::new());
-        if group.records.iter().any(|record| record.has_missing) {
+        if group.records.iter().zip(fits).any(|(record, fit)| fit.sets_aside(record)) {
             factors.resize(STRETCH / BATCH, [[0.0; BATCH]; POWERS]);
             sums.extend(group.readers.iter().map(|rows| vec![None; rows.len()]));
         }
-        Self { tasks, group, fits, sums, uncalled: UncalledSamples::default(), factors }
+        Self { tasks, group, fits, sums, aside: AsideSamples::default(), factors }
     }
 
-    /// Adds the `samples` that `span` holds, for the records numbered `lanes`. Spans must come in order, and
+    /// Takes those to be set aside out of `span`, which holds these `samples` of the records numbered `lanes`. Spans must come in order, and
     /// each one's lanes too.
-    pub(super) fn add<V: Register>(
+    pub(super) fn take<V: Register>(
         &mut self,
-        span: &DecodedSpan,
+        span: &mut DecodedSpan,
         lanes: Range<usize>,
         samples: Range<usize>,
     ) {
@@ -65,14 +63,14 @@ impl<'a> MissingCalls<'a> {
         let ends_stretch = lanes.end == self.group.records.len()
             && (samples.end.is_multiple_of(STRETCH) || samples.end == ancestry.samples);
         let records = (&self.group.records[..], self.fits);
-        self.uncalled.extend::<V>(ancestry, records, (span, lanes), samples);
+        self.aside.extend::<V>(ancestry, records, (span, lanes), samples);
         if ends_stretch {
-            self.uncalled.collect();
+            self.aside.collect();
             dispatch(V::LEVEL, self);
         }
     }
 
-    /// Adds the sums of one reader's row number `place` to those over the samples with a call.
+    /// Adds the sums of one reader's row number `place` to those over the samples in the planes.
     pub(super) fn complete(&mut self, reader: usize, place: usize, called: &mut RowSums) {
         if let Some(mut sums) = self.sums.get_mut(reader).and_then(|rows| rows[place].take()) {
             // The sums so far are products with the scan's sources.
@@ -83,23 +81,23 @@ impl<'a> MissingCalls<'a> {
     }
 }
 
-impl Vectorised for &mut MissingCalls<'_> {
+impl Vectorised for &mut AsideSums<'_> {
     type Output = ();
 
     /// Adds the listed samples to every row.
     fn run<V: SimdVector<Real = f32>>(self) {
-        let MissingCalls { tasks, group, fits, sums, uncalled, factors } = self;
+        let AsideSums { tasks, group, fits, sums, aside, factors } = self;
         for (rows, sums) in group.readers.iter().zip(sums) {
             let scan = tasks[rows[0].0.request].scan;
-            scan.rows.fetch(uncalled.batches.iter().map(|batch| &batch.samples));
+            scan.rows.fetch(aside.batches.iter().map(|batch| &batch.samples));
             for (&(row, lane), sums) in rows.iter().zip(sums) {
-                let batches = uncalled.of(lane);
-                let row = UncalledRow {
+                let batches = aside.of(lane);
+                let row = AsideRow {
                     rows: &scan.rows,
                     mean: tasks[row.request].points[row.row].mean,
                     intercept: f64::from(fits[lane].intercept)
                         / f64::from(group.records[lane].denominator),
-                    batches: &uncalled.batches[batches],
+                    batches: &aside.batches[batches],
                 };
                 if !row.batches.is_empty() {
                     let zeros = || {
@@ -114,16 +112,16 @@ impl Vectorised for &mut MissingCalls<'_> {
     }
 }
 
-/// One row's samples without a call, in one stretch.
-struct UncalledRow<'a> {
+/// One row's samples that are set aside, in one stretch.
+struct AsideRow<'a> {
     rows: &'a DesignRows,
     mean: f64,
     /// The intercept of the variant's regression, in dosages.
     intercept: f64,
-    batches: &'a [Uncalled],
+    batches: &'a [Batch],
 }
 
-impl UncalledRow<'_> {
+impl AsideRow<'_> {
     /// Adds the samples to `sums`.
     fn add<D: SimdVector<Real = f64>>(
         &self,
@@ -153,7 +151,7 @@ impl UncalledRow<'_> {
         for (batch, factors) in self.batches.iter().zip(factors) {
             let NullSamples { sign, residual, weight, q_less_p, leverage } =
                 self.rows.samples::<D>(&batch.samples);
-            let dosage = cast::<_, D>(batch.factors) * D::of(self.mean);
+            let dosage = cast::<_, D>(batch.filled).mul_add(D::of(self.mean), cast(batch.dosages));
             let h = (dosage - cast(batch.fitted)) * sign.abs();
             let ([c1, c2, c3, c4], h2) = (mean_derivatives(weight, q_less_p, D::of), h * h);
             let terms = [c1 * h, c2 * h2, c3 * h2 * h];

@@ -1,0 +1,300 @@
+//! Cuts one block of one register of variants into its [planes](super::planes).
+//!
+//! This is a few short loops, because one long one would not keep its numbers in registers.
+
+use std::array::from_fn;
+
+use bytemuck::cast_slice_mut;
+use cofit_genotypes::MISSING;
+
+use super::ancestry::{DosageFit, PreparedAncestry, SampleBlock};
+use super::columns::{BLOCK, RUN, RUNS};
+use super::planes::{
+    EXCESS_PLANE, PLANE_REGISTERS, Plane, RANGED_PLANE, ROUNDED_PLANES, SAMPLED_PLANE,
+};
+use super::records::{DecodedSpan, DenseRecord};
+use super::sums::ENERGIES;
+use crate::simd::register::{Register, prefetch_line, prefetch_near};
+
+/// Where each sample's h lies, until its square replaces it.
+const RESIDUALS: usize = Plane::Squares.slot().offset;
+
+type Buffer<V> = [V; PLANE_REGISTERS];
+
+/// Cuts the planes of one register of variants.
+pub(super) struct PlaneCutter<V> {
+    negated_intercept: V,
+    slopes: Vec<V>,
+    scales: [V; ROUNDED_PLANES.len()],
+    /// Says for each rounded plane whether any scan multiplies it.
+    wanted: [bool; ROUNDED_PLANES.len()],
+    /// The shifts of [`RANGED_PLANE`].
+    shifts: V,
+    /// The square of one dosage, negated.
+    negated_one: V,
+    /// Whether any sample may be set aside.
+    has_gaps: bool,
+    /// The largest h² so far.
+    pub largest_square: V,
+    /// The last block's sums of h², h⁴ and h⁶.
+    pub energies: [V; ENERGIES],
+}
+
+impl<V: Register> PlaneCutter<V> {
+    /// Prepares for at most `V::LANES` records, each with its regression. Planes that are not `wanted` may be
+    /// left out.
+    pub(super) fn new(
+        records: &[DenseRecord],
+        fits: &[DosageFit],
+        wanted: impl Fn(Plane) -> bool,
+    ) -> Self {
+        let each = |value: &dyn Fn(usize) -> f32| {
+            let mut register = [V::zeroed()];
+            let lanes = cast_slice_mut(&mut register).iter_mut().take(records.len());
+            lanes.enumerate().for_each(|(lane, number)| *number = value(lane));
+            register[0]
+        };
+        let slope = |column: usize| each(&|lane| fits[lane].slopes[column]);
+        Self {
+            negated_intercept: each(&|lane| -fits[lane].intercept),
+            slopes: (0..fits[0].slopes.len()).map(slope).collect(),
+            scales: from_fn(|plane| each(&|lane| fits[lane].range.scale(plane))),
+            wanted: from_fn(|plane| wanted(Plane::Rounded(plane))),
+            shifts: each(&|lane| fits[lane].range.shift),
+            negated_one: each(&|lane| -(u32::from(records[lane].denominator).pow(2) as f32)),
+            has_gaps: records.iter().zip(fits).any(|(record, fit)| fit.sets_aside(record)),
+            largest_square: V::zeroed(),
+            energies: [V::zeroed(); ENERGIES],
+        }
+    }
+
+    /// Writes one block's planes to `buffer`. The variants are register number `register` of `span`.
+    pub(super) fn cut(
+        &mut self,
+        ancestry: &PreparedAncestry,
+        (span, register, block): (&DecodedSpan, usize, usize),
+        has_fractions: bool,
+        (pairs, buffer): (&mut [V], &mut [V]),
+    ) {
+        let pairs = pairs.first_chunk_mut().expect("there is room for the codes");
+        let buffer: &mut Buffer<V> =
+            buffer.first_chunk_mut().expect("there is room for the planes");
+        V::enabled(
+            #[inline(always)]
+            || {
+                span.code_pairs(register, block, pairs);
+                if has_fractions {
+                    span.fractions(register, block, &mut buffer[Plane::Fractions.slot().offset..]);
+                }
+            },
+        );
+        let regress = match (self.has_gaps, has_fractions) {
+            (false, false) => Self::regress::<false, false>,
+            (true, false) => Self::regress::<true, false>,
+            (_, true) => Self::regress::<true, true>,
+        };
+        regress(self, (ancestry, block), pairs, buffer);
+        self.cut_optional(&ancestry.blocks[block], buffer);
+        self.cut_powers(&ancestry.blocks[block], buffer);
+    }
+
+    /// Computes the [`RESIDUALS`], and the plane of codes. Without `GAPS`, no sample may be set aside.
+    fn regress<const GAPS: bool, const FRACTIONS: bool>(
+        &self,
+        (ancestry, block): (&PreparedAncestry, usize),
+        pairs: &[V; BLOCK / 2],
+        buffer: &mut Buffer<V>,
+    ) {
+        let (slopes, samples) = (&self.slopes[..], &ancestry.blocks[block]);
+        let negated = &ancestry.negated[block * RUNS * slopes.len()..][..RUNS * slopes.len()];
+        V::enabled(
+            #[inline(always)]
+            || {
+                let (intercept, missing, mut rest) =
+                    (self.negated_intercept, V::splat(MISSING.into()), negated);
+                for first in (0..RUNS).map(|run| run * RUN) {
+                    let mut h = [V::zeroed(); RUN];
+                    for sample in first + RUN..first + 2 * RUN {
+                        prefetch_near(
+                            buffer,
+                            (Plane::Codes.slot().offset + sample) * size_of::<V>(),
+                        );
+                        prefetch_near(buffer, (RESIDUALS + sample) * size_of::<V>());
+                    }
+                    let columns = rest.split_off(..slopes.len()).unwrap_or_default();
+                    for (slope, values) in slopes.iter().zip(columns) {
+                        // Only the first register of variants finds these in memory, but it would wait long.
+                        prefetch_line(values, size_of_val(negated));
+                        for i in 0..RUN {
+                            h[i] = slope.fma_f32(V::splat_f32(values[i]), h[i]);
+                        }
+                    }
+                    for i in 0..RUN {
+                        let (sample, pair) = (first + i, pairs[first / 2 + i / 2]);
+                        let code = if i % 2 == 0 { pair.and(missing) } else { pair.high_words() };
+                        let factor = V::splat_f32(samples.factors[sample]);
+                        let is_missing = if GAPS { code.equals_i32(missing) } else { V::zeroed() };
+                        let mut centred = code.i32_to_f32().fma_f32(factor, intercept);
+                        buffer[Plane::Codes.slot().offset + sample] = is_missing.clear_in(centred);
+                        if FRACTIONS {
+                            let fraction = &mut buffer[Plane::Fractions.slot().offset + sample];
+                            *fraction = fraction.mul_f32(factor);
+                            centred = centred.add_f32(*fraction);
+                        }
+                        let member = V::splat_f32(samples.members[sample]);
+                        buffer[RESIDUALS + sample] =
+                            is_missing.clear_in(centred.fma_f32(member, h[i]));
+                    }
+                }
+            },
+        );
+    }
+
+    /// Cuts the planes that nearly every recipe has, and sums the energies.
+    fn cut_powers(&mut self, samples: &SampleBlock, buffer: &mut Buffer<V>) {
+        V::enabled(
+            #[inline(always)]
+            || {
+                let (scales, mut largest) = (self.scales, self.largest_square);
+                let mut energies = [V::zeroed(); ENERGIES];
+                for number in 0..BLOCK / 4 {
+                    let h = residuals(buffer, number);
+
+                    let lines = size_of::<SampleBlock>().div_ceil(64 * BLOCK / 4);
+                    for line in number * lines..(number + 1) * lines {
+                        prefetch_line(samples, size_of::<SampleBlock>() + 64 * line);
+                    }
+                    macro_rules! round {
+                        ($values:expr, $($plane:literal)*) => {$(
+                            prepare_to_write(buffer, $plane, number + 2);
+                            let own = dithers(samples, $plane, number);
+                            round::<V, $plane>($values, scales[$plane], own, number, buffer);
+                        )*};
+                    }
+                    round!(h, 0);
+                    let squares = times(h, h);
+                    buffer[Plane::Squares.slot().offset + 4 * number..][..4]
+                        .copy_from_slice(&squares);
+                    let [a, b, c, d] = squares;
+                    largest = largest.max_f32(a.max_f32(b).max_f32(c.max_f32(d)));
+                    energies[0] = energies[0].add_f32(total(squares));
+                    round!(squares, 3);
+                    let fourths = times(squares, squares);
+                    energies[1] = energies[1].add_f32(total(fourths));
+                    round!(fourths, 6);
+                    let cubes = times(squares, h);
+                    round!(cubes, 4 5);
+                    round!(times(cubes, squares), 7);
+                    let sixths = times(cubes, cubes);
+                    energies[2] = energies[2].add_f32(total(sixths));
+                    round!(sixths, 8);
+                }
+                (self.largest_square, self.energies) = (largest, energies);
+            },
+        );
+    }
+
+    /// Cuts those of the other planes that are wanted.
+    fn cut_optional(&self, samples: &SampleBlock, buffer: &mut Buffer<V>) {
+        V::enabled(
+            #[inline(always)]
+            || {
+                let Self { scales, shifts, negated_one, wanted, .. } = self;
+                if wanted[RANGED_PLANE] {
+                    let (scale, shifts) = (scales[RANGED_PLANE], *shifts);
+                    for number in 0..BLOCK / 4 {
+                        let h = residuals(buffer, number);
+                        let mut dithers = dithers::<V>(samples, RANGED_PLANE, number);
+                        for dither in &mut dithers {
+                            *dither = shifts.add_f32(*dither);
+                        }
+                        round::<V, RANGED_PLANE>(h, scale, dithers, number, buffer);
+                    }
+                }
+                if wanted[EXCESS_PLANE] {
+                    let (scale, negated_one) = (scales[EXCESS_PLANE], *negated_one);
+                    for number in 0..BLOCK / 4 {
+                        let h = residuals(buffer, number);
+                        let (mut excess, dithers) = (h, dithers(samples, EXCESS_PLANE, number));
+                        for value in &mut excess {
+                            *value = value.fma_f32(*value, negated_one).max_f32(V::zeroed());
+                        }
+                        round::<V, EXCESS_PLANE>(excess, scale, dithers, number, buffer);
+                    }
+                }
+                for number in 0..if wanted[SAMPLED_PLANE] { RUNS / 4 } else { 0 } {
+                    let (mut drawn, dithers) =
+                        ([V::zeroed(); 4], dithers(samples, SAMPLED_PLANE, number));
+                    for (run, drawn) in (4 * number..).zip(&mut drawn) {
+                        *drawn =
+                            buffer[RESIDUALS + run * RUN + usize::from(samples.drawn[run]) % RUN];
+                    }
+                    let cubes = times(times(drawn, drawn), drawn);
+                    round::<V, SAMPLED_PLANE>(
+                        cubes,
+                        scales[SAMPLED_PLANE],
+                        dithers,
+                        number,
+                        buffer,
+                    );
+                }
+            },
+        );
+    }
+}
+
+/// Returns h for the four samples with this `number` in their block.
+#[inline(always)]
+fn residuals<V: Register>(buffer: &Buffer<V>, number: usize) -> [V; 4] {
+    buffer[RESIDUALS..].as_chunks().0[number]
+}
+
+/// Fetches the lines to which four samples of a rounded plane will go. A store that misses the cache holds up
+/// all later ones.
+#[inline(always)]
+fn prepare_to_write<V: Register>(buffer: &Buffer<V>, plane: usize, number: usize) {
+    let registers =
+        if V::MULTIPLIES_BYTES && ROUNDED_PLANES[plane].precision.is_byte() { 1 } else { 2 };
+    let first = Plane::Rounded(plane).slot().offset + registers * number;
+    for bytes in (0..registers * size_of::<V>()).step_by(64) {
+        prefetch_near(buffer, first * size_of::<V>() + bytes);
+    }
+}
+
+#[inline(always)]
+fn times<V: Register>([a, b, c, d]: [V; 4], by: [V; 4]) -> [V; 4] {
+    [a.mul_f32(by[0]), b.mul_f32(by[1]), c.mul_f32(by[2]), d.mul_f32(by[3])]
+}
+
+#[inline(always)]
+fn total<V: Register>([a, b, c, d]: [V; 4]) -> V {
+    a.add_f32(b).add_f32(c.add_f32(d))
+}
+
+/// Returns one plane's dithers for the four samples with this `number` in their block.
+#[inline(always)]
+fn dithers<V: Register>(samples: &SampleBlock, plane: usize, number: usize) -> [V; 4] {
+    let [a, b, c, d] = samples.dithers[plane].as_chunks().0[number];
+    [V::splat_f32(a), V::splat_f32(b), V::splat_f32(c), V::splat_f32(d)]
+}
+
+/// Rounds one plane's values for the four samples with this `number` in their block.
+#[inline(always)]
+fn round<V: Register, const PLANE: usize>(
+    mut whole: [V; 4],
+    scale: V,
+    dithers: [V; 4],
+    number: usize,
+    buffer: &mut Buffer<V>,
+) {
+    let (plane, offset) = const { (ROUNDED_PLANES[PLANE], Plane::Rounded(PLANE).slot().offset) };
+    for i in 0..4 {
+        whole[i] = whole[i].fma_f32(scale, dithers[i]).f32_to_i32();
+    }
+    if V::MULTIPLIES_BYTES && plane.precision.is_byte() {
+        buffer[offset + number] = V::pack_bytes(whole);
+    } else {
+        buffer[offset + 2 * number] = V::pack_words([whole[0], whole[1]]);
+        buffer[offset + 2 * number + 1] = V::pack_words([whole[2], whole[3]]);
+    }
+}
