@@ -1,5 +1,6 @@
 //! The state of the rows that the shared pass has not finished.
 
+use super::kept_path::AimedChoice;
 use super::lanes::{Each, LANES, Lanes, from_fn};
 use super::replies::Replies;
 use super::scan::Scan;
@@ -35,6 +36,10 @@ pub(super) struct SeriesFit {
     pub gain_spread: [f64; GAIN_TERMS],
     /// The same for the shared columns' polynomials, which are expected to be zero.
     pub path_spread: [f64; PATH_TERMS],
+    /// Is set if the next series sends no vectors, and then has the units of the aim's.
+    pub kept_path: Option<[f64; 2]>,
+    /// Is set if such a series follows a second read at this site.
+    pub aimed_choice: Option<AimedChoice>,
     /// Whether the next series is coarse, and only finds the point for another.
     pub is_aiming: bool,
     /// Whether this site reads the variant before the next series. Unless `is_at_point`, the sites may differ.
@@ -76,6 +81,8 @@ impl SeriesFit {
             gain: from_fn(|power| if power == 2 { -0.5 * information } else { 0.0 }),
             gain_spread: spreads.each(|spread| spread * information),
             path_spread: [0.0, path_spread, 0.5 * path_spread],
+            kept_path: None,
+            aimed_choice: None,
             is_aiming: !scan.is_linear,
             needs_read: true,
             is_at_point: false,

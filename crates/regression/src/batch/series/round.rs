@@ -11,7 +11,7 @@ use super::replies::BlockExpansions;
 use super::scan::Scan;
 use super::units::Units;
 use super::verdict::{Budget, Errors};
-use super::{bound, fallback};
+use super::{bound, fallback, kept_path};
 
 /// No estimate is accepted if a linear predictor may have changed from the null fit by this much. Reads in
 /// float32 know the null fit's probabilities only so well.
@@ -70,7 +70,14 @@ pub(super) fn advance(
         series.receive(fits.len(), &sent.units, &mut totals);
         series.load_paths(&block, buffers);
         let maximum = Maximum::new(scan, &block, &series);
-        let (wire, wire_noise) = sent.units.errors(scan, maximum.t, &series.vectors);
+        let (mut wire, mut wire_noise) = sent.units.errors(scan, maximum.t, &series.vectors);
+        let keeps_path = block.each(|fit| fit.kept_path.is_some());
+        if keeps_path.contains(&true) {
+            let units =
+                [0, 1].each(|at| Lanes::of(&block, |fit| fit.kept_path.unwrap_or_default()[at]));
+            let more = kept_path::rounding_errors(scan, &maximum, units);
+            add_bounds((&mut wire, &mut wire_noise), more, keeps_path);
+        }
         let budget = Budget::new(scan, &block, &maximum, &wire);
         let first_slopes = series.vectors.first().map(|vector| vector[1]);
         maximum.move_paths(&mut series);
@@ -80,7 +87,16 @@ pub(super) fn advance(
             rows.load(&block, &buffers.replies);
             let position = maximum.locate(scan, (&block, &rows), &series, round);
             let (mut errors, gradient) = bound::errors(scan, &rows.scalars, &position);
-            let wire_noise = Lanes::ZERO.where_else(block.each(|fit| fit.is_aiming), wire_noise);
+            let mut wire_noise =
+                Lanes::ZERO.where_else(block.each(|fit| fit.is_aiming), wire_noise);
+            if keeps_path.contains(&true) {
+                let (bounds, moved) = kept_path::own_errors(scan, (&block, &rows), &maximum);
+                add_bounds(
+                    (&mut errors, &mut wire_noise),
+                    (bounds, moved * scan.sites.sqrt()),
+                    keeps_path,
+                );
+            }
             let is_near = gradient.keeps_weights(scan, wire_noise);
             if round > 0 || scan.is_linear {
                 add_unsent(&mut errors, sent, maximum.t, round);
@@ -97,6 +113,11 @@ pub(super) fn advance(
 
         let gain = shifted(maximum.gain, maximum.t);
         let noise = wire[1].variance.sqrt() / maximum.information;
+        let aim_units = [sent.units.vectors[1], sent.units.vectors[2]];
+        let may_keep_path = match round == 0 && !scan.is_linear && scan.shared > 0 {
+            true => kept_path::suffices(scan, &maximum, aim_units),
+            false => [false; LANES],
+        };
         for (lane, fit) in fits.iter_mut().enumerate() {
             let [t, beta, se, chisq] =
                 [maximum.t, maximum.beta, maximum.se, budget.chisq].each(|lanes| lanes.0[lane]);
@@ -128,10 +149,25 @@ pub(super) fn advance(
             (fit.beta, fit.se, fit.information) = (beta, se, maximum.information.0[lane]);
             fit.gain = gain.each(|term| term.0[lane]);
             forecast(scan, fit, t, noise.0[lane], &sent.units, lane);
+            fit.kept_path = may_keep_path[lane].then(|| aim_units.each(|all| all.0[lane]));
+            fit.aimed_choice = (may_keep_path[lane] && !vouches[lane])
+                .then(|| kept_path::aimed_choice(scan, &rows, lane));
             buffers.store(fit, lane, &series.paths);
         }
     }
     findings
+}
+
+/// Adds some `bounds` to the `errors`, and a distance to how far the shared coefficients have `moved`, in the
+/// `chosen` lanes.
+#[inline(always)]
+fn add_bounds(
+    (errors, moved): (&mut [Errors; 3], &mut Lanes),
+    (bounds, distance): ([Lanes; 3], Lanes),
+    chosen: [bool; LANES],
+) {
+    (0..3).for_each(|at| errors[at].bound += bounds[at].where_else(chosen, 0.0));
+    *moved += distance.where_else(chosen, 0.0);
 }
 
 /// Adds the part of this site's scalar polynomial that it did not send.
@@ -164,6 +200,13 @@ fn forecast(scan: &Scan, fit: &mut SeriesFit, t: f64, noise: f64, units: &Units,
     ];
     fit.gain_spread = from_fn(|power| rounding(power) + information * cut[power]);
     fit.gain_spread[0] += information * noise * t;
+    if units.scalars[4].0[lane] == 0.0 {
+        let left_out = [t * t * t * t, 4.0 * t * t * t, 6.0 * t * t, 4.0 * t, 1.0];
+        (0..5).for_each(|power| fit.gain_spread[power] += 0.03 * information * left_out[power]);
+    }
+    if fit.kept_path.is_some() {
+        return;
+    }
     let rounding = |power: usize| half * units.vectors[power].0[lane];
     let size = 0.01 * information.sqrt();
     fit.path_spread = [

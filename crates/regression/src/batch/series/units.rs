@@ -14,6 +14,10 @@ const FIELD_SD_SHARE: f64 = 0.022;
 /// The same for a coarse series, as a share of SE. Tuned for bandwidth.
 const AIM_SD_SHARE: f64 = 5e-3;
 
+/// The usual size of each coefficient of the gain, as a share of the information. The first four are always sent.
+const USUAL_SIZES: [f64; 6] =
+    [f64::INFINITY, f64::INFINITY, f64::INFINITY, f64::INFINITY, 0.03, 0.01];
+
 /// From this |β| on, a large site's first read is often near the limit of its errors. Tuned for speed.
 const MIN_BETA_FOR_FINER_UNITS: f64 = 0.03;
 
@@ -59,7 +63,11 @@ impl Units {
         for power in 1..if scan.is_linear { 3 } else { 6 } {
             let fine = in_score / slopes[power].max(lean * curves[power]);
             let fine = if power < 5 { fine } else { Lanes::ZERO };
-            scalars[power] = (aimed_score / slopes[power]).where_else(is_aiming, fine);
+            let unit = (aimed_score / slopes[power]).where_else(is_aiming, fine);
+            // A coefficient is left out if it is expected to be smaller than the sites' rounding of it.
+            let size = information * USUAL_SIZES[power];
+            let is_negligible = from_fn(|lane| size.0[lane] < 0.5 * root_sites * unit.0[lane]);
+            scalars[power] = Lanes::ZERO.where_else(is_negligible, unit);
         }
         if !is_first {
             let least_z = ((beta - step) / se).max(0.7 * min_z_from_gain(se, Lanes::splat(3.0)));
@@ -76,6 +84,9 @@ impl Units {
         let by_square = [noise * length, noise, 0.5 * noise / length];
         let size = Lanes::of(fits, |fit| fit.path_error) * information.sqrt();
         let (values, slopes) = (powers::<PATH_TERMS>(step, 0), powers::<PATH_TERMS>(step, 1));
+        // An aim's vectors are nearly as fine as a series' of the same length, so that the series can keep its path.
+        let in_aim = (1.0 + far).min(4.0);
+        let keeps_path = fits.each(|fit| fit.kept_path.is_some());
         let vectors = from_fn(
             #[inline(always)]
             |power| {
@@ -85,8 +96,10 @@ impl Units {
                     in_score / (size * (count * values[power]).max(lean * in_information));
                 match is_first && power == 0 || scan.is_linear && power == 2 {
                     true => Lanes::ZERO,
-                    false => (4.0 * by_square[power])
-                        .where_else(is_aiming, by_product.min(by_square[power])),
+                    false => (in_aim * by_square[power]).where_else(
+                        is_aiming,
+                        Lanes::ZERO.where_else(keeps_path, by_product.min(by_square[power])),
+                    ),
                 }
             },
         );
@@ -151,6 +164,6 @@ impl Units {
 
 /// Returns a bound on the length of a vector of the shared columns' rounding errors, in their standard
 /// deviations.
-fn noise_length(scan: &Scan) -> f64 {
+pub(super) fn noise_length(scan: &Scan) -> f64 {
     (scan.shared as f64).sqrt() + 5.0
 }
