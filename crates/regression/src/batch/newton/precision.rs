@@ -19,8 +19,12 @@ const MAX_PLANNED_ERROR: f64 = 1e-4;
 /// A covariate's unit in the information may be coarser by up to this factor, if it is nearly uncorrelated
 /// with the genotype. Tuned for bandwidth.
 const MAX_COARSENING: f64 = 16.0;
+/// The most that an adaptive round's rounding may change the loss. Derived: it is a quarter of what a step may lose.
+const MAX_LOSS_ERROR: f64 = 2.5e-10;
 /// The sums move by about this many standard errors where a site leaves its non-carriers' series. Tuned.
 const MIN_SCORE_SPREAD: f64 = 1e-7;
+/// The same, and the relative change of the information, where all sites stop using that series freely. Tuned.
+const SERIES_JUMPS: [f64; 2] = [1e-4, 3e-5];
 /// Firth's rounds alternate between two systems, so their forecasts allow for a step this long.
 const FIRTH_STEP_SE: f64 = 1e3;
 /// The first kind of these fields. The series has the lower ones, and those from 70.
@@ -48,6 +52,12 @@ pub(super) struct Outlook {
     correlations: Vec<f64>,
     /// The length of the last step, in standard errors.
     step: f64,
+    /// The usual size of the last round's rounding error in each diagonal entry of the information.
+    diagonal_noise: Vec<f64>,
+    /// About how far that round's rounding has moved each coefficient, in standard errors.
+    step_noise: f64,
+    /// Whether the sites stop using their non-carriers' series freely, which moves the sums by itself.
+    pub leaves_series: bool,
     /// Whether the numbers above are guesses, and not the last round's.
     is_first: bool,
 }
@@ -64,6 +74,9 @@ impl Outlook {
             deviations: (0..size).map(|j| 1.0 / diagonal(j).sqrt()).collect(),
             correlations: vec![1.0; size],
             step: 1.0,
+            diagonal_noise: vec![0.0; size],
+            step_noise: 0.0,
+            leaves_series: false,
             is_first: true,
         }
     }
@@ -81,6 +94,9 @@ impl Outlook {
             information: system.information.clone(),
             deviations: system.deviations.clone(),
             step: system.decrement(),
+            diagonal_noise: system.diagonal_noise.clone(),
+            step_noise: system.rounding_in_estimate / (3 * system.score.len()) as f64,
+            leaves_series: false,
             is_first: false,
         }
     }
@@ -118,8 +134,8 @@ impl Outlook {
         // These factors are tuned so that a field usually holds its total before any spread is learnt.
         let [in_covariates, in_products, in_scores] = match (is_firth, self.is_first) {
             (true, _) => [1.0; 3],
-            (false, true) => [0.003, 0.3, 0.002],
-            (false, false) => [0.03, 0.05, 0.5],
+            (false, true) => [0.003, 0.3, 0.01],
+            (false, false) => [0.1, 0.2, 0.5],
         };
         let lengths = Vec::from_iter((0..size).map(|j| self.information[(j, j)].sqrt()));
 
@@ -129,8 +145,11 @@ impl Outlook {
             unit,
             kind: FIRST_KIND + 10 * u8::from(self.is_first) + kind,
         };
-        let score_spread = (in_scores * next_step).max(MIN_SCORE_SPREAD);
-        let mut head = [guess(0, self.loss - penalty.loss, step * step + 1e-7, 0.0); 3];
+        let [least_in_score, least_change] =
+            if self.leaves_series { SERIES_JUMPS } else { [MIN_SCORE_SPREAD, 0.0] };
+        let score_spread = (in_scores * next_step).max(least_in_score) + self.step_noise;
+        let in_loss = if in_score > 0.0 { 2.0 * MAX_LOSS_ERROR / site_count as f64 } else { 0.0 };
+        let mut head = [guess(0, self.loss - penalty.loss, step * step + 1e-7, in_loss); 3];
         // Only Firth's penalty uses the determinant.
         head[LOCAL_LOG_INFORMATION] =
             if is_firth { guess(1, 0.0, step, 0.0) } else { guess(1, 0.0, 0.0, 1e9) };
@@ -149,7 +168,8 @@ impl Outlook {
                 (true, false) => (6, 0.0, in_products * per_covariate),
                 (true, true) => (7, penalty.information, step * se),
             };
-            let spread = change.min(1.0) * lengths[i] * lengths[j];
+            let spread = change.min(1.0).max(least_change) * lengths[i] * lengths[j]
+                + (self.diagonal_noise[i] * self.diagonal_noise[j]).sqrt();
             let centre = self.information[(i, j)] - known;
             guess(kind, centre, spread, in_information * in_matrix[i] * in_matrix[j])
         });

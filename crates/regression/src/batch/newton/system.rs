@@ -113,6 +113,8 @@ pub(crate) struct NewtonSystem {
     pub rounding: f64,
     /// The same, given that the information's error acts only through this step and on the genotype's SE.
     pub rounding_in_estimate: f64,
+    /// The usual size of the fixed-point error in each diagonal entry of the information.
+    pub diagonal_noise: Vec<f64>,
 }
 
 impl NewtonSystem {
@@ -156,7 +158,9 @@ impl NewtonSystem {
         };
         let (relative, in_se) = (along(&deviations), along(inverse_factor.row(shared - 1)));
         let whitened = inverse_factor.times(&score);
+        let noise = |j: usize| error(shared + j * (j + 3) / 2) / (site_count as f64).sqrt();
         Some(Self {
+            diagonal_noise: (0..shared).map(noise).collect(),
             local,
             loss: totals[LOSS],
             log_determinant: 2.0 * pivots + totals.get(LOCAL_LOG_INFORMATION).unwrap_or(&0.0),

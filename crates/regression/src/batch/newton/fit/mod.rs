@@ -376,6 +376,7 @@ impl NewtonFit {
     fn leave_approximate_stage(&mut self, se: f64) {
         (self.policy, self.objective) = (self.policy.bounded(se), f64::NEG_INFINITY);
         self.least_decrement = f64::INFINITY;
+        self.outlook.iter_mut().for_each(|outlook| outlook.leaves_series = true);
         if self.is_firth() {
             (self.phase, self.precision) =
                 (NewtonPhase::Penalty, self.precision.max(Precision::OneWord));
