@@ -17,6 +17,7 @@
 use super::fit::{Block, PATH_TERMS, SeriesFit};
 use super::lanes::{Each, LANES, Lanes, from_fn, shifted};
 use super::maximum::Maximum;
+use super::message::Series;
 use super::replies::BlockExpansions;
 use super::scan::Scan;
 use super::units::noise_length;
@@ -31,7 +32,9 @@ const MAX_NULL_SCORE: f64 = 1e-6;
 const MAX_SHARE_OF_ROUNDING: f64 = 0.1;
 /// The same for a guess of the sites' changes. Tuned so that they fail no verdict.
 const MAX_SHARE_OF_CHANGES: f64 = 0.1;
-/// Nor does a row with a larger SE keep it. Tuned for the same: the rounding in such a variant's first read is large
+/// The factor in one part of that guess. Tuned on cohorts with shared principal components.
+const PATH_CHANGE_FACTOR: f64 = 0.15;
+/// No row with a larger SE keeps the path. Tuned so that no verdict fails: the rounding in such a variant's first read is large
 /// beside its information, and a second read takes that rounding out.
 const MAX_SE: f64 = 0.06;
 
@@ -53,13 +56,21 @@ pub(super) fn aimed_choice(scan: &Scan, rows: &BlockExpansions, lane: usize) -> 
 
 /// Returns whether each row's series can do without vectors, after an aim that had these vector `units`.
 #[inline(always)]
-pub(super) fn suffices(scan: &Scan, maximum: &Maximum, units: [Lanes; 2]) -> [bool; LANES] {
+pub(super) fn suffices(
+    scan: &Scan,
+    (maximum, totals): (&Maximum, &Series),
+    units: [Lanes; 2],
+) -> [bool; LANES] {
     let Maximum { beta, se, information, .. } = *maximum;
     let tolerance = se.map(|se| scan.beta_tolerance(se, true)) * information;
     let [_, score, curvature] = rounding_errors(scan, maximum, units).0;
     // Γ's cubic term is about a sixth of the dosages' deviation, at each site and in each column.
     let (columns, size) = (scan.shared as f64 * scan.sites, beta.abs());
     let changes = size * size.squared().squared() * information * (columns / scan.null.weight());
+    // Where the shared columns explain much of a variant, the path is far from the choices of some sites. Their
+    // second reads then find that the weights have changed along the way.
+    let explained = totals.vectors.iter().map(|vector| vector[1].squared()).sum::<Lanes>();
+    let changes = changes + PATH_CHANGE_FACTOR * (size + se) * size.squared() * explained;
     from_fn(|lane| {
         (score + 0.5 * se * curvature).0[lane] < MAX_SHARE_OF_ROUNDING * tolerance.0[lane]
             && se.0[lane] < MAX_SE

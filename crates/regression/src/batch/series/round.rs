@@ -115,7 +115,7 @@ pub(super) fn advance(
         let noise = wire[1].variance.sqrt() / maximum.information;
         let aim_units = [sent.units.vectors[1], sent.units.vectors[2]];
         let may_keep_path = match round == 0 && !scan.is_linear && scan.shared > 0 {
-            true => kept_path::suffices(scan, &maximum, aim_units),
+            true => kept_path::suffices(scan, (&maximum, &series), aim_units),
             false => [false; LANES],
         };
         for (lane, fit) in fits.iter_mut().enumerate() {
