@@ -1,5 +1,6 @@
 """Workers with shards on their own disks, and what a coordinator's restart costs a site."""
 
+import shutil
 import signal
 
 import pytest
@@ -224,3 +225,21 @@ def test_scans_of_different_people_send_their_covariates_once(tmp_path):
                 sent.append(site.metric("cofit_design_bytes_sent_total"))
         cluster.wait(scan)
         assert sent[2] - sent[1] < sent[1] / len(COVARIATES)
+
+
+def test_workers_get_a_scans_design_while_the_next_scan_is_still_being_admitted(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=3000, variants=300)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=2) as cluster:
+        site = WatchedSite(cluster, "site01")
+        # No batch starts, and the second scan does not get beyond its principal components.
+        points = [cluster.state / "pause-points" / name for name in ("batch", "site-pcs")]
+        for point in points:
+            point.mkdir(parents=True)
+        late = cluster.submit("--pheno", "height", "--site-pcs", "1")
+        scan = cluster.submit(*MODEL)
+        until(lambda: site.metric("cofit_designs_sent_total") == 2, "both workers' designs")
+        cluster.run("scan", "cancel", late)
+        shutil.rmtree(points[0])
+        rows = cluster.results(cluster.outcome(scan)["id"]).read_text()
+        assert site.metric("cofit_models_built_total") == 1
+        assert cluster.scan(*MODEL).read_text() == rows

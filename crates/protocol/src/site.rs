@@ -83,6 +83,9 @@ pub enum ToSite {
     /// Gives the hash of every entry that records a loss, certain or possible. What was lost may have had
     /// withdrawals, so the site's operator must confirm its list after each one.
     Losses(BTreeSet<Digest>),
+    /// Says that batch jobs under the plan in this context will follow, so that the site can build its model
+    /// and give it to the workers meanwhile.
+    BatchesFollow(ContextId),
 }
 
 /// The rounds of earlier attempts that a job replays from each site's own disk.

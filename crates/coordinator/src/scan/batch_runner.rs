@@ -11,6 +11,7 @@ use cofit_protocol::{Admitted, BATCH_VARIANTS, Certified, Plan, Selection};
 use super::driver::{RunError, ScanDriver};
 use super::group::{GroupMember, PublishedVariants, Registration, ScanWork};
 use super::throughput::ProgressStats;
+use crate::ledger_view::RegisteredScan;
 use crate::sites::SharedJobContext;
 
 impl ScanDriver {
@@ -31,6 +32,9 @@ impl ScanDriver {
             context,
             Some(self.context.clone()),
         );
+        if self.has_company_to_wait_for() {
+            plan.announce_batches(&self.coordinator.site_connections, sites);
+        }
         let is_reduced = *sites != self.request().sites;
         let member =
             GroupMember::new(self.clone(), plan.clone(), is_reduced, self.published().await?);
@@ -56,6 +60,18 @@ impl ScanDriver {
             Box::pin(self.test_heterogeneity(&plan)).await
         };
         self.with_quality_checks(sites, &plan, results).await
+    }
+
+    /// Returns whether this is a long scan, whose first job may wait for the plans of its analyst's others.
+    fn has_company_to_wait_for(&self) -> bool {
+        let registry = self.coordinator.view.registry.borrow();
+        let is_awaited = |other: &RegisteredScan| {
+            other.terminal_status.is_none()
+                && other.site_sets.is_empty()
+                && other.analyst == self.scan.analyst
+                && !registry.is_look_up(other)
+        };
+        !registry.is_look_up(&self.scan) && registry.scans.values().any(is_awaited)
     }
 
     /// Waits for a commit that still carries rows from a scan group that the scan has left.

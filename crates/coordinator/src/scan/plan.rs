@@ -121,14 +121,15 @@ impl ScanDriver {
             let job = Job::Plan { scan: self.context.id, admission, earlier_plans };
             let mut attempts = JobAttempts::new(sites, job, Some(&*self.context), uploaded);
             let is_look_up = self.request().is_look_up(self.freeze.record.eligibility.variants());
-            let turn =
-                coordinator.scans.plan_turns.take(sites, is_look_up, &self.scan.analyst).await;
-            let plan = loop {
-                if let Some(plan) = coordinator.epochs.attempt::<Plan>(&mut attempts).await? {
-                    break plan;
+            let fit = async {
+                loop {
+                    if let Some(plan) = coordinator.epochs.attempt::<Plan>(&mut attempts).await? {
+                        return Ok::<_, JobFailure>(plan);
+                    }
                 }
             };
-            drop(turn);
+            let turns = &coordinator.scans.plan_turns;
+            let plan = turns.run(sites, is_look_up, &self.scan.analyst, fit).await?;
             let separated = match plan.record.verdict {
                 Verdict::Separated(_) => Some(plan.certified),
                 Verdict::Outdated => None,

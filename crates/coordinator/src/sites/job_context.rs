@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use cofit_core::Digest;
+use cofit_core::{Digest, SiteSet};
 use cofit_protocol::site::{ContextId, JobContext, ToSite};
 use cofit_transport::Frame;
 
@@ -49,6 +49,14 @@ impl SharedJobContext {
             parent,
             sent_to: Mutex::default(),
         })
+    }
+
+    /// Gives a plan to those of `sites` that are connected, so that they prepare for its batches.
+    pub(crate) fn announce_batches(&self, site_connections: &SiteConnections, sites: &SiteSet) {
+        for connection in sites.iter().filter_map(|site| site_connections.state(site).connection) {
+            self.send_once(&connection);
+            connection.sender.send(&ToSite::BatchesFollow(self.id));
+        }
     }
 
     /// Sends the context, after its parent, unless this connection has already received it.

@@ -12,7 +12,7 @@ use cofit_fitting::rounds::Rounds;
 use cofit_masking::{Epoch, KeyExchange, KeyShare, Offer, PairedExchange};
 use cofit_protocol::log::ToFollower;
 use cofit_protocol::site::{
-    AnyId, EpochId, FromSite, Job, JobId, Reply, Resumption, ToSite, epoch_context,
+    AnyId, ContextId, EpochId, FromSite, Job, JobId, Reply, Resumption, ToSite, epoch_context,
 };
 use cofit_protocol::{Coordinator, ScanId};
 use cofit_transport::{AbortOnDrop, Link, LinkError, MemoryBudget, Reservation, handshake, spawn};
@@ -86,6 +86,7 @@ pub(super) async fn serve(
         ledger_withdrawals,
         to_log,
         contexts: ContextCache::default(),
+        models_ahead: BTreeMap::new(),
         row_budget: RowBudget::new(site.settings.peer_memory_bytes).into(),
         expiry: kept_columns::Expiry::default(),
         epochs: BTreeMap::new(),
@@ -148,6 +149,8 @@ struct CoordinatorSession {
     ledger_withdrawals: Arc<LedgerWithdrawals>,
     to_log: mpsc::UnboundedSender<(ToFollower, Reservation)>,
     contexts: ContextCache,
+    /// The tasks that build models before their first jobs, by the context of the plan.
+    models_ahead: BTreeMap<ContextId, AbortOnDrop<()>>,
     row_budget: Arc<RowBudget>,
     expiry: kept_columns::Expiry,
     to_keeper: tokio::sync::mpsc::UnboundedSender<super::keeper::NumberedRequest>,
@@ -207,6 +210,7 @@ impl CoordinatorSession {
             ToSite::JobContext(id, context) => {
                 return self.contexts.verify_and_insert(&self.sender, id, *context, reservation);
             }
+            ToSite::BatchesFollow(plan) => return self.build_model_ahead(plan),
             ToSite::Propose(id, sites) => {
                 (AnyId::from(id), self.offer(id, sites).map_err(Rejection::from))
             }
@@ -251,6 +255,7 @@ impl CoordinatorSession {
             }
             ToSite::End(id) => {
                 self.contexts.remove(id.into());
+                self.models_ahead.remove(&id.into());
                 self.epochs.remove(&id.into());
                 return self.jobs.remove(&id.into()).map_or((), |job| job.saved_rounds.delete());
             }
@@ -319,6 +324,20 @@ impl CoordinatorSession {
         self.epochs
             .insert(id, EpochMembership { sites, site_index, keys: KeyAgreement::Agreed(epoch) });
         Ok(())
+    }
+
+    /// Starts to build the model of the plan in this context, once the site has the ledger's withdrawals.
+    fn build_model_ahead(&mut self, context: ContextId) {
+        let Ok(plan) = self.contexts.plan(context) else { return };
+        let (sender, withdrawals) = (self.sender.clone(), self.ledger_withdrawals.clone());
+        let build = async move {
+            if withdrawals.agree(&sender).await.is_ok() {
+                super::jobs::build_model_ahead(&sender.site, plan).await;
+            }
+        };
+        self.models_ahead
+            .entry(context)
+            .or_insert_with(|| crate::blocking::spawn_batch(Box::pin(build)));
     }
 
     /// Starts a job in an agreed epoch, as a task of its own.

@@ -49,6 +49,7 @@ use cofit_protocol::{JobRecord, MerklePath};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub(super) use self::batch::build_model_ahead;
 use self::batch::{BatchJob, Declines};
 use self::site_job::ResolvedJob;
 use super::audit::AuditedSender;
