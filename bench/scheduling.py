@@ -3,7 +3,7 @@
 
     bench/scheduling.py DIR jobs       # a week at sites with so many threads that its jobs grow
     bench/scheduling.py DIR analysts   # one analyst's 20 scans, 20 analysts', and one beside 19
-    bench/scheduling.py DIR waiting    # 30 and 2,500 scans that wait for a paused worker
+    bench/scheduling.py DIR waiting    # 30 and 2,500 scans that wait for an absent site
 
 `COFIT_BIN` names the program, and DIR keeps the data for the next run. Some rows of the first scan
 are compared with the pooled fit.
@@ -12,10 +12,11 @@ are compared with the pooled fit.
 import argparse
 import json
 import shutil
+import sqlite3
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 sys.path.insert(1, str(Path(__file__).resolve().parents[1] / "tests"))
@@ -27,6 +28,7 @@ from oracle import Data, Scan, compare, read_results
 
 SITES, PEOPLE, TRAITS = 3, 3000, 2500
 MODEL = ("--covar", ",".join(COVARIATES), "--site-intercepts")
+ABSENT = "site01-gateway"
 WINDOW_S, REFITTED_ROWS = 12, 10
 
 
@@ -132,32 +134,34 @@ def analysts(folder: Path) -> None:
 def waiting(folder: Path) -> None:
     with consortium(folder, threads=1, traits=TRAITS, variants=30_000) as cluster:
         ids: list[str] = []
-
-        def count_running() -> int:
-            return sum(it["state"] == "running" for it in statuses(cluster, ids))
-
-        ledger = cluster.node(role="coordinator")["pid"]
-        with paused(cluster.node(name="site01-worker-1")["pid"]):
-            for count in (30, TRAITS):
-                ids += submit(cluster, range(len(ids), count), cluster.profile)
-                running = -1
-                while running != (running := count_running()) or not running:
-                    time.sleep(WINDOW_S)
-                with Meter(cluster.nodes()) as meter:
-                    before = written_bytes(ledger)
-                    time.sleep(2 * WINDOW_S)
-                    written = written_bytes(ledger) - before
-                print(
-                    f"{count} scans, {running} running: the coordinator takes",
-                    f"{meter.cpu['coordinator'] / meter.wall:.3f} cores and",
-                    f"{meter.peak['coordinator'] / 1e6:.0f} MB,",
-                    f"and writes {written / meter.wall / 1e3:.0f} kB a second",
-                    flush=True,
-                )
+        no_batches = cluster.state / "pause-points/batch"
+        for count in (30, TRAITS):
+            no_batches.mkdir(parents=True)
+            ids += submit(cluster, range(len(ids), count), cluster.profile)
+            running = -1
+            while running != (running := count_running(cluster, ids)) or not running:
+                time.sleep(WINDOW_S)
+            others = [node for node in cluster.nodes() if node["name"] != ABSENT]
+            with paused(cluster.node(name=ABSENT)["pid"]), Meter(others) as meter:
+                shutil.rmtree(no_batches)
+                before = count_entries(cluster)
+                time.sleep(3 * WINDOW_S)
+                entries = count_entries(cluster) - before
+            print(
+                f"{count} scans, {running} running: the coordinator takes",
+                f"{meter.cpu['coordinator'] / meter.wall:.3f} cores and",
+                f"{meter.peak['coordinator'] / 1e6:.0f} MB, and logs {entries} entries",
+                flush=True,
+            )
 
 
-def written_bytes(pid: int) -> int:
-    return int(Path(f"/proc/{pid}/io").read_text().split()[3])
+def count_running(cluster: Cluster, ids: list[str]) -> int:
+    return sum(status["state"] == "running" for status in statuses(cluster, ids))
+
+
+def count_entries(cluster: Cluster) -> int:
+    with closing(sqlite3.connect(cluster.state / "ledger/ledger.sqlite", timeout=60)) as ledger:
+        return int(ledger.execute("SELECT max(sequence) FROM entries").fetchone()[0])
 
 
 def main() -> None:
