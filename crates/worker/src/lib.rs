@@ -242,7 +242,8 @@ impl Worker {
                 }
                 ToWorker::StandIn(digests) => {
                     let store = context.source.store.clone();
-                    running.spawn(run_blocking(move || store.retain_rebuilt(&digests)));
+                    store.want_rebuilt(digests);
+                    running.spawn(run_blocking(move || store.delete_unwanted_rebuilt()));
                     continue;
                 }
                 ToWorker::Release(chunk) => {

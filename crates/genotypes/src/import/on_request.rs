@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 use cofit_core::{Digest, VariantIndex};
 use rayon::prelude::*;
@@ -11,6 +12,9 @@ use super::encoder::ChunkEncoder;
 use super::site_files::SiteFiles;
 use crate::ImportError;
 use crate::store::{Chunk, Store};
+
+/// After the disk has refused a chunk, it is not read whole again for this long. That covers one job's visits.
+const KEEPING_RETRY_PAUSE: Duration = Duration::from_secs(300);
 
 /// Asks for some variants of a chunk that the store lacks.
 pub struct ChunkRequest {
@@ -27,7 +31,7 @@ impl Import<'_> {
     /// goes to `reply`, with the rest of its request.
     ///
     /// A request reads all of its chunk, and keeps it for [`Store::read_rebuilt`]. If the disk cannot take
-    /// it, later requests read only the variants that they want, and verify those against its table.
+    /// it, the next requests read only the variants that they want, and verify those against its table.
     ///
     /// # Errors
     ///
@@ -43,7 +47,8 @@ impl Import<'_> {
             let (encoder, tables) =
                 (ChunkEncoder::new(&site), || tables.lock().expect("no thread panicked"));
             let read = |ChunkRequest { number, digest, wanted }| {
-                let known: Option<Vec<u8>> = tables().get(&digest).cloned();
+                let failed: Option<(Instant, Vec<u8>)> = tables().get(&digest).cloned();
+                let known = failed.filter(|it| it.0.elapsed() < KEEPING_RETRY_PAUSE).map(|it| it.1);
                 let is_wanted = |variant| known.is_none() || wanted.binary_search(&variant).is_ok();
                 let mut encoded = encoder.buffer();
                 encoder.encode_some(number, is_wanted, &mut encoded)?;
@@ -52,7 +57,7 @@ impl Import<'_> {
                 let changed = ImportError::FilesChanged { store: self.store.into(), chunk: number };
                 let chunk = chunk.ok_or(changed)?;
                 if known.is_none() && store.keep_rebuilt(digest, &encoded).is_err() {
-                    tables().insert(digest, table.to_vec());
+                    tables().insert(digest, (Instant::now(), table.to_vec()));
                 }
                 Ok(chunk)
             };

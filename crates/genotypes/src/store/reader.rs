@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 
 use super::chunk::{Chunk, EncodedChunk, SpareBuffers, TableEntry, VariantSummary, table_digest};
 use super::index::{DataLayout, INDEX_FILE, Inventory, StoreIndex, data_path};
+use super::rebuilt::RebuiltChunks;
 use crate::StoreError;
 
 /// Adjacent records are read by one system call until they reach this size. They are then still in the
@@ -27,6 +28,7 @@ pub struct Store {
     /// The current layout, and a version number that increases whenever the layout is reloaded.
     layout: Mutex<(DataLayout, u64)>,
     spare_buffers: Arc<SpareBuffers>,
+    pub(super) rebuilt: RebuiltChunks,
 }
 
 /// A chunk whose table has been read and verified.
@@ -50,6 +52,7 @@ impl Store {
             inventory,
             layout: Mutex::new((layout, 0)),
             spare_buffers: Arc::default(),
+            rebuilt: RebuiltChunks::default(),
         })
     }
 

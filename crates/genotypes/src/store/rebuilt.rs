@@ -10,8 +10,17 @@ use std::path::{Path, PathBuf};
 
 use cofit_core::disk_room::spare_bytes;
 use cofit_core::{Digest, VariantIndex};
+use parking_lot::{Mutex, RwLock};
 
 use super::{Chunk, EncodedChunk, Store};
+
+/// Says which chunks a store may keep for other shards.
+#[derive(Default)]
+pub(super) struct RebuiltChunks {
+    wanted: Mutex<BTreeSet<Digest>>,
+    /// Is shared while a chunk is written, and exclusive while files are deleted.
+    folder_lock: RwLock<()>,
+}
 
 /// Returns the folder of the rebuilt chunks of the store in `dir`.
 pub(super) fn folder(dir: &Path) -> PathBuf {
@@ -36,13 +45,17 @@ impl Store {
         self.read_records(chunk, self.open_at(chunk, digest, file, 0).ok()?, &is_wanted).ok()
     }
 
-    /// Keeps a whole chunk that has been verified against `digest`, in place of any earlier copy.
+    /// Keeps a whole chunk that has been verified against `digest`, in place of any earlier copy, if it is
+    /// still [wanted](Self::want_rebuilt).
     ///
     /// # Errors
     ///
     /// Fails if the disk has no room to spare, or cannot be written.
     pub(crate) fn keep_rebuilt(&self, digest: Digest, chunk: &EncodedChunk) -> io::Result<()> {
-        if spare_bytes(&rustix::fs::statvfs(&*self.dir)?) < chunk.size_bytes() {
+        let _writing = self.rebuilt.folder_lock.read();
+        if !self.rebuilt.wanted.lock().contains(&digest) {
+            return Ok(());
+        } else if spare_bytes(&rustix::fs::statvfs(&*self.dir)?) < chunk.size_bytes() {
             return Err(io::ErrorKind::StorageFull.into());
         }
         fs::create_dir_all(folder(&self.dir))?;
@@ -53,9 +66,16 @@ impl Store {
         Ok(())
     }
 
-    /// Deletes the rebuilt chunks, except those with the `wanted` digests.
-    pub fn retain_rebuilt(&self, wanted: &[Digest]) {
-        let wanted = BTreeSet::from_iter(wanted.iter().map(|&digest| self.rebuilt_path(digest)));
+    /// Names the chunks of other shards that may be kept from now on. At first there are none.
+    pub fn want_rebuilt(&self, digests: Vec<Digest>) {
+        *self.rebuilt.wanted.lock() = digests.into_iter().collect();
+    }
+
+    /// Deletes the rebuilt chunks that are not wanted. This blocks the thread.
+    pub fn delete_unwanted_rebuilt(&self) {
+        let _deleting = self.rebuilt.folder_lock.write();
+        let wanted = self.rebuilt.wanted.lock().clone();
+        let wanted = BTreeSet::from_iter(wanted.into_iter().map(|it| self.rebuilt_path(it)));
         let files = fs::read_dir(folder(&self.dir)).into_iter().flatten().flatten();
         for path in files.map(|file| file.path()).filter(|path| !wanted.contains(path)) {
             fs::remove_file(path).ok();
