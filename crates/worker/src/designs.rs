@@ -101,14 +101,19 @@ impl Designs {
         self.budget.max_bytes.store(max_bytes, Relaxed);
     }
 
-    /// Keeps a part. Returns `None` if it names another that is unknown.
+    /// Keeps a part. Returns `None` if it names another that is unknown, or is an ancestry with a wrong key.
     pub(crate) fn insert(&mut self, id: PartId, part: ModelPart) -> Option<()> {
         if self.forgotten.remove(&id).or(self.unlinked.remove(&id)).is_some() {
             return Some(());
         }
         match part {
             ModelPart::Covariate(values) => drop(self.covariates.insert(id, values.into())),
-            ModelPart::Ancestry(ancestry) => drop(self.ancestries.insert(id, ancestry)),
+            ModelPart::Ancestry(inputs, key) => {
+                let columns =
+                    inputs.columns.iter().map(|id| Some(self.covariates.get(id)?.to_vec()));
+                let ancestry = inputs.ancestry(columns.collect::<Option<Vec<_>>>()?);
+                self.ancestries.insert(id, Some(ancestry).filter(|it| it.key == key)?.into());
+            }
             ModelPart::Inputs(inputs) => {
                 let covariates =
                     inputs.covariates.iter().map(|id| self.covariates.get(id).cloned());

@@ -6,6 +6,7 @@
 mod activity;
 mod chunk_cache;
 mod chunk_source;
+mod compressed;
 mod context;
 mod designs;
 mod early_reads;
@@ -205,7 +206,7 @@ impl Worker {
                 }
                 ToWorker::Keep(id, part) => {
                     let kept = designs.lock().insert(id, part);
-                    kept.ok_or("the gateway sent a model without its parts")?;
+                    kept.ok_or("the gateway sent a model without its parts, or planes that come out differently here")?;
                     context.source.store.free_spare_memory();
                     continue;
                 }

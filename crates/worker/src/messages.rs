@@ -7,17 +7,16 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
 use cofit_core::{CHUNK_VARIANTS, ChromosomeLayout, Digest, VariantIndex};
 use cofit_genotypes::{EncodedChunk, Inventory, VariantSummary};
 use cofit_protocol::Selection;
 use cofit_qc::Survey;
-use cofit_regression::{Ancestry, Partials, Task};
+use cofit_regression::{Partials, Task};
 use serde::{Deserialize, Serialize};
 
 use super::matrix_query::{MatrixAnswer, MatrixQuery};
-use super::model_inputs::ModelInputs;
+use super::model_inputs::{AncestryInputs, ModelInputs};
 
 /// A worker that counts a chunk for up to this many scans takes their first reads too. With more, reading
 /// the chunk again costs each scan little, and the results would take much memory.
@@ -109,9 +108,10 @@ impl StoreShare {
 #[derive(Serialize, Deserialize)]
 pub enum ModelPart {
     /// A covariate's value for each sample in the store.
-    Covariate(#[serde(with = "cofit_regression::raw")] Vec<f64>),
-    /// The people and columns of some planes.
-    Ancestry(Arc<Ancestry>),
+    Covariate(#[serde(with = "crate::compressed")] Vec<f64>),
+    /// The people and columns of some planes, and the key that their ancestry must have. It follows the parts
+    /// that it names.
+    Ancestry(Box<AncestryInputs>, Digest),
     /// The rest of one scan's model, to which `Fit` requests refer. It follows the parts that it names.
     Inputs(Box<ModelInputs>),
 }

@@ -3,10 +3,11 @@
 //! A design has a dozen whitened columns that no other scan has, although most scans have the same
 //! covariates. So each covariate travels once, and a worker computes the design as its gateway does.
 
-use cofit_core::{Columns, SiteValues};
-use cofit_regression::{DesignChoices, NullModel};
+use cofit_core::{Columns, Digest, SiteValues};
+use cofit_regression::{Ancestry, DesignChoices, NullModel};
 use serde::{Deserialize, Serialize};
 
+use super::compressed;
 use super::messages::PartId;
 
 /// All that one scan's design is computed from.
@@ -15,7 +16,7 @@ pub struct ModelInputs {
     /// The pooled null fit.
     pub null: NullModel,
     /// The scan's columns, without the values of its numeric covariates.
-    #[serde(with = "short_outcome")]
+    #[serde(with = "compressed::columns")]
     pub columns: Columns,
     /// The parts that hold those values, in order. They may have values for people who are not analysed.
     pub covariates: Vec<PartId>,
@@ -27,28 +28,24 @@ pub struct ModelInputs {
     pub design_numbers: usize,
 }
 
-/// Serialises columns with one byte for each outcome, if all are 0 or 1. The outcome is most of what each
-/// worker is sent for a scan.
-mod short_outcome {
-    use serde::{Deserializer, Serializer};
+/// All that the [`Ancestry`] of some planes is computed from. Its orthonormal columns would not compress.
+#[derive(Serialize, Deserialize)]
+pub struct AncestryInputs {
+    /// The secret from which the planes' dither is derived.
+    pub secret: Digest,
+    /// Whether each sample takes part in the planes.
+    #[serde(with = "compressed::flags")]
+    pub members: Vec<bool>,
+    /// The parts that hold its columns, which are usually covariates too.
+    pub columns: Vec<PartId>,
+    /// Whether each sample's dosage is halved, if any may be.
+    pub halved: Option<Vec<bool>>,
+}
 
-    use super::*;
-
-    pub(super) fn serialize<S: Serializer>(columns: &Columns, to: S) -> Result<S::Ok, S::Error> {
-        let mut columns = columns.clone();
-        let mut cases = Vec::from_iter(columns.outcome.iter().map(|&value| value == 1.0));
-        let is_same = |(&is, value): (&bool, &f64)| f64::from(is).to_bits() == value.to_bits();
-        match cases.iter().zip(&columns.outcome).all(is_same) {
-            true => columns.outcome.clear(),
-            false => cases.clear(),
-        }
-        (columns, cases).serialize(to)
-    }
-
-    pub(super) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Columns, D::Error> {
-        let (mut columns, cases) = <(Columns, Vec<bool>)>::deserialize(from)?;
-        columns.outcome.extend(cases.into_iter().map(f64::from));
-        Ok(columns)
+impl AncestryInputs {
+    /// Computes the ancestry from the values of its `columns`. It has the same bits on every processor.
+    pub fn ancestry(&self, columns: impl IntoIterator<Item = Vec<f64>>) -> Ancestry {
+        Ancestry::new(self.secret, self.members.clone(), columns, self.halved.clone())
     }
 }
 

@@ -49,7 +49,7 @@ use cofit_worker::list_query::ListQuery;
 use cofit_worker::messages::{
     ChunkQuery, FitTask, ModelPart, PartId, PinnedChunk, TaskOutput, ToWorker, Urgency,
 };
-use cofit_worker::model_inputs::ModelInputs;
+use cofit_worker::model_inputs::{AncestryInputs, ModelInputs};
 
 /// What a site says while its workers' stores are not all from the same files.
 const WORKERS_DISAGREE: &str = "the site's workers hold different versions of its \
@@ -57,6 +57,8 @@ const WORKERS_DISAGREE: &str = "the site's workers hold different versions of it
 
 /// What a gateway reserves for a usual model, for each sample. Its covariates are shared with other models.
 const MODEL_BYTES_PER_SAMPLE: usize = 32;
+/// What a model keeps for each sample apart from its parts and its ancestry, at most about.
+const OWN_MODEL_BYTES_PER_SAMPLE: usize = 8;
 /// Models may take one part in this many of a gateway's budget. Null fits and jobs take the rest.
 const BUDGET_PARTS: usize = 4;
 
@@ -121,11 +123,14 @@ pub struct SharedModel {
 }
 
 impl SharedModel {
-    /// Returns roughly how much memory the model takes. A part that it shares counts in proportion, and
-    /// twice, since an ancestry is also kept decoded.
+    /// Returns roughly how much memory the model takes. A part that it shares counts in proportion.
     pub fn size_bytes(&self) -> usize {
-        let share = |part: &Arc<SharedPart>| 2 * part.frame.size_bytes() / Arc::strong_count(part);
-        self.expected.size_bytes() + self.parts.iter().map(share).sum::<usize>()
+        let share = |part: &Arc<SharedPart>| part.frame.size_bytes() / Arc::strong_count(part);
+        let (ancestry, samples) = (&self.model.design().ancestry, self.manifest.samples.len());
+        let decoded =
+            size_of::<f64>() * samples * ancestry.columns.len() / Arc::strong_count(ancestry);
+        let own = OWN_MODEL_BYTES_PER_SAMPLE * samples + self.expected.size_bytes();
+        own + decoded + self.parts.iter().map(share).sum::<usize>()
     }
 }
 
@@ -243,14 +248,24 @@ impl WorkerPool {
         self.models().parts.intern(digest, || SharedPart::new(digest, ModelPart::Covariate(values)))
     }
 
-    /// Returns the site's one copy of `ancestry`, and the part that holds it.
-    pub fn share_ancestry(&self, ancestry: Ancestry) -> (Arc<Ancestry>, Arc<SharedPart>) {
-        let (key, mut models) = (ancestry.key, self.models());
-        let ancestry = models.ancestries.intern(key, || ancestry);
-        let part = models
-            .parts
-            .intern(key, || SharedPart::new(key, ModelPart::Ancestry(ancestry.clone())));
-        (ancestry, part)
+    /// Returns the site's one copy of the ancestry that [`Ancestry::new`] makes of these arguments, and the parts
+    /// from which a worker makes it. The last of those names it.
+    pub fn share_ancestry(
+        &self,
+        secret: Digest,
+        members: Vec<bool>,
+        columns: Vec<Vec<f64>>,
+        halved: Option<Vec<bool>>,
+    ) -> (Arc<Ancestry>, Vec<Arc<SharedPart>>) {
+        let mut parts = Vec::from_iter(columns.iter().map(|it| self.share_covariate(it.clone())));
+        let ids = Vec::from_iter(parts.iter().map(|part| part.id));
+        let digest = Digest::of("cofit ancestry's inputs", &(secret, &members, &ids, &halved));
+        let (inputs, mut models) =
+            (AncestryInputs { secret, members, columns: ids, halved }, self.models());
+        let ancestry = models.ancestries.intern(digest, || inputs.ancestry(columns));
+        let make = || SharedPart::new(digest, ModelPart::Ancestry(inputs.into(), ancestry.key));
+        parts.push(models.parts.intern(digest, make));
+        (ancestry, parts)
     }
 
     /// Gives the workers a digest of who has withdrawn.

@@ -87,8 +87,7 @@ async fn build(
         (analysis.options.site_pcs > 0).then(|| source.kept())?
     });
     let files = files.as_ref().map(|files| (files, site_pcs.as_deref().unwrap_or_default()));
-    let ancestry = planes.ancestry(files, samples, &columns)?;
-    let (ancestry, ancestry_part) = site.pool.share_ancestry(ancestry);
+    let (ancestry, ancestry_parts) = planes.ancestry(files, samples, &columns)?;
     let dither_key = planes.dither_key(null)?;
     let consents = absent_sites::has_consented(site, &plan.admitted.details.0);
     let part_rules = PartRules {
@@ -124,11 +123,15 @@ async fn build(
         null: null.clone(),
         columns,
         covariates,
-        ancestry: ancestry_part.id,
+        ancestry: ancestry_parts.last().expect("an ancestry has a part").id,
         design_numbers: model.shape().samples * model.shape().columns,
         choices: model.design_choices(),
     };
-    parts.push(ancestry_part);
+    for part in ancestry_parts {
+        if parts.iter().all(|other| other.id != part.id) {
+            parts.push(part);
+        }
+    }
     let key = (plan.digest, choice);
     Ok(reserve(site.pool.register_model(key, manifest.clone(), model, inputs, parts, variants)))
 }

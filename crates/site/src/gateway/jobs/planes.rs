@@ -7,6 +7,7 @@
 //! the scan's planes from the people whom it analyses. `journal/planes.md` gives the reasons.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use cofit_core::{
     Analysis, Coding, Columns, Covariate, Digest, SecureSum, SiteValues, site_pc_name,
@@ -19,6 +20,7 @@ use cofit_regression::{Ancestry, NullModel};
 use super::columns::SiteData;
 use super::{DeclineReason, GatewayState, VerifiedPlan, VerifiedScan, gather};
 use crate::gateway::inputs::Inputs;
+use crate::gateway::worker_pool::SharedPart;
 
 /// The most ancestry columns. Later principal components explain little of a dosage, and without them
 /// scans with 10, 20 and 40 components share their planes.
@@ -51,6 +53,9 @@ fn ancestry_columns(analysis: &Analysis) -> Vec<String> {
     names.truncate(MAX_ANCESTRY_COLUMNS);
     names
 }
+
+/// The ancestry of some planes, and the parts from which a worker makes it.
+type SharedAncestry = (Arc<Ancestry>, Vec<Arc<SharedPart>>);
 
 /// The values from which a site makes some planes.
 struct PlaneInputs {
@@ -135,9 +140,9 @@ impl PlaneInputs {
         site.identity().keyed_digest("cofit plane inputs", &unkeyed.0)
     }
 
-    fn into_ancestry(self, site: &GatewayState, seed: Digest) -> Ancestry {
+    fn into_ancestry(self, site: &GatewayState, seed: Digest) -> SharedAncestry {
         let secret = site.identity().keyed_digest("cofit plane dither", &seed.0);
-        Ancestry::new(secret, self.members, self.columns, self.halved)
+        site.pool.share_ancestry(secret, self.members, self.columns, self.halved)
     }
 }
 
@@ -245,7 +250,7 @@ impl Planes<'_> {
         inputs: Option<(&Inputs, &[Covariate])>,
         samples: &[String],
         columns: &Columns,
-    ) -> Result<Ancestry, DeclineReason> {
+    ) -> Result<SharedAncestry, DeclineReason> {
         let (Self { site, plan, is_hemizygous, .. }, pins) = (*self, self.pins()?);
         let analysis = &plan.scan.request.analysis;
         // A site that analyses nobody has no sums to round, so its files cannot matter.

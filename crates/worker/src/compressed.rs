@@ -1,0 +1,93 @@
+//! Serialises a vector with an entry for each sample in few bytes, without losing a bit.
+//!
+//! Every worker is sent every scan's columns, and at a site of dozens of workers that delays the first rows.
+//! Most values were read from short decimals, and Pcodec finds those.
+
+use pco::ChunkConfig;
+use pco::standalone::{simple_compress, simple_decompress};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+use serde_bytes::ByteBuf;
+
+pub(crate) fn serialize<S: Serializer>(values: &[f64], to: S) -> Result<S::Ok, S::Error> {
+    let bytes = simple_compress(values, &ChunkConfig::default()).map_err(ser::Error::custom)?;
+    // Nothing later would notice a changed value.
+    let back = simple_decompress::<f64>(&bytes).map_err(ser::Error::custom)?;
+    if !back.iter().map(|it| it.to_bits()).eq(values.iter().map(|it| it.to_bits())) {
+        return Err(ser::Error::custom("compression changed a value"));
+    }
+    ByteBuf::from(bytes).serialize(to)
+}
+
+pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<f64>, D::Error> {
+    simple_decompress(&ByteBuf::deserialize(from)?).map_err(de::Error::custom)
+}
+
+/// Does the same for flags.
+pub(crate) mod flags {
+    use super::{Deserializer, Serializer};
+
+    pub(crate) fn serialize<S: Serializer>(flags: &[bool], to: S) -> Result<S::Ok, S::Error> {
+        super::serialize(&Vec::from_iter(flags.iter().map(|&is| f64::from(is))), to)
+    }
+
+    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<bool>, D::Error> {
+        Ok(super::deserialize(from)?.into_iter().map(|flag| flag == 1.0).collect())
+    }
+}
+
+/// Does the same for who is analysed, the outcome, the sexes and the offsets of a scan's columns.
+pub(crate) mod columns {
+    use cofit_core::Columns;
+
+    use super::{Deserialize, Deserializer, Serialize, Serializer};
+
+    #[derive(Serialize, Deserialize)]
+    struct Numbers(#[serde(with = "super")] Vec<f64>);
+
+    #[derive(Serialize, Deserialize)]
+    struct Divided {
+        #[serde(with = "super::flags")]
+        analysed: Vec<bool>,
+        numbers: Vec<Numbers>,
+        rest: Columns,
+    }
+
+    fn numbers(columns: &mut Columns) -> impl Iterator<Item = &mut Vec<f64>> {
+        let offsets = columns.offsets.values_mut().map(|offset| &mut offset.values);
+        [&mut columns.outcome].into_iter().chain(&mut columns.male).chain(offsets)
+    }
+
+    pub(crate) fn serialize<S: Serializer>(columns: &Columns, to: S) -> Result<S::Ok, S::Error> {
+        let mut rest = columns.clone();
+        let numbers = numbers(&mut rest).map(std::mem::take).map(Numbers).collect();
+        Divided { analysed: std::mem::take(&mut rest.analysed), numbers, rest }.serialize(to)
+    }
+
+    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Columns, D::Error> {
+        let Divided { analysed, numbers: values, mut rest } = Divided::deserialize(from)?;
+        numbers(&mut rest).zip(values).for_each(|(place, values)| *place = values.0);
+        Ok(Columns { analysed, ..rest })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cofit_transport::Frame;
+
+    use crate::messages::ModelPart;
+
+    #[test]
+    fn every_bit_comes_back_and_decimals_take_few_bytes() {
+        let decimal = |index: i32| format!("{:.6}", 0.01 * f64::from(index).sin()).parse().unwrap();
+        let mut values: Vec<f64> = (0..20_000).map(decimal).collect();
+        let odd = [f64::NAN, -f64::NAN, -0.0, f64::INFINITY, 5e-324, f64::MAX, 0.1 + 0.2];
+        values.splice(700..700, odd);
+        for values in [&values[..], &odd, &[]] {
+            let part = ModelPart::Covariate(values.to_vec());
+            assert!(Frame::of(&part).size_bytes() < 200 + 3 * values.len());
+            let bytes = postcard::to_stdvec(&part).unwrap();
+            let Ok(ModelPart::Covariate(back)) = postcard::from_bytes(&bytes) else { panic!() };
+            assert!(back.iter().map(|it| it.to_bits()).eq(values.iter().map(|it| it.to_bits())));
+        }
+    }
+}
