@@ -219,12 +219,13 @@ def test_scans_of_different_people_send_their_covariates_once(tmp_path):
         # The first scan keeps its model while another site holds up its rows.
         (other,) = cluster.nodes(role="worker", site="site02")
         with paused(other["pid"]):
-            for count, trait in enumerate(("disease", "height"), 1):
+            for count, trait in enumerate(("height", "disease"), 1):
                 scan = cluster.submit("--pheno", trait, "--covar", ",".join(COVARIATES))
                 until(lambda n=count: site.metric("cofit_designs_sent_total") == n, "a design")
                 sent.append(site.metric("cofit_design_bytes_sent_total"))
         cluster.wait(scan)
-        assert sent[2] - sent[1] < sent[1] / len(COVARIATES)
+        # A binary trait compresses to a fraction of any numeric covariate.
+        assert sent[2] - sent[1] < sent[1] / (4 * len(COVARIATES))
 
 
 def test_workers_get_a_scans_design_while_the_next_scan_is_still_being_admitted(tmp_path):
