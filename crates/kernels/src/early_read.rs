@@ -1,102 +1,161 @@
-//! Lets a worker take a chunk's first read together with its counts, so that it reads the chunk once.
+//! Lets a worker take a chunk's first read together with its counts, before the gateway asks for it.
 //!
-//! The first read is asked for only after the counts have been pooled, because it needs the pooled mean
-//! dosage. But in a dense record without missing dosages, that mean enters only the last few operations.
+//! The first read is asked for only after the counts have been pooled, because its points hold the mean
+//! dosage. But a [packed](PackedExpansions) row depends on that mean only if it fills missing dosages. With
+//! site intercepts those take the site's own mean, which the counts give.
 
-use cofit_core::VariantIndex;
-use cofit_regression::{Expansions, NullPoint, Partials, SampleGroup, Task, Work};
+use cofit_core::{Coding, VariantIndex};
+use cofit_regression::{NullPoint, PackedExpansions, Partials, SampleGroup, Task, Work};
 
-use crate::first_read::{Centring, FirstReadColumns};
-use crate::{ChunkTask, DesignLayout, PreparedDesign};
+use crate::{ChunkTask, DesignLayout, KernelError, Scratch, run_fused};
 
-/// One scan's expansions of some variants of a chunk, taken before their means were known.
-#[derive(serde::Serialize, serde::Deserialize)]
+/// One scan's expansions of some variants of a chunk, taken before their pooled means were known.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct EarlyRead {
-    variants: Vec<VariantIndex>,
-    /// These are for a mean of zero.
-    expansions: Expansions,
-    centring: Centring,
+    /// The variants in ascending order, each with the mean that has filled its missing dosages if it has any.
+    rows: Vec<(VariantIndex, Option<f64>)>,
+    expansions: PackedExpansions,
+    own_columns: usize,
     /// Whether they also serve rows that ask for float64, as a linear scan's do.
     is_exact: bool,
 }
 
+/// Does what [`run_fused`] does. For each task that counts a scan's samples and is flagged, it also returns the
+/// first read that will follow.
+///
+/// # Errors
+///
+/// Fails as `run_fused` does.
+pub fn run_reading_early(
+    tasks: &[(ChunkTask, bool)],
+    scratch: &mut Scratch,
+) -> Result<Vec<(Partials, Option<EarlyRead>)>, KernelError> {
+    let counts = Vec::from_iter(
+        (0..tasks.len()).filter(|&index| tasks[index].1 && own_columns(&tasks[index].0).is_some()),
+    );
+    let mut run = |asked: &[(ChunkTask, bool)], reads: &[Task]| {
+        let reads = counts.iter().zip(reads).map(|(&at, task)| ChunkTask { task, ..tasks[at].0 });
+        run_fused(&Vec::from_iter(asked.iter().map(|it| it.0).chain(reads)), scratch)
+    };
+    // A linear scan reads the records that lack no dosage on the way. All else is read after the counts.
+    let is_beside = |count: &ChunkTask, variant| {
+        count.design.family.is_quantitative() && !count.chunk.lacks_dosages(variant)
+    };
+    let beside = Vec::from_iter(counts.iter().map(|&at| {
+        first_read(&tasks[at].0, |_, variant| is_beside(&tasks[at].0, variant).then_some(0.0))
+    }));
+    let mut replies = run(tasks, &beside)?;
+    let of_beside = replies.split_off(tasks.len());
+    let after = Vec::from_iter(counts.iter().map(|&at| {
+        let count @ ChunkTask { chunk, design, .. } = &tasks[at].0;
+        first_read(count, |row, variant| {
+            let Partials::Counts(own) = &replies[at] else { return None };
+            let is_known = design.fills_with_own_mean || !chunk.lacks_dosages(variant);
+            (is_known && !is_beside(count, variant)).then(|| own[row].mean())
+        })
+    }));
+    let of_after = run(&[], &after)?;
+    let mut results = Vec::from_iter(replies.into_iter().map(|reply| (reply, None)));
+    for (place, &at) in counts.iter().enumerate() {
+        let parts = [(&beside[place], &of_beside[place]), (&after[place], &of_after[place])];
+        results[at].1 = EarlyRead::new(&tasks[at].0, parts);
+    }
+    Ok(results)
+}
+
+/// Returns the number of the site's own columns, if a first read can be taken beside `count`.
+fn own_columns(ChunkTask { design, task, .. }: &ChunkTask) -> Option<usize> {
+    let DesignLayout::Tiled(layouts, _) = &design.layout else { return None };
+    let suits = design.options.coding == Coding::Additive
+        && layouts.columns.is_some()
+        && matches!(task.work(), Work::Count { group: SampleGroup::All, .. })
+        && task.variants().is_sorted_by(|a, b| a < b);
+    suits.then(|| layouts.rows.summary.own)
+}
+
+/// Returns the first read of those of a count's rows and variants for which there is a `mean`.
+fn first_read(count: &ChunkTask, mean: impl Fn(usize, VariantIndex) -> Option<f64>) -> Task {
+    let row =
+        |(row, &variant)| Some((variant, NullPoint { mean: mean(row, variant)?, exact: false }));
+    let (variants, points) = count.task.variants().iter().enumerate().filter_map(row).unzip();
+    Task::new(variants, Work::Expand(points)).with_own_columns(own_columns(count).unwrap_or(0))
+}
+
+fn points(task: &Task) -> &[NullPoint] {
+    if let Work::Expand(points) = task.work() { points } else { &[] }
+}
+
 impl EarlyRead {
-    /// Returns the task that can run beside `count`, if that counts all samples and a first read would
-    /// follow it.
-    pub fn task_beside(count: &ChunkTask) -> Option<Task> {
-        let ChunkTask { chunk, design, task } = *count;
-        let columns =
-            columns(design).filter(|_| design.options.coding == cofit_core::Coding::Additive)?;
-        let suits = |&variant: &VariantIndex| {
-            !chunk.has_missing(variant) && columns.can_read(chunk, variant)
+    /// Joins two first reads of the variants of a `count`.
+    fn new(count: &ChunkTask, parts: [(&Task, &Partials); 2]) -> Option<Self> {
+        let mut all = Vec::with_capacity(count.task.variants().len());
+        for (part, (task, _)) in parts.iter().enumerate() {
+            let rows = task.variants().iter().zip(points(task)).enumerate();
+            all.extend(rows.map(|(row, (&variant, point))| (variant, point.mean, part, row)));
+        }
+        all.sort_by_key(|row| row.0);
+        let (mut rows, mut places) = (Vec::with_capacity(all.len()), [Vec::new(), Vec::new()]);
+        for (variant, mean, part, row) in all {
+            places[part].push((row, rows.len()));
+            rows.push((variant, count.chunk.lacks_dosages(variant).then_some(mean)));
+        }
+        let [(task, Partials::Packed(first)), (_, Partials::Packed(second))] = parts else {
+            return None;
         };
-        let Work::Count { group: SampleGroup::All, .. } = task.work() else { return None };
-        let variants = Vec::from_iter(task.variants().iter().copied().filter(suits));
-        let points = vec![NullPoint { mean: 0.0, exact: false }; variants.len()];
-        (!variants.is_empty()).then(|| Task::new(variants, Work::Expand(points)))
+        let expansions = PackedExpansions::gather(&[(first, &places[0]), (second, &places[1])])?;
+        let (own_columns, is_exact) = (task.own_columns(), count.design.family.is_quantitative());
+        Some(Self { rows, expansions, own_columns, is_exact })
     }
 
-    /// Keeps the `reply` to a task from [`task_beside`](Self::task_beside).
-    pub fn new(design: &PreparedDesign, task: &Task, reply: Partials) -> Option<Self> {
-        let Partials::Expansions(expansions) = reply else { return None };
-        Some(Self {
-            variants: task.variants().into(),
-            expansions,
-            centring: columns(design)?.centring(),
-            is_exact: design.family.is_quantitative(),
-        })
+    /// Returns the memory that it takes.
+    pub fn size_bytes(&self) -> usize {
+        size_of_val(&self.rows[..]) + self.expansions.size_bytes()
     }
 
     /// Returns what is left of `task`, which must be of the same scan and chunk. Returns `None` if this
     /// read answers none of it.
     pub fn rest_of(&self, task: &Task) -> Option<Task> {
-        let rows = self.rows(task).filter(|(_, _, early)| early.is_none());
-        let (variants, points): (Vec<_>, _) = rows.map(|row| (row.0, row.1)).unzip();
-        let is_first_read =
-            matches!(task.work(), Work::Expand(all) if all.len() == task.variants().len());
-        (is_first_read && variants.len() < task.variants().len())
-            .then(|| Task::new(variants, Work::Expand(points)))
+        let rows = task.variants().iter().zip(points(task)).zip(self.places(task));
+        let rest = rows.filter(|(_, place)| place.is_none()).map(|((&it, &point), _)| (it, point));
+        let (variants, rest): (Vec<_>, _) = rest.unzip();
+        let suits = points(task).len() == task.variants().len()
+            && task.own_columns() == self.own_columns
+            && task.variants().is_sorted_by(|a, b| a < b);
+        (suits && variants.len() < task.variants().len())
+            .then(|| Task::new(variants, Work::Expand(rest)).with_own_columns(self.own_columns))
     }
 
-    /// Returns the reply to `task`, given that to its [rest](Self::rest_of). It has the same bits as
-    /// without an early read.
+    /// Returns the reply to `task`, given that to its [rest](Self::rest_of) unless that is empty. It has the
+    /// same bits as without an early read.
     ///
     /// # Panics
     ///
     /// May panic if `rest` answers another task.
-    pub fn complete(&self, task: &Task, rest: Partials) -> Partials {
-        let Partials::Expansions(rest) = rest else { return rest };
-        let columns = self.expansions.row(0).1.tangent.len();
-        let (mut all, mut taken) = (Expansions::zeros(task.variants().len(), columns), 0);
-        for (row, (_, point, early)) in self.rows(task).enumerate() {
-            if let Some(early) = early {
-                all.copy_row(row, &self.expansions, early);
-                self.centring.apply(point.mean, all.row_mut(row));
-            } else {
-                all.copy_row(row, &rest, taken);
-                taken += 1;
+    pub fn complete(&self, task: &Task, rest: Option<&Partials>) -> Option<Partials> {
+        let (mut early, mut late) = (Vec::with_capacity(task.variants().len()), Vec::new());
+        for (row, place) in self.places(task).enumerate() {
+            match place {
+                Some(place) => early.push((place, row)),
+                None => late.push((late.len(), row)),
             }
         }
-        Partials::Expansions(all)
+        let mut replies = vec![(&self.expansions, &early[..])];
+        if !late.is_empty() {
+            let Partials::Packed(rest) = rest? else { return None };
+            replies.push((rest, &late));
+        }
+        PackedExpansions::gather(&replies).map(Partials::Packed)
     }
 
-    /// Yields each row of a first read, with its place in this read if that answers it.
-    fn rows(&self, task: &Task) -> impl Iterator<Item = (VariantIndex, NullPoint, Option<usize>)> {
-        let points = if let Work::Expand(points) = task.work() { &points[..] } else { &[] };
-        task.variants().iter().zip(points).map(|(&variant, &point)| {
-            (
-                variant,
-                point,
-                self.variants
-                    .binary_search(&variant)
-                    .ok()
-                    .filter(|_| self.is_exact || !point.exact),
-            )
+    /// Yields each row's place in this read, if that answers it. The task's variants must be in ascending order.
+    fn places(&self, task: &Task) -> impl Iterator<Item = Option<usize>> {
+        let mut place = 0;
+        task.variants().iter().zip(points(task)).map(move |(&variant, point)| {
+            place += self.rows[place..].iter().take_while(|row| row.0 < variant).count();
+            let &(found, fill) = self.rows.get(place)?;
+            let is_filled_alike = fill.is_none_or(|fill| fill.to_bits() == point.mean.to_bits());
+            (found == variant && is_filled_alike && (self.is_exact || !point.exact))
+                .then_some(place)
         })
     }
-}
-
-fn columns(design: &PreparedDesign) -> Option<&FirstReadColumns> {
-    let DesignLayout::Tiled(layouts, _) = &design.layout else { return None };
-    layouts.columns.as_ref()
 }

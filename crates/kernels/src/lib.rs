@@ -37,6 +37,7 @@ mod dosage_rows;
 mod early_read;
 mod first_read;
 mod parts;
+mod pause;
 mod recoded;
 mod reference;
 mod simd;
@@ -58,8 +59,9 @@ use self::carriers::CarrierLimits;
 pub use self::carriers::limit_carriers;
 use self::cox::CoxRows;
 pub use self::dosage_rows::{DosageRows, STEPS_PER_ALLELE, SampleVectors};
-pub use self::early_read::EarlyRead;
+pub use self::early_read::{EarlyRead, run_reading_early};
 use self::parts::PartSets;
+pub use self::pause::with_pauses;
 pub use self::vectorised::Scratch;
 use self::vectorised::VectorLayouts;
 
@@ -95,6 +97,8 @@ pub struct PreparedDesign {
     samples: usize,
     shape: DesignShape,
     halves_males: bool,
+    /// Whether a missing dosage takes this site's mean, and not the pooled one.
+    fills_with_own_mean: bool,
     layout: DesignLayout,
     /// This is `None` only for a malformed design.
     carrier_limits: Option<CarrierLimits>,
@@ -134,7 +138,7 @@ impl PreparedDesign {
             design.cox.take().filter(|_| design.is_whole()).map(|it| CoxRows::new(it, &design));
         let (family, samples, shape) = (design.family, design.analysed.len(), design.shape());
         let weightless = design.weightless.clone();
-        let halves_males = design.males.is_some();
+        let (halves_males, fills_with_own_mean) = (design.males.is_some(), design.site_intercepts);
         let (options, part_sets) = (design.options.clone(), PartSets::new(&design));
         let (carrier_limits, layout) = match engine {
             _ if !design.is_whole() => (None, DesignLayout::Malformed),
@@ -153,6 +157,7 @@ impl PreparedDesign {
             samples,
             shape,
             halves_males,
+            fills_with_own_mean,
             layout,
             carrier_limits,
             options,

@@ -1,5 +1,6 @@
 //! Multiplies vectors of about a dozen numbers by a fixed matrix, which each row needs several times.
 
+use cofit_regression::linalg::lanes::Lanes;
 use cofit_regression::linalg::vectorised;
 
 /// The number of outputs whose sums stay in registers together.
@@ -26,11 +27,19 @@ impl SmallMatrix {
         Self { runs: (0..outputs).step_by(WIDTH).map(run).collect(), outputs }
     }
 
-    /// Adds the product with `inputs` to `sums`. Missing inputs count as zeros.
-    #[inline]
-    pub(crate) fn add_product(&self, inputs: impl Iterator<Item = f64> + Clone, sums: &mut [f64]) {
-        for (run, sums) in self.runs.iter().zip(sums.chunks_mut(WIDTH)) {
-            sums.iter_mut().zip(&product(run, inputs.clone())).for_each(|(sum, part)| *sum += part);
+    /// Writes each lane's product with `inputs` to the front of `to`.
+    #[inline(always)]
+    pub(crate) fn write_product(&self, inputs: &[Lanes], to: &mut [Lanes]) {
+        for (run, to) in self.runs.iter().zip(to[..self.outputs].chunks_mut(WIDTH)) {
+            for (first, to) in (0..WIDTH).step_by(4).zip(to.chunks_mut(4)) {
+                let mut sums = [Lanes::ZERO; 4];
+                for (column, &input) in run.iter().zip(inputs) {
+                    for i in 0..4 {
+                        sums[i] += input * column[first + i];
+                    }
+                }
+                to.iter_mut().zip(sums).for_each(|(to, sum)| *to = sum);
+            }
         }
     }
 

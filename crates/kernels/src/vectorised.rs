@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use cofit_genotypes::{Chunk, SimdLevel};
-use cofit_regression::{Design, Expansions, Partials, SiteBasis, Task, Work};
+use cofit_regression::{
+    Centring, Design, Expansions, PackedExpansions, Partials, SiteBasis, Task, Work,
+};
 
 use crate::carriers::CarrierLimits;
 use crate::first_read::{
@@ -11,7 +13,7 @@ use crate::first_read::{
     Preparation,
 };
 use crate::simd::register::with_registers;
-use crate::tiled::{self, DesignRows, ExpansionTask, SampleBlock, TiledTask};
+use crate::tiled::{self, DesignRows, ExpansionTask, SampleBlock, SparseTask, TiledTask};
 
 /// One thread's buffers for decoded dosages, which are reused from one call to the next.
 #[derive(Default)]
@@ -72,8 +74,8 @@ pub(crate) fn answer(
                 counts.push(CountTask { chunk, variants, samples, enough, scan });
             }
             Work::Expand(points) => {
-                let columns = design.rows.columns();
-                reads.push(FirstReadTask { chunk, scan: scan?, columns, variants, points });
+                let own_columns = task.own_columns();
+                reads.push(FirstReadTask { chunk, scan: scan?, own_columns, variants, points });
             }
             Work::ExpandAt(_) => {}
             _ => others.push(TiledTask { chunk, design: &design.rows, task }),
@@ -81,36 +83,64 @@ pub(crate) fn answer(
     }
     let work = FirstReads { counts: &counts, reads: &reads, buffers: &mut scratch.first_read };
     let (counts, reads) = with_registers(level, work)?;
-    let (mut counts, mut reads) = (counts.into_iter(), reads.into_iter());
+    let (mut counts, mut reads) =
+        (counts.into_iter(), expand(level, tasks, reads, scratch)?.into_iter());
     let mut others = match others.is_empty() {
         true => Vec::new().into_iter(),
         false => tiled::answer(level, &others, &mut scratch.blocks)?.into_iter(),
     };
-    let (mut replies, mut unread) = (Vec::new(), Vec::new());
-    for &(_, design, task) in tasks {
-        replies.push(match task.work() {
-            Work::Count { .. } => Partials::Counts(counts.next()?),
+    let reply = |&(.., task): &VectorTask| match task.work() {
+        Work::Count { .. } => counts.next().map(Partials::Counts),
+        Work::Expand(_) | Work::ExpandAt(_) => reads.next(),
+        _ => others.next(),
+    };
+    tasks.iter().map(reply).collect()
+}
+
+/// Answers those of the `tasks` that ask for expansions, given what the planes have found for each first read.
+fn expand(
+    level: SimdLevel,
+    tasks: &[VectorTask],
+    mut first_reads: Vec<FirstReply>,
+    Scratch { blocks, first_read: Buffers { packer, .. }, .. }: &mut Scratch,
+) -> Option<Vec<Partials>> {
+    let is_first = |task: &Task| matches!(task.work(), Work::Expand(_));
+    let firsts = tasks.iter().filter(|it| is_first(it.2)).zip(&mut first_reads);
+    let mut sparse = Vec::from_iter(firsts.map(|(&(chunk, design, task), reply)| SparseTask {
+        chunk,
+        rows: &design.rows,
+        task,
+        is_read: &mut reply.is_read,
+    }));
+    if !sparse.is_empty() {
+        let parts = tiled::expand_sparse(level, &mut sparse, packer)?;
+        first_reads.iter_mut().zip(parts).for_each(|(reply, part)| reply.parts.extend(part));
+    }
+
+    // Each task comes with the rows that are still wanted, and with any others.
+    let (mut first_reads, mut all) = (first_reads.into_iter(), Vec::new());
+    for &(chunk, design, task) in tasks {
+        let (wanted, parts) = match task.work() {
             Work::Expand(_) => {
-                let FirstReply { expansions, is_read } = reads.next()?;
-                unread.push(Vec::from_iter((0..is_read.len()).filter(|&row| !is_read[row])));
-                Partials::Expansions(expansions)
+                let FirstReply { parts, is_read } = first_reads.next()?;
+                (Vec::from_iter((0..is_read.len()).filter(|&row| !is_read[row])), Some(parts))
             }
-            Work::ExpandAt(points) => {
-                unread.push(Vec::from_iter(0..points.rows()));
-                Partials::Expansions(Expansions::zeros(points.rows(), design.rows.columns()))
-            }
-            _ => others.next()?,
-        });
+            Work::ExpandAt(points) => (Vec::from_iter(0..points.rows()), None),
+            _ => continue,
+        };
+        let rows = design.columns.as_ref().map(|_| &*design.rows)?;
+        let reply = Expansions::zeros(wanted.len(), rows.columns());
+        all.push((ExpansionTask { chunk, rows, task, wanted, reply }, parts));
     }
-    let (mut unread, mut unfinished) = (unread.into_iter(), Vec::new());
-    for (&(chunk, design, task), reply) in tasks.iter().zip(&mut replies) {
-        if let Partials::Expansions(reply) = reply {
-            let (rows, wanted) = (design.columns.as_ref().map(|_| &*design.rows)?, unread.next()?);
-            unfinished.push(ExpansionTask { chunk, rows, task, wanted, reply });
-        }
+    let (mut unfinished, parts): (Vec<_>, Vec<_>) = all.into_iter().unzip();
+    if unfinished.iter().any(|task| !task.wanted.is_empty()) {
+        tiled::complete_expansions(level, &mut unfinished, blocks)?;
     }
-    if !unfinished.is_empty() {
-        tiled::complete_expansions(level, &mut unfinished, &mut scratch.blocks)?;
-    }
-    Some(replies)
+    let finish = |(ExpansionTask { rows, task, wanted, reply, .. }, parts): (_, Option<Vec<_>>)| {
+        let Some(mut parts) = parts else { return Partials::Expansions(reply) };
+        parts.extend((!wanted.is_empty()).then(|| packer.pack(&reply, task, &wanted)));
+        let centring = Centring::new(&rows.summary, rows.male_share);
+        Partials::Packed(PackedExpansions::join(rows.columns(), centring, parts))
+    };
+    Some(unfinished.into_iter().zip(parts).map(finish).collect())
 }

@@ -81,9 +81,9 @@ pub use scan_options::{PartRules, ScanOptions, VariantPart};
 pub use shares::{PatternOf, ShareRule};
 pub use site_basis::{BasisSummary, SiteBasis};
 pub use task::{
-    CodeSum, CoxPoint, CrossProducts, DosageCounts, Evaluation, ExactCentre, ExactCoding,
+    Centring, CodeSum, CoxPoint, CrossProducts, DosageCounts, Evaluation, ExactCentre, ExactCoding,
     Expansion, ExpansionVectors, Expansions, GAMMA_TERMS, GammaEstimate, GenotypeCoding,
-    NewtonPoint, NullPoint, PHI_TERMS, PackedExpansions, Partials, Residues, SampleGroup,
+    NewtonPoint, NullPoint, PHI_TERMS, PackedExpansions, PackedPart, Packer, Partials, Residues, SampleGroup,
     SeriesPoint, SeriesPoints, Task, WeightlessSums, Work, Workers,
 };
 pub use unexplained::{FilledDosages, unexplained_people};

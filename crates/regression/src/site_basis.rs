@@ -64,6 +64,7 @@ impl BasisSummary {
     ///
     /// `plain` bounds the length of Σ a z, and `size` the root of Σ a² z₀² / w. The ratio is nearly
     /// constant if the trait is rare, so the Cauchy-Schwarz inequality is needed only for a small rest.
+    #[inline]
     pub fn intercept_row(&self, plain: f64, size: f64, growth: f64) -> f64 {
         // The constant allows generously for what float32 does to `plain`.
         let rest = self.slope_spread + 2.0 * growth * self.weight_spread + 1e-4;

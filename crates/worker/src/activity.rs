@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-/// Counts the requests that a worker is executing, or those that wait for a thread.
+/// Counts the requests that a worker is executing.
 #[derive(Default)]
 pub(crate) struct Activity(watch::Sender<usize>);
 
@@ -16,15 +16,6 @@ impl Activity {
     pub(crate) fn begin(&self) -> Busy {
         self.0.send_modify(|running| *running += 1);
         Busy(self.0.clone())
-    }
-
-    pub(crate) fn count(&self) -> usize {
-        *self.0.borrow()
-    }
-
-    /// Returns once fewer than `limit` requests are counted.
-    pub(crate) async fn fewer_than(&self, limit: usize) {
-        self.0.subscribe().wait_for(|&running| running < limit).await.expect("`self` has a sender");
     }
 
     /// Returns once no request has been running for `limit`.

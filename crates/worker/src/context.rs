@@ -3,19 +3,16 @@
 
 mod idle_time;
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use cofit_core::VariantIndex;
 use cofit_genotypes::{Chunk, Store};
 use cofit_kernels::Scratch;
 use tokio::sync::{Semaphore, oneshot, watch};
-use tokio::time::Instant;
 
-use super::activity::Activity;
 use super::chunk_cache::ChunkCache;
 use super::chunk_source::ChunkSource;
-use super::designs::{Designs, ResolvedTask};
+use super::designs::{Designs, HeldDesign, ResolvedTask};
 use super::fused_run::{QueuedFit, run_fused};
 use super::messages::{
     ChunkQuery, PinnedChunk, RequestId, TaskOutput, Urgency, WorkerResponse, weighted_rows,
@@ -47,29 +44,20 @@ pub(crate) struct WorkerContext {
     /// Locks striped by chunk number, so that concurrent requests for one chunk wait for one read.
     read_locks: Vec<tokio::sync::Mutex<()>>,
     read_ahead: Arc<ReadAhead>,
-    /// Counts the long scans' requests, from their arrival to their response.
-    bulk_requests: Activity,
-    /// When a long scan last asked for sums, or was given them.
-    last_request: watch::Sender<Instant>,
-    /// When the gateway last took a chunk for another worker.
-    last_loan: watch::Sender<Option<Instant>>,
-    /// Whether a thread has read ahead since the last response.
-    is_timing_disturbed: AtomicBool,
+    /// Tells the readers that a long scan has been given sums, so that there may be more to read ahead.
+    progress: watch::Sender<()>,
 }
 
 /// The requests of one urgency that wait, and the threads that compute them.
 struct Lane {
     /// Has one permit for each thread that may compute.
     thread_permits: Semaphore,
-    /// Counts the requests that wait for a permit.
-    waiting: Activity,
     run_queue: Mutex<RunQueue<(ChunkRecords, QueuedFit)>>,
 }
 
 impl Lane {
     fn new(threads: u32) -> Self {
-        let (waiting, run_queue) = Default::default();
-        Self { thread_permits: Semaphore::new(threads as usize), waiting, run_queue }
+        Self { thread_permits: Semaphore::new(threads as usize), run_queue: Mutex::default() }
     }
 
     fn run_queue(&self) -> MutexGuard<'_, RunQueue<(ChunkRecords, QueuedFit)>> {
@@ -101,10 +89,7 @@ impl WorkerContext {
             chunk_cache: Mutex::default(),
             read_locks: (0..READ_LOCK_STRIPES).map(|_| Default::default()).collect(),
             read_ahead,
-            bulk_requests: Activity::default(),
-            last_request: watch::Sender::new(Instant::now()),
-            last_loan: watch::Sender::default(),
-            is_timing_disturbed: AtomicBool::default(),
+            progress: watch::Sender::default(),
         }
     }
 
@@ -159,6 +144,7 @@ impl WorkerContext {
         chunk: PinnedChunk,
         kind: RequestKind,
     ) -> WorkerResponse {
+        let _turn = self.read_ahead.turns.begin_request();
         let (mut read_ahead, mut was_read) = (None, false);
         let mut outputs = match kind {
             RequestKind::Fit(Urgency::Bulk, tasks, borrowed) => {
@@ -179,9 +165,15 @@ impl WorkerContext {
             let repaired = run_blocking(move || importer.repair(chunk.number)).await;
             outputs = repaired.map_err(BoxError::from).and(outputs);
         }
-        let shows_speed = !self.is_timing_disturbed.swap(false, Relaxed) && !was_read;
         let outputs = outputs.map_err(|error| error.to_string());
-        WorkerResponse { request, outputs, read_ahead, shows_speed }
+        WorkerResponse { request, outputs, read_ahead, shows_speed: !was_read }
+    }
+
+    /// Prepares a design that has just arrived, while the gateway builds its other models.
+    pub(crate) async fn prepare(self: Arc<Self>, design: Arc<HeldDesign>) {
+        let _turn = self.read_ahead.turns.begin_request();
+        let _permit = self.bulk.thread_permits.acquire().await;
+        self.compute(move |_| design.prepare_early()).await;
     }
 
     /// Does what [`Self::fit`] does, for those of a long scan's tasks that were not read ahead.
@@ -191,13 +183,12 @@ impl WorkerContext {
         borrowed: Option<Arc<Chunk>>,
         mut tasks: Vec<ResolvedTask>,
     ) -> Result<Vec<TaskOutput>, BoxError> {
-        let _busy = self.bulk_requests.begin();
-        let known = self.take_up_reads(chunk, &mut tasks).await;
+        let known = self.take_up_reads(chunk, &mut tasks).await?;
         let mut rest = match tasks.is_empty() {
             true => Vec::new().into_iter(),
             false => self.fit(chunk, borrowed, Urgency::Bulk, tasks).await?.into_iter(),
         };
-        self.last_request.send_replace(Instant::now());
+        self.progress.send_replace(());
         Ok(known.into_iter().filter_map(|output| output.or_else(|| rest.next())).collect())
     }
 
@@ -206,9 +197,6 @@ impl WorkerContext {
         chunk: PinnedChunk,
         query: ChunkQuery,
     ) -> Result<Vec<TaskOutput>, BoxError> {
-        if matches!(query, ChunkQuery::Copy) {
-            self.last_loan.send_replace(Some(Instant::now()));
-        }
         let _permit = self.bulk.thread_permits.acquire_many(query.computes().into()).await?;
         let context = self.clone();
         Ok(vec![run_blocking(move || query.answer(&context.source, chunk)).await?])
@@ -224,6 +212,9 @@ impl WorkerContext {
     ) -> Result<Vec<TaskOutput>, BoxError> {
         let (reply, answer) = oneshot::channel();
         let request = QueuedFit::new(chunk, tasks, reply);
+        if let Some(outputs) = request.known_outputs() {
+            return Ok(outputs);
+        }
         let wanted = request.wanted();
         let (variants, samples) = (wanted.len(), self.source.store.inventory().sample_ids.len());
         let is_quick = variants <= MAX_INLINE_READ_VARIANTS
@@ -249,9 +240,7 @@ impl WorkerContext {
     /// Every request calls this once after it is queued, and every call takes the oldest request,
     /// so none is left in the queue. The group need not include the caller's own request.
     async fn run_next(self: &Arc<Self>, lane: &Lane) -> Result<(), BoxError> {
-        let waiting = lane.waiting.begin();
         let _permit = lane.thread_permits.acquire().await?;
-        drop(waiting);
         let (context, group) = (self.clone(), lane.run_queue().pop_group(self.threads));
         if !group.is_empty() {
             self.compute(move |scratch| {

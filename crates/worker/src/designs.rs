@@ -20,7 +20,7 @@ use cofit_kernels::PreparedDesign;
 use cofit_regression::{Ancestry, Design};
 use tokio::time::Instant;
 
-use super::early_reads::EarlyReads;
+use super::early_reads::{EarlyReadBudget, EarlyReads};
 use super::messages::{FitTask, ModelPart, PartId};
 use super::model_inputs::{ModelInputs, covariates_mut};
 use super::read_ahead::ReadAhead;
@@ -64,6 +64,7 @@ struct DesignBudget {
     prepared_bytes: AtomicUsize,
     /// Whether the log has said that they do not fit, since a design was last dropped.
     has_warned: AtomicBool,
+    early_reads: Arc<EarlyReadBudget>,
 }
 
 impl DesignBudget {
@@ -95,8 +96,9 @@ impl Designs {
         }
     }
 
-    /// Sets the memory that the designs may take, and the working memory of each thread.
-    pub(crate) fn resize(&self, max_bytes: usize, thread_bytes: usize) {
+    /// Sets the memory that the designs may take, the working memory of each thread, and that of the early reads.
+    pub(crate) fn resize(&self, max_bytes: usize, thread_bytes: usize, early_bytes: usize) {
+        self.budget.early_reads.max_bytes.store(early_bytes, Relaxed);
         self.budget.thread_bytes.store(thread_bytes, Relaxed);
         self.budget.max_bytes.store(max_bytes, Relaxed);
     }
@@ -126,7 +128,7 @@ impl Designs {
                     inputs,
                     prepared: Mutex::default(),
                     wide_bytes: if is_wide { bytes } else { 0 },
-                    early_reads: EarlyReads::default(),
+                    early_reads: EarlyReads::new(self.budget.early_reads.clone()),
                     budget: self.budget.clone(),
                 };
                 self.by_id.insert(id, design.into());
@@ -257,6 +259,14 @@ impl HeldDesign {
     /// Returns the layout that tasks read, if it has been prepared and kept.
     pub(crate) fn kept(&self) -> Option<Arc<PreparedDesign>> {
         self.prepared.lock().expect("no holder panicked").as_ref().map(|kept| kept.0.clone())
+    }
+
+    /// Prepares the design before a task needs it, if it can probably be kept.
+    pub(crate) fn prepare_early(&self) {
+        let bytes = PREPARATION_COPIES * size_of::<f64>() * self.inputs.design_numbers;
+        if self.budget.used_bytes() + bytes <= self.budget.max_bytes.load(Relaxed) {
+            drop(self.prepared());
+        }
     }
 
     /// Returns the layout that tasks read, and whether it is kept for later tasks. Preparing it takes

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use cofit_core::{CHUNK_VARIANTS, VariantIndex};
 use cofit_genotypes::Chunk;
-use cofit_kernels::{ChunkTask, EarlyRead, KernelError, PreparedDesign, Scratch};
-use cofit_regression::{Partials, Task, Work};
+use cofit_kernels::{ChunkTask, KernelError, Scratch};
+use cofit_regression::{Task, Work};
 use tokio::sync::oneshot;
 
 use super::designs::{ResolvedTask, Retention};
+use super::early_reads::CountedRead;
 use super::messages::{MAX_SCANS_READ_EARLY, PinnedChunk, TaskOutput};
 
 /// Leads to whoever waits for a request's outputs.
@@ -24,7 +25,7 @@ pub(crate) struct QueuedFit {
 struct QueuedTask {
     asked: ResolvedTask,
     /// The early read that answers part of the task, and what it leaves.
-    early: Option<(EarlyRead, Task)>,
+    early: Option<(CountedRead, Task)>,
 }
 
 impl QueuedTask {
@@ -42,6 +43,16 @@ impl QueuedFit {
             asked,
         };
         Self { chunk, tasks: tasks.into_iter().map(queued).collect(), reply }
+    }
+
+    /// Returns the outputs, if early reads have left the kernels nothing to do.
+    pub(crate) fn known_outputs(&self) -> Option<Vec<TaskOutput>> {
+        let output = |task: &QueuedTask| {
+            let (read, _) = task.early.as_ref()?;
+            read.0.complete(&task.asked.task, None).map(TaskOutput::Partials)
+        };
+        let is_known = self.tasks.iter().all(|task| task.rest().variants().is_empty());
+        is_known.then(|| self.tasks.iter().map(output).collect())?
     }
 
     /// Returns the number of rows that the tasks ask for.
@@ -95,49 +106,25 @@ fn answer_all(
     let (mut tasks, mut run, mut outputs) = (tasks.peekable(), Vec::new(), Vec::new());
     while let Some((chunk, fit, queued)) = tasks.next() {
         let (design, retention) = queued.asked.design.prepared();
-        let mut one = RunningTask { chunk, pinned: fit.chunk, queued, design, beside: None };
-        if fit.tasks.len() <= MAX_SCANS_READ_EARLY && queued.asked.design.early_reads.has_room() {
-            one.beside = EarlyRead::task_beside(&one.on_chunk(queued.rest()));
+        let is_early = fit.tasks.len() <= MAX_SCANS_READ_EARLY
+            && queued.asked.design.early_reads.make_room(fit.chunk);
+        run.push((chunk, design, is_early, (fit.chunk, queued)));
+        if matches!(retention, Retention::Kept) && tasks.peek().is_some() {
+            continue;
         }
-        run.push(one);
-        if !matches!(retention, Retention::Kept) || tasks.peek().is_none() {
-            let jobs = Vec::from_iter(run.iter().flat_map(RunningTask::jobs));
-            let mut replies = cofit_kernels::run_fused(&jobs, scratch)?.into_iter();
-            outputs.extend(run.drain(..).filter_map(|one| one.finish(&mut replies)));
+        let jobs = Vec::from_iter(run.iter().map(|(chunk, design, is_early, (_, queued))| {
+            (ChunkTask { chunk, design, task: queued.rest() }, *is_early)
+        }));
+        let results = cofit_kernels::run_reading_early(&jobs, scratch)?;
+        for ((.., (chunk, queued)), (mut reply, read)) in run.drain(..).zip(results) {
+            let QueuedTask { asked, early } = queued;
+            if let Some((early, _)) = early {
+                reply =
+                    early.0.complete(&asked.task, Some(&reply)).ok_or(KernelError::Malformed)?;
+            }
+            read.into_iter().for_each(|read| asked.design.early_reads.keep(chunk, read));
+            outputs.push(TaskOutput::Partials(reply.packed(&asked.task)));
         }
     }
     Ok(outputs)
-}
-
-/// A task whose design is prepared.
-struct RunningTask<'a> {
-    chunk: &'a Chunk,
-    pinned: PinnedChunk,
-    queued: &'a QueuedTask,
-    design: Arc<PreparedDesign>,
-    /// The task of an early read that runs beside it.
-    beside: Option<Task>,
-}
-
-impl RunningTask<'_> {
-    fn on_chunk<'a>(&'a self, task: &'a Task) -> ChunkTask<'a> {
-        ChunkTask { chunk: self.chunk, design: &self.design, task }
-    }
-
-    fn jobs(&self) -> impl Iterator<Item = ChunkTask<'_>> {
-        [self.queued.rest()].into_iter().chain(&self.beside).map(|task| self.on_chunk(task))
-    }
-
-    /// Takes the replies to its [jobs](Self::jobs), keeps any early read, and returns the task's output.
-    fn finish(self, replies: &mut impl Iterator<Item = Partials>) -> Option<TaskOutput> {
-        let (QueuedTask { asked, early }, mut reply) = (self.queued, replies.next()?);
-        if let Some((read, _)) = early {
-            reply = read.complete(&asked.task, reply);
-        }
-        if let Some(task) = &self.beside {
-            let read = EarlyRead::new(&self.design, task, replies.next()?)?;
-            asked.design.early_reads.keep(self.pinned, read);
-        }
-        Some(TaskOutput::Partials(reply.packed(&asked.task)))
-    }
 }

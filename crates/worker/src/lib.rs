@@ -57,7 +57,7 @@ const MODEL_BYTES_PER_SAMPLE: usize = 256;
 const PROGRAM_BYTES: usize = 64 << 20;
 /// The memory of a thread whatever the site's size, most of it for the accumulators of Newton-Raphson rounds.
 const FIXED_BYTES_PER_THREAD: usize = 32 << 20;
-/// Requests and replies may take one part in this many of a worker's memory.
+/// Requests and replies may take one part in this many of a worker's memory, and early reads as much again.
 const MESSAGE_PARTS: usize = 8;
 /// They take no more than this for each thread, which is enough to keep it busy.
 const MAX_MESSAGE_BYTES_PER_THREAD: usize = 128 << 20;
@@ -117,7 +117,8 @@ impl Worker {
     async fn keep_serving(&self, dialer: &dyn Dial, activity: &Activity) -> Infallible {
         let mut backoff = Backoff::new("gateway");
         let folder = self.scratch.as_ref().unwrap_or(&self.store).clone();
-        let designs = Mutex::new(Designs::new(ReadAhead::new(folder).into()));
+        let designs =
+            Mutex::new(Designs::new(ReadAhead::new(folder, self.threads as usize).into()));
         let serving = async {
             let (mut idle_tasks, mut is_imported) = (JoinSet::new(), false);
             loop {
@@ -180,8 +181,13 @@ impl Worker {
         });
 
         let fixed_bytes = PROGRAM_BYTES + FIXED_BYTES_PER_THREAD * self.threads as usize;
-        let max_bytes = left_bytes.saturating_sub(fixed_bytes + message_bytes).max(left_bytes / 4);
-        designs.lock().resize(max_bytes, WORKING_BYTES_PER_THREAD_AND_SAMPLE * samples);
+        let max_bytes =
+            left_bytes.saturating_sub(fixed_bytes + 2 * message_bytes).max(left_bytes / 4);
+        designs.lock().resize(
+            max_bytes,
+            WORKING_BYTES_PER_THREAD_AND_SAMPLE * samples,
+            message_bytes,
+        );
         let mut borrowed = BTreeMap::new();
         let mut running = JoinSet::new();
         running.spawn(watch.clone().confirm_when_files_return());
@@ -207,6 +213,9 @@ impl Worker {
                 ToWorker::Keep(id, part) => {
                     let kept = designs.lock().insert(id, part);
                     kept.ok_or("the gateway sent a model without its parts, or planes that come out differently here")?;
+                    if let Some(design) = designs.lock().get(id) {
+                        running.spawn(context.clone().prepare(design));
+                    }
                     context.source.store.free_spare_memory();
                     continue;
                 }

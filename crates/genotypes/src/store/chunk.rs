@@ -360,6 +360,11 @@ impl Chunk {
         self.slot(variant).is_some_and(|slot| self.entries[slot].missing > 0)
     }
 
+    /// Returns whether some sample has no dosage, which includes that the site lacks the variant.
+    pub fn lacks_dosages(&self, variant: VariantIndex) -> bool {
+        self.has_missing(variant) || self.record(variant).is_none_or(<[u8]>::is_empty)
+    }
+
     /// Returns the number of the variant's [carriers](VariantSummary::carriers).
     pub fn carriers(&self, variant: VariantIndex) -> u32 {
         self.slot(variant).map_or(0, |slot| self.entries[slot].carriers)

@@ -60,6 +60,9 @@ struct Options {
     /// How often to do so
     #[arg(long, default_value_t = 3, requires = "site")]
     turns: usize,
+    /// Take each first read only when it is asked for. Otherwise its time is among that of the counts
+    #[arg(long)]
+    two_visits: bool,
     /// The folder for null fits and recorded tasks
     #[arg(long, default_value = "target/replay")]
     work: PathBuf,
@@ -102,7 +105,7 @@ fn fit(
         known.clone().unwrap_or_else(|| site.fit_null(scan, &mut sum))
     };
     let nulls = Vec::from_iter(scans.iter().map(null));
-    let (mut worker, mut models) = (Worker::new(&site.store), Vec::new());
+    let (mut worker, mut models) = (Worker::new(&site.store, !options.two_visits), Vec::new());
     for ((scan, _), null) in scans.iter().zip(&nulls) {
         let (mut model, columns) = site.model(scan, null);
         worker.prepare(&model, null, &columns);
@@ -151,7 +154,7 @@ fn replay(options: &Options, name: &str, scans: &[(Scan, Option<NullModel>)]) {
     let site = Site::open(options, name);
     let turn = |_| {
         // New designs remember nothing of the last turn.
-        let mut worker = Worker::new(&site.store);
+        let mut worker = Worker::new(&site.store, !options.two_visits);
         for (scan, null) in scans {
             let null = null.as_ref().expect(UNRECORDED);
             let (model, columns) = site.model(scan, null);

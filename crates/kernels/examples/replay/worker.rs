@@ -1,18 +1,17 @@
 //! Answers tasks as a worker with one thread does, and counts the CPU time by kind of task.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use cofit_core::{CHUNK_VARIANTS, Columns};
 use cofit_genotypes::{Chunk, Store};
 use cofit_kernels::{ChunkTask, EarlyRead, PreparedDesign, Scratch};
 use cofit_regression::{GroupWorkers, NullModel, Partials, SiteModel, Task, Work};
+use rustix::thread::set_name;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 /// A worker fuses requests up to this many variants.
 const MAX_RUN_VARIANTS: usize = 3 * CHUNK_VARIANTS as usize / 2;
-/// A worker that counts for up to this many scans takes their first reads too.
-const MAX_SCANS_READ_EARLY: usize = 4;
 
 /// The tasks of one job, in their visits. Each comes with the index of its scan.
 #[derive(Serialize, Deserialize)]
@@ -32,7 +31,8 @@ pub(crate) struct Costs {
     /// The seconds for the designs and the first job.
     start: f64,
     design_bytes: usize,
-    reply_bytes: usize,
+    /// The bytes of the replies of each kind.
+    reply_bytes: BTreeMap<&'static str, usize>,
     replies: blake3::Hasher,
 }
 
@@ -70,14 +70,16 @@ pub(crate) struct Worker<'a> {
     scratch: Scratch,
     chunks: BTreeMap<u32, Chunk>,
     early_reads: BTreeMap<(usize, u32), EarlyRead>,
+    /// Whether it takes each first read with its counts, as a worker with room for them does.
+    reads_early: bool,
     costs: Costs,
     pub jobs: Vec<Job>,
 }
 
 impl<'a> Worker<'a> {
-    pub(crate) fn new(store: &'a Store) -> Self {
+    pub(crate) fn new(store: &'a Store, reads_early: bool) -> Self {
         let (designs, scratch, chunks, early_reads, costs, jobs) = Default::default();
-        Self { store, designs, scratch, chunks, early_reads, costs, jobs }
+        Self { store, designs, scratch, chunks, early_reads, reads_early, costs, jobs }
     }
 
     /// Computes the next scan's design from the inputs that a gateway sends, and prepares it.
@@ -90,6 +92,8 @@ impl<'a> Worker<'a> {
     pub(crate) fn start_job(&mut self, rows: usize) {
         if self.jobs.len() == 1 {
             self.costs = Costs { start: self.costs.total(), ..Costs::default() };
+            // This lets `perf report --comm timed` leave out the start.
+            set_name(c"timed").expect("the name is short");
         }
         self.costs.rows += rows;
         self.chunks.clear();
@@ -97,8 +101,6 @@ impl<'a> Worker<'a> {
         self.jobs.push(Job { rows, visits: Vec::new() });
     }
 
-    /// A profile shows the timed work under this name.
-    #[inline(never)]
     pub(crate) fn replay(&mut self, jobs: &[Job]) {
         for job in jobs {
             self.start_job(job.rows);
@@ -107,6 +109,7 @@ impl<'a> Worker<'a> {
     }
 
     pub(crate) fn costs(self) -> Costs {
+        set_name(c"replay").expect("the name is short");
         let design_bytes = self.designs.iter().map(PreparedDesign::memory_bytes).sum();
         Costs { people: self.store.inventory().sample_ids.len(), design_bytes, ..self.costs }
     }
@@ -123,8 +126,9 @@ impl<'a> Worker<'a> {
             let all = Vec::from_iter(self.store.inventory().variants_of(chunk));
             let read = || self.store.read(chunk, &all).expect("the store is sound");
             self.chunks.entry(chunk).or_insert_with(|| self.costs.time("store", read));
+            let asked = places.iter().flat_map(|&place| tasks[place].1.variants());
             let size =
-                BTreeSet::from_iter(places.iter().flat_map(|&i| tasks[i].1.variants())).len();
+                asked.fold(0u128, |all, it| all | 1 << (it % CHUNK_VARIANTS)).count_ones() as usize;
             match runs.last_mut().filter(|run| run.0 == kind && run.1 + size <= MAX_RUN_VARIANTS) {
                 Some(run) => (run.1, run.2) = (run.1 + size, [&run.2[..], &places].concat()),
                 None => runs.push((kind, size, places)),
@@ -142,7 +146,7 @@ impl<'a> Worker<'a> {
                 let bytes = postcard::to_stdvec(&packed).expect("replies serialise");
                 (packed, bytes)
             });
-            self.costs.reply_bytes += bytes.len();
+            *self.costs.reply_bytes.entry(kind).or_default() += bytes.len();
             self.costs.replies.update(&bytes);
             replies.extend(places.into_iter().zip(answers));
         }
@@ -151,38 +155,27 @@ impl<'a> Worker<'a> {
 
     fn compute(&mut self, run: &[&(usize, Task)]) -> Vec<Partials> {
         let Self { designs, chunks, early_reads, scratch, .. } = self;
-        let on_chunk = |scan: usize, chunk: u32, task| ChunkTask {
-            chunk: &chunks[&chunk],
-            design: &designs[scan],
-            task,
-        };
-        // An early read leaves a rest of its task, and a count may have an early read beside it.
-        let changes = Vec::from_iter(run.iter().map(|&&(scan, ref task)| {
-            let rest = early_reads.get(&(scan, task.chunk())).and_then(|it| it.rest_of(task));
-            let is_few = designs.len() <= MAX_SCANS_READ_EARLY;
-            let counted = is_few.then(|| on_chunk(scan, task.chunk(), task));
-            (rest, counted.and_then(|it| EarlyRead::task_beside(&it)))
+        let early = Vec::from_iter(run.iter().map(|&&(scan, ref task)| {
+            let rest = early_reads.get(&(scan, task.chunk()))?.rest_of(task)?;
+            Some((early_reads.remove(&(scan, task.chunk()))?, rest))
         }));
-        let mut tasks = Vec::new();
-        for ((scan, task), (rest, beside)) in run.iter().zip(&changes) {
-            let parts = [rest.as_ref().unwrap_or(task)].into_iter().chain(beside);
-            tasks.extend(parts.map(|part| on_chunk(*scan, task.chunk(), part)));
+        let tasks = Vec::from_iter(run.iter().zip(&early).map(|((scan, task), early)| {
+            let (chunk, design) = (&chunks[&task.chunk()], &designs[*scan]);
+            (
+                ChunkTask { chunk, design, task: early.as_ref().map_or(task, |it| &it.1) },
+                self.reads_early,
+            )
+        }));
+        let results = cofit_kernels::run_reading_early(&tasks, scratch).expect("they are sound");
+        let mut answers = Vec::new();
+        for (((scan, task), early), (answer, read)) in run.iter().zip(early).zip(results) {
+            early_reads.extend(read.map(|read| ((*scan, task.chunk()), read)));
+            answers.push(match early {
+                Some((early, _)) => early.complete(task, Some(&answer)).expect("it fits"),
+                None => answer,
+            });
         }
-        let mut answers =
-            cofit_kernels::run_fused(&tasks, scratch).expect("the tasks are sound").into_iter();
-        let mut next = || answers.next().expect("each task has an answer");
-        let finish =
-            |(&&(scan, ref task), (rest, beside)): (&&(_, Task), &(Option<_>, Option<_>))| {
-                let (key, mut answer) = ((scan, task.chunk()), next());
-                if let Some(read) = rest.as_ref().and_then(|_| early_reads.remove(&key)) {
-                    answer = read.complete(task, answer);
-                }
-                let read =
-                    beside.as_ref().and_then(|it| EarlyRead::new(&designs[scan], it, next()));
-                early_reads.extend(read.map(|read| (key, read)));
-                answer
-            };
-        run.iter().zip(&changes).map(finish).collect()
+        answers
     }
 }
 
@@ -204,7 +197,9 @@ pub(crate) fn print_table<'a>(lines: impl Iterator<Item = (&'a str, &'a Costs)>)
     let names = ["all", "ns", "again", "bytes", "start", "MB"];
     let header = String::from_iter(KINDS.iter().chain(&names).map(|name| format!("{name:>8}")));
     println!("site     people{header}  replies");
+    let mut bytes = Vec::new();
     for (name, costs) in lines {
+        bytes = costs.reply_bytes.iter().map(|(kind, all)| (kind, all / costs.rows)).collect();
         let (rows, people) = (costs.rows as f64, costs.people);
         let micros = |seconds: f64| format!("{:8.2}", 1e6 * seconds / rows);
         let kinds = KINDS.map(|kind| micros(costs.seconds.get(kind).copied().unwrap_or(0.0)));
@@ -214,10 +209,11 @@ pub(crate) fn print_table<'a>(lines: impl Iterator<Item = (&'a str, &'a Costs)>)
             micros(costs.total()),
             1e9 * costs.total() / rows / people as f64,
             100.0 * costs.task_rows.get("later").copied().unwrap_or(0) as f64 / rows,
-            costs.reply_bytes as f64 / rows,
+            costs.reply_bytes.values().sum::<usize>() as f64 / rows,
             costs.start,
             costs.design_bytes / 1_000_000,
             &costs.replies.finalize().to_hex()[..8],
         );
     }
+    println!("The last line's bytes by kind: {bytes:?}");
 }

@@ -70,13 +70,20 @@ impl<'a> AsideSums<'a> {
         }
     }
 
-    /// Adds the sums of one reader's row number `place` to those over the samples in the planes.
-    pub(super) fn complete(&mut self, reader: usize, place: usize, called: &mut RowSums) {
-        if let Some(mut sums) = self.sums.get_mut(reader).and_then(|rows| rows[place].take()) {
+    /// Adds the sums of one reader's rows at these `places` to those over the samples in the planes.
+    pub(super) fn complete(
+        &mut self,
+        reader: usize,
+        places: &[Option<usize>],
+        called: &mut RowSums,
+    ) {
+        let Some(rows) = self.sums.get_mut(reader) else { return };
+        let scan = self.tasks[self.group.readers[reader][0].0.request].scan;
+        for (lane, place) in places.iter().enumerate() {
+            let Some(mut sums) = place.and_then(|place| rows[place].take()) else { continue };
             // The sums so far are products with the scan's sources.
-            let scan = self.tasks[self.group.readers[reader][0].0.request].scan;
             sums.gamma.iter_mut().for_each(|sums| scan.rows.to_basis_products(sums));
-            called.values.add(&sums);
+            called.values.add(lane, &sums);
         }
     }
 }

@@ -1,7 +1,8 @@
-//! Turns one row's sums into its [`Expansion`] at the null fit, with the sizes of its errors.
+//! Turns a scan's sums into its [`Expansion`]s at the null fit, with the sizes of their errors. Each lane has
+//! the row of one record.
 
-use cofit_regression::linalg::{add_scaled, dot};
-use cofit_regression::{Expansion, ExpansionVectors, GAMMA_TERMS, PHI_TERMS};
+use cofit_regression::linalg::lanes::{LANES, Lanes, dot, from_fn};
+use cofit_regression::{Expansion, GAMMA_TERMS, PHI_TERMS};
 
 use super::ancestry::DosageFit;
 use super::panel::{Operand, Singles};
@@ -39,8 +40,7 @@ impl VariantSizes {
         (1..7).for_each(|power| units[power] = units[power - 1] / f64::from(denominator));
         let mut offsets = ROUNDED_PLANES.map(|plane| plane.offset());
         offsets[RANGED_PLANE] += fit.range.shift;
-        let step =
-            |plane: usize| units[ROUNDED_PLANES[plane].power] / f64::from(fit.range.scale(plane));
+        let step = |plane: usize| units[ROUNDED_PLANES[plane].power] / f64::from(fit.range.scale(plane));
         Self {
             units,
             steps: std::array::from_fn(step),
@@ -50,82 +50,122 @@ impl VariantSizes {
     }
 }
 
-/// The values of one row's [`Sum`]s, in dosages.
-#[derive(Clone, Default)]
-pub(super) struct SumValues {
-    /// The score, and then φ's sums, at the index of their power.
-    pub phi: [f64; PHI_TERMS],
-    /// The sums of Γ for each power of h from 1, with the intercept's entry first.
-    pub gamma: [Vec<f64>; GAMMA_TERMS - 1],
-    /// [`Sum::SixthMoment`], [`Sum::WeightedSquares`] and [`Sum::ExcessSquares`].
-    pub bounds: [f64; 3],
-    /// A bound on |h|.
-    pub largest: f64,
+/// The sizes and regressions of a few records, which all scans share.
+pub(super) struct RecordLanes {
+    units: [Lanes; ENERGIES + 1],
+    steps: [Lanes; ROUNDED_PLANES.len()],
+    offsets: [Lanes; ROUNDED_PLANES.len()],
+    largest: Lanes,
+    /// The negated intercept and slopes, in dosages.
+    intercept: Lanes,
+    slopes: Vec<Lanes>,
 }
 
-impl SumValues {
+impl RecordLanes {
+    /// Takes up to [`LANES`] records, of which the last fills any spare lanes.
+    pub(super) fn new(sizes: &[VariantSizes], fits: &[DosageFit]) -> Self {
+        let fits: [_; LANES] = from_fn(|lane| &fits[lane.min(sizes.len() - 1)]);
+        let sizes: [_; LANES] = from_fn(|lane| &sizes[lane.min(sizes.len() - 1)]);
+        let units = from_fn(|power| Lanes::of(&sizes, |it| it.units[power]));
+        let slope = |column: usize| -Lanes::of(&fits, |fit| fit.slopes[column].into()) * units[1];
+        Self {
+            units,
+            steps: from_fn(|plane| Lanes::of(&sizes, |it| it.steps[plane])),
+            offsets: from_fn(|plane| Lanes::of(&sizes, |it| it.offsets[plane].into())),
+            largest: Lanes::of(&sizes, |it| it.largest),
+            intercept: -Lanes::of(&fits, |fit| fit.intercept.into()) * units[1],
+            slopes: (0..fits[0].slopes.len()).map(slope).collect(),
+        }
+    }
+}
+
+/// The values of the [`Sum`]s of one row, or of several in the lanes of `T`. They are in dosages.
+#[derive(Clone, Default)]
+pub(super) struct SumValues<T = f64> {
+    /// The score, and then φ's sums, at the index of their power.
+    pub phi: [T; PHI_TERMS],
+    /// The sums of Γ for each power of h from 1, with the intercept's entry first.
+    pub gamma: [Vec<T>; GAMMA_TERMS - 1],
+    /// [`Sum::SixthMoment`], [`Sum::WeightedSquares`] and [`Sum::ExcessSquares`].
+    pub bounds: [T; 3],
+    /// A bound on |h|.
+    pub largest: T,
+}
+
+impl<T: Clone + Default> SumValues<T> {
     /// Sets all to zero, for a basis with this many columns.
+    #[inline(always)]
     pub(super) fn clear(&mut self, columns: usize) {
         for sums in &mut self.gamma {
             sums.clear();
-            sums.resize(columns, 0.0);
+            sums.resize(columns, T::default());
         }
         (self.phi, self.bounds, self.largest) = Default::default();
     }
+}
 
-    /// Adds the sums over other samples.
-    pub(super) fn add(&mut self, other: &Self) {
-        add_scaled(&mut self.phi, 1.0, &other.phi);
-        self.gamma
-            .iter_mut()
-            .zip(&other.gamma)
-            .for_each(|(sums, more)| add_scaled(sums, 1.0, more));
-        add_scaled(&mut self.bounds, 1.0, &other.bounds);
-        self.largest = self.largest.max(other.largest);
+impl SumValues<Lanes> {
+    /// Adds one row's sums over other samples.
+    pub(super) fn add(&mut self, lane: usize, other: &SumValues) {
+        let mine =
+            self.phi.iter_mut().chain(self.gamma.iter_mut().flatten()).chain(&mut self.bounds);
+        let others = other.phi.iter().chain(other.gamma.iter().flatten()).chain(&other.bounds);
+        mine.zip(others).for_each(|(sums, more)| sums.0[lane] += more);
+        self.largest.0[lane] = self.largest.0[lane].max(other.largest);
     }
 }
 
-/// One row's sums, and the standard deviations of their rounding errors.
+/// Some rows' sums, and the standard deviations of their rounding errors.
 #[derive(Default)]
 pub(super) struct RowSums {
-    pub values: SumValues,
+    pub values: SumValues<Lanes>,
     /// The part of Σ w h² that was summed in float32.
-    rounded_squares: f64,
-    phi_sd: [f64; PHI_TERMS],
-    gamma_sd: [[f64; GAMMA_TERMS]; 2],
-    bound_sd: [f64; 3],
+    rounded_squares: Lanes,
+    phi_sd: [Lanes; PHI_TERMS],
+    gamma_sd: [[Lanes; GAMMA_TERMS]; 2],
+    bound_sd: [Lanes; 3],
+}
+
+/// Loads some records' numbers. Narrow registers may leave the last lanes without any.
+#[inline(always)]
+fn load(numbers: &[f64], first: usize) -> Lanes {
+    Lanes(match numbers[first..].first_chunk() {
+        Some(&all) => all,
+        None => from_fn(|lane| numbers.get(first + lane).copied().unwrap_or(0.0)),
+    })
 }
 
 impl RowSums {
-    /// Takes the sums over the samples in the planes, for the record numbered `lane`.
+    /// Takes the sums over the samples in the planes, for the records from number `first` on.
+    #[inline(always)]
     pub(super) fn set(
         &mut self,
         scan: &ScanColumns,
-        sizes: &VariantSizes,
+        sizes: &RecordLanes,
         read: &ScanSums,
-        lane: usize,
+        first: usize,
     ) {
         self.values.clear(scan.summary.null_score.len());
         (self.phi_sd, self.gamma_sd) = Default::default();
         // A sum that the recipe lacks bounds nothing.
-        self.bound_sd.fill(f64::INFINITY);
+        self.bound_sd.fill(Lanes::splat(f64::INFINITY));
         let SumValues { phi, gamma, bounds, largest } = &mut self.values;
         *largest = sizes.largest;
         for (number, term) in scan.terms.iter().enumerate() {
-            let (products, noise) =
-                (&read.products[number][lane..], read.noises[number * read.lanes + lane]);
             let (step, offset, sd) = match term.term.plane {
                 Plane::Rounded(plane) => {
-                    let (step, offset, plane) =
-                        (sizes.steps[plane], sizes.offsets[plane], ROUNDED_PLANES[plane]);
-                    let unit = sizes.units[plane.power.min(ENERGIES)];
-                    let unit = (ENERGIES..plane.power).fold(unit, |unit, _| unit * sizes.largest);
+                    let (step, power) = (sizes.steps[plane], ROUNDED_PLANES[plane].power);
+                    let mut unit = sizes.units[power.min(ENERGIES)];
+                    for _ in ENERGIES..power {
+                        unit = unit * sizes.largest;
+                    }
                     // The plane's errors meet the rounded columns, and the columns' the exact plane.
-                    let variance = step * step * term.squares + unit * unit * noise;
-                    (step, offset.into(), 0.5 * variance.sqrt())
+                    let noise = load(read.noises, number * read.lanes + first);
+                    let variance = step.squared() * term.squares + unit.squared() * noise;
+                    (step, sizes.offsets[plane], 0.5 * variance.sqrt())
                 }
-                Plane::Squares => (sizes.units[2], 0.0, 0.0),
-                _ => (sizes.units[1], 0.0, 0.0),
+                Plane::Squares => (sizes.units[2], Lanes::ZERO, Lanes::ZERO),
+                _ => (sizes.units[1], Lanes::ZERO, Lanes::ZERO),
             };
             let (values, deviation) = match term.term.sum {
                 Sum::Score => (&mut phi[1..], &mut self.phi_sd[1]),
@@ -137,70 +177,83 @@ impl RowSums {
                 Sum::ExcessSquares => (&mut bounds[2..], &mut self.bound_sd[2]),
             };
             *deviation = sd;
-            for (entry, (value, total)) in values.iter_mut().zip(&term.totals).enumerate() {
-                *value = step * (products[entry * read.lanes] - offset * total);
+            for (entry, (value, &total)) in values.iter_mut().zip(&term.totals).enumerate() {
+                let products = load(read.products[number], entry * read.lanes + first);
+                *value = step * (products - offset * total);
             }
         }
-        phi[1] += sizes.units[1] * read.fractions[lane];
+        phi[1] += sizes.units[1] * load(read.fractions, first);
         self.rounded_squares = phi[2];
     }
 
-    /// Fills in an expansion of zeros, for a variant with this regression and a pooled mean of zero.
+    /// Returns the scalars of the expansions for a mean of zero, and sets those of their `vectors` that differ
+    /// between rows.
+    #[inline(always)]
     pub(super) fn expand(
         &self,
         scan: &ScanColumns,
-        (fit, sizes): (&DosageFit, &VariantSizes),
-        (expansion, vectors): (&mut Expansion, ExpansionVectors<&mut [f64]>),
-    ) {
-        let (ExpansionVectors { gamma, tangent, .. }, summary) = (vectors, &scan.summary);
-        let (root_weight, unit) = (summary.weight.sqrt(), sizes.units[1]);
-        tangent[0] = -f64::from(fit.intercept) * unit * root_weight;
-        expansion.score = self.values.phi[1] - tangent[0] * summary.null_score[0];
-        let slopes = fit.slopes.iter().map(|&slope| -f64::from(slope) * unit);
-        scan.ancestry_coordinates.add_product(slopes, tangent);
+        records: &RecordLanes,
+        vectors: &mut [Lanes],
+    ) -> Expansion<Lanes, [u8; LANES]> {
+        let (summary, columns) = (&scan.summary, scan.summary.null_score.len());
+        let mut expansion = Expansion::<Lanes, [u8; LANES]>::default();
+        let (gamma, tangent) = vectors.split_at_mut((GAMMA_TERMS + 1) * columns);
+        let constant = records.intercept * summary.weight.sqrt();
+        expansion.score = self.values.phi[1] - constant * summary.null_score[0];
+        scan.ancestry_coordinates.write_product(&records.slopes, tangent);
+        tangent[0] += constant;
         expansion.phi[1] = expansion.score + dot(tangent, &summary.null_score);
         for (j, factorial) in FACTORIALS.into_iter().enumerate().skip(2) {
-            expansion.phi[j] = -self.values.phi[j] / factorial;
-            expansion.phi_sd[j] = self.phi_sd[j] / factorial;
+            expansion.phi[j] = self.values.phi[j] * (-1.0 / factorial);
+            expansion.phi_sd[j] = self.phi_sd[j] * (1.0 / factorial);
         }
-        gamma[0].copy_from_slice(&summary.null_score);
         for j in 1..GAMMA_TERMS {
-            add_scaled(gamma[j], -1.0 / FACTORIALS[j], &self.values.gamma[j - 1]);
-            (0..2).for_each(|part| {
-                expansion.gamma_sd[part][j] = self.gamma_sd[part][j] / FACTORIALS[j]
-            });
+            for (to, &sum) in gamma[j * columns..].iter_mut().zip(&self.values.gamma[j - 1]) {
+                *to = sum * (-1.0 / FACTORIALS[j]);
+            }
+            for part in 0..2 {
+                expansion.gamma_sd[part][j] = self.gamma_sd[part][j] * (1.0 / FACTORIALS[j]);
+            }
         }
-        expansion.phi_slack[2] = 0.5
-            * (FLOAT32_SHARE * dot(gamma[1], gamma[1]) + MAX_SUMMING_ERROR * self.rounded_squares);
+        let slopes = dot(&self.values.gamma[0], &self.values.gamma[0]);
+        expansion.phi_slack[2] =
+            0.5 * (FLOAT32_SHARE * slopes + MAX_SUMMING_ERROR * self.rounded_squares);
         expansion.largest = self.values.largest;
-        self.bound_the_rest(scan, gamma[1], expansion);
+        self.bound_the_rest(scan, slopes.sqrt(), &mut expansion);
+        expansion
     }
 
-    /// Bounds what a logistic expansion leaves out. No derivative of w, up to the fourth, exceeds w.
-    fn bound_the_rest(&self, scan: &ScanColumns, gamma_slope: &[f64], expansion: &mut Expansion) {
-        let SumValues { phi, bounds, largest, .. } = self.values;
-        let [sixth, trace, excess] =
-            std::array::from_fn(|i| bounds[i].abs() + SIGMAS * self.bound_sd[i]);
-        let (weight, skew) = (scan.summary.weight, scan.summary.skew);
+    /// Bounds what a logistic expansion leaves out, given the length of Γ's slope. No derivative of w, up to the
+    /// fourth, exceeds w.
+    #[inline(always)]
+    fn bound_the_rest(
+        &self,
+        scan: &ScanColumns,
+        slope: Lanes,
+        to: &mut Expansion<Lanes, [u8; LANES]>,
+    ) {
+        let (SumValues { phi, bounds, largest, .. }, summary) = (&self.values, &scan.summary);
+        let [sixth, trace, excess] = from_fn(
+            #[inline(always)]
+            |i| bounds[i].abs() + SIGMAS * self.bound_sd[i],
+        );
+        let (weight, skew, largest) = (summary.weight, summary.skew, *largest);
         // These bound Σ w hⁿ, by the largest |h| and by the Cauchy-Schwarz inequality.
-        let (second, largest_square) = (phi[2], largest * largest);
+        let (second, largest_square) = (phi[2], largest.squared());
         let sixth = sixth.min(second * largest_square * largest_square);
         let fourth = (second * sixth).sqrt().min(second * largest_square);
         // The norm of Σ w h² z z' is at most its trace. The part of it with h² up to 1 is at most the identity.
-        let weighted_h = [(second / weight).sqrt(), trace.min(1.0 + excess).sqrt().min(largest)];
-        let slope = weighted_h.map(|root| (skew * largest).min(skew.sqrt() * root));
+        let roots = [(second / weight).sqrt(), trace.min(1.0 + excess).sqrt().min(largest)];
         let noise = SIGMAS * self.gamma_sd[0][1]
-            + (SIGMAS + (gamma_slope.len() as f64).sqrt()) * self.gamma_sd[1][1];
-        let plain = dot(gamma_slope, gamma_slope).sqrt() + noise;
-        let first_row = scan.summary.intercept_row(plain, weighted_h[0], 0.0);
-        *expansion = Expansion {
-            phi_degree: 5,
-            gamma_degree: [3; 2],
-            phi_tail: sixth,
-            gamma_tail: [fourth / weight.sqrt(), sixth.sqrt() * weighted_h[1]],
-            weight_slope: [slope[0].min(first_row), slope[1]],
-            weighted_h,
-            ..*expansion
-        };
+            + (SIGMAS + (summary.null_score.len() as f64).sqrt()) * self.gamma_sd[1][1];
+        let first_row =
+            (slope + noise).zip(roots[0], |plain, size| summary.intercept_row(plain, size, 0.0));
+        to.weight_slope = [
+            (skew * largest).min(skew.sqrt() * roots[0]).min(first_row),
+            (skew * largest).min(skew.sqrt() * roots[1]),
+        ];
+        (to.phi_degree, to.gamma_degree) = ([5; LANES], [[3; LANES]; 2]);
+        to.gamma_tail = [fourth / weight.sqrt(), sixth.sqrt() * roots[1]];
+        (to.phi_tail, to.weighted_h) = (sixth, roots);
     }
 }

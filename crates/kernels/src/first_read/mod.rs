@@ -11,7 +11,6 @@
 mod ancestry;
 mod aside;
 mod aside_sums;
-mod centring;
 mod columns;
 mod counted_samples;
 mod counts;
@@ -37,7 +36,6 @@ mod words;
 
 use std::ops::Range;
 
-pub(crate) use self::centring::Centring;
 pub(crate) use self::counted_samples::CountedSamples;
 pub(crate) use self::counts::CountTask;
 use self::records::DecodedSpan;
@@ -53,6 +51,7 @@ pub(crate) struct Buffers {
     planes: Aligned,
     /// The buffers of finished products.
     spare: Vec<Aligned>,
+    pub packer: cofit_regression::Packer,
 }
 
 /// Splits `variants` into *sweeps*, whose planes are cut together and then multiplied by all columns.

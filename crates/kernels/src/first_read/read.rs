@@ -1,12 +1,14 @@
 //! Runs the first read of logistic scans: for a group of records, one loop over the samples for all scans.
 
 use bytemuck::cast_slice;
+use cofit_regression::GAMMA_TERMS;
+use cofit_regression::linalg::lanes::{LANES, Lanes, from_fn};
 
 use super::ancestry::{DosageFit, PreparedAncestry};
 use super::aside_sums::AsideSums;
 use super::columns::BLOCK;
 use super::cutter::PlaneCutter;
-use super::expansion::{RowSums, VariantSizes};
+use super::expansion::{RecordLanes, RowSums, VariantSizes};
 use super::group::{Group, Row};
 use super::planes::PLANE_REGISTERS;
 use super::product::Planes;
@@ -61,7 +63,7 @@ fn read<V: Register>(
     group: &Group,
     fits: &[DosageFit],
     replies: &mut [FirstReply],
-    Buffers { span, pairs, planes: buffer, spare }: &mut Buffers,
+    Buffers { span, pairs, planes: buffer, spare, packer }: &mut Buffers,
 ) -> Option<Vec<usize>> {
     let scans = Vec::from_iter(group.readers.iter().map(|rows| tasks[rows[0].0.request].scan));
     let (ancestry, mut records) = (&*scans[0].ancestry, group.records.clone());
@@ -113,17 +115,41 @@ fn read<V: Register>(
         let limit = fits[lane].range.limit / f64::from(records[lane].denominator);
         sizes[lane].largest > limit || sizes[lane].largest.is_nan()
     };
-    let mut row_sums = RowSums::default();
+    let blocks = sizes.chunks(LANES).zip(fits.chunks(LANES));
+    let blocks = Vec::from_iter(blocks.map(|(sizes, fits)| RecordLanes::new(sizes, fits)));
+    let (mut row_sums, mut vectors, mut places) = (RowSums::default(), Vec::new(), Vec::new());
     for (reader, rows) in group.readers.iter().enumerate() {
-        let scan_sums = sums.of::<V>(reader);
-        for (place, &(Row { request, row }, lane)) in
-            rows.iter().enumerate().filter(|(_, row)| !is_wild(row.1))
-        {
-            row_sums.set(scans[reader], &sizes[lane], &scan_sums, lane);
-            aside.complete(reader, place, &mut row_sums);
-            let (scan, reply) = (scans[reader], &mut replies[request].expansions);
-            row_sums.expand(scan, (&fits[lane], &sizes[lane]), reply.row_mut(row));
-            scan.centring.apply(tasks[request].points[row].mean, reply.row_mut(row));
+        let (scan, scan_sums, mut first) = (scans[reader], sums.of::<V>(reader), 0);
+        vectors.clear();
+        vectors.extend(scan.summary.null_score.iter().map(|&score| Lanes::splat(score)));
+        vectors.resize((GAMMA_TERMS + 2) * vectors.len(), Lanes::ZERO);
+        for own in rows.chunk_by(|a, b| a.0.request == b.0.request) {
+            let (task, reply) = (&tasks[own[0].0.request], &mut replies[own[0].0.request]);
+            // A task that names a record twice has a block of its own for the second row.
+            places.clear();
+            places.extend((0..blocks.len()).map(|block| (block, [None; LANES])));
+            for (place, &(Row { row, .. }, lane)) in
+                (first..).zip(own).filter(|it| !is_wild(it.1.1))
+            {
+                let is_taken = places[lane / LANES].1[lane % LANES].is_some();
+                let block = if is_taken { places.len() } else { lane / LANES };
+                places.extend(is_taken.then_some((lane / LANES, [None; LANES])));
+                (places[block].1[lane % LANES], reply.is_read[row]) = (Some(place), true);
+            }
+            first += own.len();
+            for &(block, places) in places.iter().filter(|it| it.1 != [None; LANES]) {
+                V::enabled(
+                    #[inline(always)]
+                    || {
+                        row_sums.set(scan, &blocks[block], &scan_sums, block * LANES);
+                        aside.complete(reader, &places, &mut row_sums);
+                        let mut scalars = row_sums.expand(scan, &blocks[block], &mut vectors);
+                        let rows = from_fn(|lane| places[lane].map(|place| rows[place].0.row));
+                        packer.push(rows, (&mut scalars, &vectors), task.own_columns);
+                    },
+                );
+            }
+            reply.parts.push(packer.finish());
         }
     }
     sums.finish(spare);

@@ -89,6 +89,7 @@ impl DecodedSpan {
         records: &mut [DenseRecord],
         count: usize,
     ) -> Option<()> {
+        crate::pause::pause_point();
         let size = records.len().next_multiple_of(V::LANES) * ROW;
         let has_fractions = records.iter().any(DenseRecord::has_fractions);
         self.codes.grow::<u16>(size);

@@ -7,7 +7,6 @@ use cofit_regression::linalg::PackedTriangle;
 use cofit_regression::{BasisSummary, Design, SiteBasis};
 
 use super::ancestry::PreparedAncestry;
-use super::centring::Centring;
 use super::columns::{BLOCK, Columns, Dither, RUN, RUNS, block_dot, sizes};
 use super::places::Places;
 use super::planes::{Plane, ROUNDED_PLANES, SAMPLED_PLANE};
@@ -26,7 +25,6 @@ pub(crate) struct ScanColumns {
     pub(super) summary: BasisSummary,
     /// Has each ancestry column's coefficients on the scan's basis.
     pub(super) ancestry_coordinates: SmallMatrix,
-    pub centring: Centring,
     /// Each sample's values without rounding to integers.
     pub(super) rows: Arc<DesignRows>,
 }
@@ -89,7 +87,6 @@ impl ScanColumns {
                 |column, source| ancestry_coordinates[source][column],
             ),
             columns,
-            centring: Centring::new(design, &basis.summary),
         }
     }
 

@@ -97,6 +97,7 @@ impl<'a> ListedRecord<'a> {
     fn decode(record: &SparseRecord, sets: Vec<&'a CountedSamples>) -> Option<Self> {
         let (chunk, variant) = (record.chunk, record.variant);
         let value = |code: u16| if code == MISSING { f64::NAN } else { code.into() };
+        crate::pause::pause_point();
         let (base, one, (mut samples, mut changes)) = match chunk.sparse_floats(variant) {
             Some(listed) => (chunk.major_homozygote(variant).into(), 1.0, listed),
             None => {

@@ -4,13 +4,11 @@ use std::sync::Arc;
 
 use cofit_core::{Digest, Family, VariantIndex};
 use cofit_genotypes::Chunk;
-use cofit_regression::{Design, DosageCounts, Expansions, NullPoint, SiteBasis};
+use cofit_regression::{Design, DosageCounts, NullPoint, PackedPart, SiteBasis};
 
-use super::centring::Centring;
 use super::counts::{CountTask, count};
-use super::group::{Request, Row, group};
-use super::linear::{self, LinearColumns, LinearReads};
-use super::records::DenseRecord;
+use super::group::{Request, group};
+use super::linear::{LinearColumns, LinearReads};
 use super::scan::ScanColumns;
 use super::{Buffers, read};
 use crate::simd::register::{OnRegisters, Register};
@@ -23,19 +21,6 @@ pub(crate) enum FirstReadColumns {
 }
 
 impl FirstReadColumns {
-    pub(crate) fn centring(&self) -> Centring {
-        match self {
-            Self::Linear(scan) => scan.centring,
-            Self::Logistic(scan) => scan.centring,
-        }
-    }
-
-    /// Returns whether the scan's planes are cut from the variant's record.
-    pub(crate) fn can_read(&self, chunk: &Chunk, variant: VariantIndex) -> bool {
-        DenseRecord::of(chunk, variant)
-            .is_some_and(|record| matches!(self, Self::Logistic(_)) || linear::can_read(&record))
-    }
-
     /// Returns the memory that the scan takes, with its share of what it has in common with others.
     pub(crate) fn memory_bytes(&self) -> usize {
         match self {
@@ -69,8 +54,8 @@ impl OnRegisters for Preparation<'_> {
 pub(crate) struct FirstReadTask<'a, S> {
     pub chunk: &'a Chunk,
     pub scan: &'a S,
-    /// The number of columns in the scan's basis.
-    pub columns: usize,
+    /// That of the [task](cofit_regression::Task::own_columns).
+    pub own_columns: usize,
     pub variants: &'a [VariantIndex],
     /// One for each variant.
     pub points: &'a [NullPoint],
@@ -78,15 +63,15 @@ pub(crate) struct FirstReadTask<'a, S> {
 
 /// A reply to a [`FirstReadTask`].
 pub(crate) struct FirstReply {
-    pub expansions: Expansions,
+    /// The rows so far, for a mean of zero.
+    pub parts: Vec<PackedPart>,
     /// Says for each row whether it has been filled in. The planes cannot serve the others.
     pub is_read: Vec<bool>,
 }
 
 impl FirstReply {
-    pub(super) fn zeros<S>(task: &FirstReadTask<S>) -> Self {
-        let rows = task.variants.len();
-        Self { expansions: Expansions::zeros(rows, task.columns), is_read: vec![false; rows] }
+    pub(super) fn empty<S>(task: &FirstReadTask<S>) -> Self {
+        Self { parts: Vec::new(), is_read: vec![false; task.variants.len()] }
     }
 }
 
@@ -116,12 +101,9 @@ impl OnRegisters for FirstReads<'_> {
 
         let requests =
             logistic.iter().map(|it| it.request(it.scan.ancestry.key, |row| !it.points[row].exact));
-        let mut replies = Vec::from_iter(logistic.iter().map(FirstReply::zeros));
+        let mut replies = Vec::from_iter(logistic.iter().map(FirstReply::empty));
         for group in group(&Vec::from_iter(requests), |_| true).0 {
             read::read_group::<V>(&logistic, &group, &mut replies, buffers)?;
-            for &(Row { request, row }, _) in group.readers.iter().flatten() {
-                replies[request].is_read[row] = true;
-            }
         }
         let mut logistic = replies.into_iter();
         let reply = |task: &FirstReadTask<_>| match task.scan {
@@ -135,8 +117,8 @@ impl OnRegisters for FirstReads<'_> {
 impl<'a, S> FirstReadTask<'a, S> {
     /// Returns the same task with another view of its scan.
     fn of<T>(&self, scan: &'a T) -> FirstReadTask<'a, T> {
-        let Self { chunk, columns, variants, points, .. } = *self;
-        FirstReadTask { chunk, scan, columns, variants, points }
+        let Self { chunk, own_columns, variants, points, .. } = *self;
+        FirstReadTask { chunk, scan, own_columns, variants, points }
     }
 
     /// Asks the planes with this `key` for the rows that are `wanted` by their numbers.

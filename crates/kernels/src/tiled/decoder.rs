@@ -67,7 +67,7 @@ pub(super) struct CarrierList {
     /// The listed samples' dosages, padded with zeros so that a whole vector can be read at the
     /// end.
     dosages: CarrierDosages,
-    has_missing: bool,
+    pub has_missing: bool,
 }
 
 enum CarrierDosages {
@@ -222,6 +222,7 @@ impl CarrierList {
     /// Lists the samples that differ from the major homozygote, which the record must count. For a
     /// variant that has no dosage at all, the list is empty.
     pub(crate) fn of(chunk: &Chunk, variant: VariantIndex) -> Option<Self> {
+        crate::pause::pause_point();
         if chunk.differing_count(variant).is_none() {
             let mut decoded = Dosages::default();
             chunk.decode(variant, &mut decoded).ok()?;

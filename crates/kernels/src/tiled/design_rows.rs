@@ -66,9 +66,9 @@ pub(crate) struct DesignRows {
     pub(super) design_constant: f64,
     /// The value of the basis's first column.
     pub(super) constant: f64,
-    pub(super) summary: BasisSummary,
+    pub(crate) summary: BasisSummary,
     /// The pooled share of males, if their dosages are halved.
-    pub(super) male_share: Option<f64>,
+    pub(crate) male_share: Option<f64>,
     /// The conditioning variants' dosages, with a zero for each sample that is not analysed.
     pub(super) conditioning: Vec<Vec<f64>>,
     pub(super) sources: Sources,

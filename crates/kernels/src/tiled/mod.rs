@@ -26,7 +26,7 @@ use cofit_regression::{GenotypeCoding, Partials, Task, Work};
 
 pub(crate) use self::decoder::SampleBlock;
 pub(crate) use self::design_rows::{DesignRows, NullSamples};
-pub(crate) use self::expansion::{ExpansionTask, complete_expansions};
+pub(crate) use self::expansion::{ExpansionTask, SparseTask, complete_expansions, expand_sparse};
 use self::visits::{Genotype, Visitor};
 use crate::simd::{SimdVector, Vectorised, dispatch};
 

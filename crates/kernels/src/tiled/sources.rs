@@ -7,6 +7,7 @@
 use std::sync::{Arc, Mutex, Weak};
 
 use cofit_core::Digest;
+use cofit_regression::linalg::lanes::Lanes;
 use cofit_regression::linalg::{PackedTriangle, add_combinations, add_scaled, cross_products, dot};
 use cofit_regression::{Ancestry, Design, SiteBasis};
 
@@ -176,6 +177,18 @@ impl Sources {
     /// Turns coefficients of the basis into those of the sources.
     pub(super) fn coefficients(&self, of_basis: &[f64]) -> Vec<f64> {
         self.basis.times(of_basis)
+    }
+
+    /// Does the same in place.
+    #[inline]
+    pub(super) fn to_coefficients(&self, vector: &mut Vec<f64>) {
+        self.basis.apply(vector);
+    }
+
+    /// Writes several rows' products with the basis to the front of `to`, given those with the sources.
+    #[inline(always)]
+    pub(super) fn write_products(&self, with_sources: &[Lanes], to: &mut [Lanes]) {
+        self.transposed_basis.write_product(with_sources, to);
     }
 
     /// Turns products with the sources into products with the basis.

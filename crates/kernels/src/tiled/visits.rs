@@ -67,6 +67,11 @@ impl<'a> Genotype<'a> {
         key(self) == key(other)
     }
 
+    /// Returns what has been subtracted from the dosages.
+    pub(super) fn level(&self) -> f64 {
+        self.level
+    }
+
     /// Returns the constant that must be added to the column to centre it on the pooled mean.
     pub(super) fn centring(&self) -> f64 {
         self.level - self.mean * (1.0 - 0.5 * self.rows.male_share.unwrap_or(0.0))
@@ -245,6 +250,13 @@ pub(super) struct Accumulators<V> {
 impl<V: SimdVector> Accumulators<V> {
     pub(super) fn new(count: usize) -> Self {
         Self { lanes: vec![V::zeroed(); count], totals: vec![0.0; count], tiles: 0 }
+    }
+
+    /// Starts again from `count` zeros, after [`Self::totals`] has emptied the lanes.
+    pub(super) fn restart(&mut self, count: usize) {
+        self.lanes.resize(count, V::zeroed());
+        self.totals.clear();
+        self.totals.resize(count, 0.0);
     }
 
     /// Returns the running sums to which one more tile is to be added.

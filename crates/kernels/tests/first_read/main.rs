@@ -7,7 +7,7 @@ mod site;
 
 use cofit_core::{CHUNK_VARIANTS, Family};
 use cofit_genotypes::{Chunk, Dosages, MISSING, SimdLevel};
-use cofit_kernels::{ChunkTask, EarlyRead, Engine, PreparedDesign, Scratch, run_fused};
+use cofit_kernels::{ChunkTask, Engine, PreparedDesign, Scratch, run_fused, run_reading_early};
 use cofit_regression::linalg::{PackedTriangle, add_scaled, dot};
 use cofit_regression::{
     Design, Expansions, NullPoint, Partials, SampleGroup, SiteBasis, Task, Work,
@@ -107,10 +107,11 @@ fn check_row(
             Family::Logistic => w * [1.0, slope, 1.0 - 6.0 * w, slope * (1.0 - 12.0 * w)][j - 1],
         }
     };
-    let mut compare = |found: f64, terms: &[f64], other: &[f64], sd: f64| {
+    let mut compare = |found: f64, terms: &[f64], other: &[f64], [sd, packed]: [f64; 2]| {
         // Float32 rounds each h by a few units in the last place of its parts.
         let sizes = each(&|i| (terms[i] * other[i]).abs() * (1.0 + 0.1 / h[i].abs().max(1e-3)));
         let (error, allowance) = (found - dot(terms, other), 1.5e-7 * sizes.iter().sum::<f64>());
+        let allowance = allowance + packed;
         assert!(
             error.abs() <= 6.0 * sd + allowance,
             "an error of {error:e} with {sd:e}, {allowance:e}"
@@ -122,17 +123,23 @@ fn check_row(
         1e-10 * dot(&basis.residuals, &basis.residuals).sqrt() + 6.0 * expansion.phi_sd[1];
     assert!((expansion.score - dot(&basis.residuals, g)).abs() < allowed);
     assert!((expansion.phi[1] - dot(&basis.residuals, &h)).abs() < allowed);
-    assert_eq!(vectors.gamma[0], basis.summary.null_score);
+    let lost = vectors.gamma[0].iter().zip(&basis.summary.null_score).map(|(a, b)| (a - b).abs());
+    assert!(lost.sum::<f64>() <= expansion.gamma_slack[0]);
     for (j, factorial) in [(1, 1.0), (2, 2.0), (3, 6.0), (4, 24.0)] {
         let terms = each(&|i| -derivative(j, i) * h[i].powi(j as i32) / factorial);
         compare(
             expansion.phi[j + 1],
             &terms,
             &each(&|i| h[i] / (j + 1) as f64),
-            expansion.phi_sd[j + 1],
+            [expansion.phi_sd[j + 1], 0.0],
         );
         for (column, z) in basis.columns.iter().enumerate().filter(|_| j < 4) {
-            compare(vectors.gamma[j][column], &terms, z, expansion.gamma_sd[column.min(1)][j]);
+            compare(
+                vectors.gamma[j][column],
+                &terms,
+                z,
+                [expansion.gamma_sd[column.min(1)][j], expansion.gamma_slack[j]],
+            );
         }
     }
     if family == Family::Linear {
@@ -207,7 +214,7 @@ fn check_site(site: &Site, designs: &[Design]) -> (usize, usize) {
     for design in designs {
         let (basis, prepared) = (SiteBasis::new(design), PreparedDesign::new(design.clone()));
         for (chunk, task) in chunks.iter().map(|chunk| (chunk, first_read(variants_of(chunk)))) {
-            let Partials::Expansions(all) = answer(chunk, &prepared, &task) else { panic!() };
+            let all = answer(chunk, &prepared, &task).expansions(&task).unwrap();
             for (row, &variant) in task.variants().iter().enumerate() {
                 // Rows that skipped the planes have no rounding of this kind.
                 if all.row(row).0.gamma_sd[0][1] + all.row(row).0.phi_sd[1] > 0.0 {
@@ -246,7 +253,7 @@ fn a_very_rare_variants_information_is_within_its_slack() {
     let (basis, task) =
         (SiteBasis::new(&design), first_read((0..site.variants.len() as u32).collect()));
     let reply = answer(chunk, &PreparedDesign::new(design.clone()), &task);
-    let Partials::Expansions(all) = reply else { panic!() };
+    let all = reply.expansions(&task).unwrap();
     for (row, dosages) in site.variants.iter().enumerate() {
         let (expansion, vectors) = all.row(row);
         let mut h = genotype(&design, dosages, mean_of(row as u32));
@@ -259,36 +266,49 @@ fn a_very_rare_variants_information_is_within_its_slack() {
 
 #[test]
 fn an_early_read_changes_no_bit() {
-    let (site, designs) = hard_site(0.002, &mut Rng::with_seed(5));
-    let (chunk, mut early_rows) = (&site.chunks()[0], 0);
+    let (mut site, mut designs) = hard_site(0.002, &mut Rng::with_seed(5));
+    designs.iter_mut().step_by(2).for_each(|design| design.site_intercepts = true);
+    site.variants[8] = Dosages::Dense { codes: vec![u16::MAX; PEOPLE], denominator: 1 };
+    let (chunk, mut early_rows) = (&site.chunks().remove(0).hiding(1 << 11), [0; 3]);
     let count = Task::new(variants_of(chunk), Work::Count { group: SampleGroup::All, enough: 10 });
-    for design in &designs.into_iter().map(PreparedDesign::new).collect::<Vec<_>>() {
-        let beside = EarlyRead::task_beside(&ChunkTask { chunk, design, task: &count }).unwrap();
-        let early = EarlyRead::new(design, &beside, answer(chunk, design, &beside)).unwrap();
+    for (design, own_columns) in designs.into_iter().map(|it| {
+        let own = SiteBasis::new(&it).summary.own;
+        (PreparedDesign::new(it), own)
+    }) {
+        let (design, scratch) = (&design, &mut Scratch::default());
+        let mut results =
+            run_reading_early(&[(ChunkTask { chunk, design, task: &count }, true)], scratch);
+        let (Partials::Counts(counts), Some(early)) = results.as_mut().unwrap().remove(0) else {
+            panic!()
+        };
         assert!(early.rest_of(&count).is_none());
-        let both = cofit_kernels::run(
-            chunk,
-            &[(design, &count), (design, &beside)],
-            &mut Scratch::default(),
-        );
-        let counts = [both.unwrap().remove(0), answer(chunk, design, &count)];
-        assert_eq!(postcard::to_stdvec(&counts[0]), postcard::to_stdvec(&counts[1]));
-        let some = Vec::from_iter(count.variants().iter().copied().filter(|it| it % 7 != 0));
-        let points = some.iter().map(|&it| NullPoint { mean: mean_of(it), exact: it % 5 == 0 });
-        let mixed = Task::new(some.clone(), Work::Expand(points.collect()));
-        for task in [mixed, first_read(beside.variants().into())] {
+        let Partials::Counts(alone) = answer(chunk, design, &count) else { panic!() };
+        assert_eq!(postcard::to_stdvec(&counts), postcard::to_stdvec(&alone));
+        for skipped in [7, 200] {
+            let some =
+                Vec::from_iter(count.variants().iter().copied().filter(|it| it % skipped != 6));
+            let points = some.iter().map(|&it| NullPoint {
+                mean: if (it + skipped) % 3 == 0 {
+                    mean_of(it)
+                } else {
+                    counts[it as usize].mean()
+                },
+                exact: it % skipped == 5,
+            });
+            let task = Task::new(some.clone(), Work::Expand(points.collect()))
+                .with_own_columns(own_columns);
             let rest = early.rest_of(&task).unwrap();
-            early_rows += task.variants().len() - rest.variants().len();
-            let whole = early.complete(&task, answer(chunk, design, &rest));
-            let (Partials::Expansions(whole), Partials::Expansions(alone)) =
-                (whole, answer(chunk, design, &task))
-            else {
-                panic!()
-            };
-            assert_eq!(format!("{whole:?}"), format!("{alone:?}"));
+            for &variant in some.iter().filter(|it| !rest.variants().contains(it)) {
+                let is_sparse = chunk.quantised_decoder(variant).is_none();
+                early_rows[if chunk.lacks_dosages(variant) { 2 } else { is_sparse.into() }] += 1;
+            }
+            let whole = early.complete(&task, Some(&answer(chunk, design, &rest))).unwrap();
+            let [whole, alone] =
+                [whole, answer(chunk, design, &task)].map(|it| it.expansions(&task));
+            assert_eq!(format!("{:?}", whole.unwrap()), format!("{:?}", alone.unwrap()));
         }
     }
-    assert!(early_rows > 500, "{early_rows}");
+    assert!(early_rows.iter().all(|&rows| rows > 100), "{early_rows:?}");
 }
 
 #[test]
@@ -299,12 +319,12 @@ fn a_row_has_the_same_bits_alone_in_any_company_and_with_any_instructions() {
     let chunks = site.chunks();
     let count =
         |variants| Task::new(variants, Work::Count { group: SampleGroup::All, enough: 300 });
-    let row_bytes = |reply: &Partials, row: usize| match reply {
-        Partials::Counts(all) => postcard::to_stdvec(&all[row]).unwrap(),
-        Partials::Expansions(all) => {
+    let rows_bytes = |reply: &Partials, task: &Task| match (reply, reply.expansions(task)) {
+        (Partials::Counts(all), _) => Vec::from_iter(all.iter().flat_map(postcard::to_stdvec)),
+        (_, Some(all)) => Vec::from_iter((0..all.rows()).flat_map(|row| {
             let (scalars, vectors) = all.row(row);
-            postcard::to_stdvec(&(scalars, vectors.gamma, vectors.tangent)).unwrap()
-        }
+            postcard::to_stdvec(&(scalars, vectors.gamma, vectors.tangent))
+        })),
         _ => panic!(),
     };
 
@@ -314,7 +334,8 @@ fn a_row_has_the_same_bits_alone_in_any_company_and_with_any_instructions() {
         let row = |variant: u32| {
             let chunk = &chunks[(variant / CHUNK_VARIANTS) as usize];
             [first_read, count]
-                .map(|task| row_bytes(&answer(chunk, &design, &task(vec![variant])), 0))
+                .map(|task| task(vec![variant]))
+                .map(|task| rows_bytes(&answer(chunk, &design, &task), &task).remove(0))
         };
         Vec::from_iter((0..VARIANTS as u32).map(row))
     };
@@ -343,8 +364,9 @@ fn a_row_has_the_same_bits_alone_in_any_company_and_with_any_instructions() {
             });
             let replies = run_fused(&Vec::from_iter(tasks), scratch).unwrap();
             for ((scan, kind, _, task), reply) in asked.iter().zip(&replies) {
+                let rows = rows_bytes(reply, task);
                 for (row, &variant) in task.variants().iter().enumerate() {
-                    let is_same = row_bytes(reply, row) == alone[*scan][variant as usize][*kind];
+                    let is_same = rows[row] == alone[*scan][variant as usize][*kind];
                     assert!(is_same, "{level:?}, scan {scan}, variant {variant}, kind {kind}");
                 }
             }

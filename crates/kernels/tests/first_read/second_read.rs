@@ -5,7 +5,7 @@ use cofit_genotypes::{Chunk, Dosages};
 use cofit_kernels::{ChunkTask, Engine, PreparedDesign, Scratch, run_fused};
 use cofit_regression::linalg::{PackedTriangle, add_scaled, dot};
 use cofit_regression::{
-    Design, Expansions, NullPoint, Partials, SeriesPoint, SeriesPoints, SiteBasis, Task, Work,
+    Design, Expansions, NullPoint, SeriesPoint, SeriesPoints, SiteBasis, Task, Work,
 };
 use fastrand::Rng;
 
@@ -25,8 +25,7 @@ fn site(rng: &mut Rng) -> (Vec<Dosages>, Vec<Chunk>, Vec<Design>) {
 }
 
 pub(crate) fn expansions(chunk: &Chunk, design: &PreparedDesign, task: &Task) -> Expansions {
-    let Partials::Expansions(all) = answer(chunk, design, task) else { panic!() };
-    all
+    answer(chunk, design, task).expansions(task).unwrap()
 }
 
 /// Returns a task with points near the profile, whose sizes and limits call for every method.
@@ -264,7 +263,7 @@ fn a_second_read_has_the_same_bits_alone_in_any_company_and_with_any_instruction
         });
         let replies = run_fused(&Vec::from_iter(tasks), &mut Scratch::default()).unwrap();
         for (one, reply) in asked.iter().zip(replies) {
-            let Partials::Expansions(all) = reply else { panic!() };
+            let all = reply.expansions(&one.2).unwrap();
             assert!(
                 (0..all.rows()).all(|row| row_bytes(&all, row) == alone(one, row)),
                 "{level:?}"

@@ -51,7 +51,10 @@ impl GroupWorkers for GroupWorker {
                 self.revisited.extend(task.variants().iter().map(|&variant| (*member, variant)));
             }
         }
-        replies.iter_mut().for_each(self.tamper);
+        for ((_, task), reply) in tasks.iter().zip(&mut replies) {
+            reply.expansions(task).into_iter().for_each(|all| *reply = Partials::Expansions(all));
+            (self.tamper)(reply);
+        }
         replies
     }
 }

@@ -21,9 +21,9 @@ struct Keeping<'a>(TaskRecorder<'a>, Vec<Expansions>);
 
 impl Workers for Keeping<'_> {
     async fn run(&mut self, tasks: Vec<Task>) -> Vec<Partials> {
-        let replies = self.0.run(tasks).await;
-        if let [Partials::Expansions(read)] = &replies[..] {
-            self.1.push(read.clone());
+        let replies = self.0.run(tasks.clone()).await;
+        if let [reply] = &replies[..] {
+            self.1.extend(reply.expansions(&tasks[0]));
         }
         replies
     }

@@ -41,10 +41,11 @@ struct Inflating<'a>(TaskRecorder<'a>, f64);
 
 impl Workers for Inflating<'_> {
     async fn run(&mut self, tasks: Vec<Task>) -> Vec<Partials> {
-        let mut replies = self.0.run(tasks).await;
-        for reply in &mut replies {
-            if let Partials::Expansions(all) = reply {
+        let mut replies = self.0.run(tasks.clone()).await;
+        for (reply, task) in replies.iter_mut().zip(&tasks) {
+            if let Some(mut all) = reply.expansions(task) {
                 (0..all.rows()).for_each(|row| all.row_mut(row).0.phi[1] *= self.1);
+                *reply = Partials::Expansions(all);
             }
         }
         replies

@@ -2,6 +2,7 @@
 //!
 //! The order of operations is fixed, so that every site computes the same bits on any CPU.
 
+pub mod lanes;
 mod long_columns;
 
 use std::ops::{Index, IndexMut};

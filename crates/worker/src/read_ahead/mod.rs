@@ -3,37 +3,43 @@
 //!
 //! Those wait for no other site, so a worker loses no time while a site, the coordinator or its own
 //! gateway is away. The results stay on the worker's disk until the gateway asks for them, and have the
-//! bits that they would have had then. `journal/reading-ahead.md` has the measurements.
+//! bits that they would have had then. Readers take [`turns`] with the requests, and
+//! never delay one. `journal/reading-ahead.md` has the measurements.
 
 mod position;
 mod spill;
+mod turns;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
-use cofit_core::VariantIndex;
+use cofit_core::{CHUNK_VARIANTS, VariantIndex};
 use cofit_genotypes::{Chunk, Inventory};
 use cofit_kernels::{ChunkTask, EarlyRead, Scratch};
 use cofit_protocol::Selection;
 use cofit_protocol::site::MAX_GROUP_MEMBERS;
 use cofit_regression::{DosageCounts, Partials, SampleGroup, Task, Work};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 
+pub(crate) use self::position::MAX_DISORDER_CHUNKS;
 use self::position::Position;
 use self::spill::{SpillFile, Spilled};
+use self::turns::{Attempt, Turns};
 use super::designs::{HeldDesign, ResolvedTask};
 use super::messages::{HiddenVariants, PartId, PinnedChunk, StoreShare};
 use crate::BoxError;
 
-/// The disk space for each thread. Derived: a slow core fills it in a quarter of an hour at 200,000 samples.
-const MAX_BYTES_PER_THREAD: u64 = 6_000_000_000;
-/// A smaller site gets less, because a stored row saves it less time.
-const MAX_BYTES_PER_THREAD_AND_SAMPLE: u64 = 30_000;
+/// The disk space of a site's workers together. Derived: it holds the 200 million rows that a site's workers
+/// read in a quarter of an hour at most, if they are to finish a week's scans in half an hour.
+const MAX_SITE_BYTES: u64 = 48_000_000_000;
+/// The disk space for each thread. The index of that much takes 140 MB of memory.
+const MAX_BYTES_PER_THREAD: u64 = 12_000_000_000;
 
-/// Some variants, and their counts.
-type Counts = (Vec<VariantIndex>, Vec<DosageCounts>);
+/// The limit on the carriers, some variants, and their counts.
+type Counts = (Option<u32>, Vec<VariantIndex>, Vec<DosageCounts>);
 
 /// What a worker has read ahead, and what it will. It outlives the links to the gateway.
 pub(super) struct ReadAhead {
@@ -41,6 +47,8 @@ pub(super) struct ReadAhead {
     file: Mutex<Weak<SpillFile>>,
     scans: Mutex<BTreeMap<PartId, FollowedScan>>,
     pub share: Mutex<StoreShare>,
+    threads: usize,
+    pub turns: Arc<Turns>,
 }
 
 struct FollowedScan {
@@ -49,13 +57,18 @@ struct FollowedScan {
     hidden: HiddenVariants,
     /// How it counts, and how far it has come. Nothing is read ahead while this is unknown.
     progress: Option<(Work, Position)>,
-    /// The results by chunk. A chunk that has only been claimed has none yet.
-    reads: BTreeMap<PinnedChunk, Option<Arc<StoredRead>>>,
+    reads: BTreeMap<PinnedChunk, Arc<ChunkRead>>,
 }
 
-struct StoredRead {
-    counts: Spilled,
-    first_read: Option<Spilled>,
+/// One scan's counts and first read of one chunk.
+enum ChunkRead {
+    Claimed(Arc<Attempt>),
+    Stored {
+        counts: Spilled,
+        first_read: Option<Spilled>,
+    },
+    /// A request has been waiting for the counts, and the first read is among the design's early reads.
+    Awaited(Counts),
 }
 
 /// A chunk that one thread is going to read ahead, with each scan's task of counting it.
@@ -63,13 +76,27 @@ pub(super) struct Claim {
     pub chunk: PinnedChunk,
     pub tasks: Vec<ResolvedTask>,
     file: Arc<SpillFile>,
+    attempt: Arc<Attempt>,
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.attempt.end();
+    }
 }
 
 impl ReadAhead {
     /// Creates an empty one, whose file will be in `folder`.
-    pub(super) fn new(folder: PathBuf) -> Self {
+    pub(super) fn new(folder: PathBuf, threads: usize) -> Self {
         let (file, scans) = Default::default();
-        Self { folder, file, scans, share: Mutex::new(StoreShare::WHOLE) }
+        Self {
+            folder,
+            file,
+            scans,
+            share: Mutex::new(StoreShare::WHOLE),
+            threads,
+            turns: Turns::new(threads).into(),
+        }
     }
 
     /// Notes which variants a design's scan will ask for.
@@ -132,36 +159,31 @@ impl ReadAhead {
         Some(reads.keys().next()?.number..reads.keys().next_back()?.number + 1)
     }
 
-    /// Chooses the chunk that will be needed soonest, if it is within `max_lead` chunks of its scan and the
-    /// budget has room. This blocks the thread.
-    pub(super) fn claim(
-        &self,
-        store: &Inventory,
-        threads: usize,
-        max_lead: u32,
-    ) -> Result<Option<Claim>, BoxError> {
+    /// Chooses the chunk that will be needed soonest, if the budget has room. This blocks the thread.
+    pub(super) fn claim(&self, store: &Inventory) -> Result<Option<Claim>, BoxError> {
         let share = *self.share.lock();
         if !self.scans.lock().values_mut().any(|scan| scan.next(store, share).is_some()) {
             return Ok(None);
         }
         let file = self.open_file()?;
-        let per_thread = MAX_BYTES_PER_THREAD_AND_SAMPLE * store.sample_ids.len() as u64;
-        if !file.has_room(threads as u64 * per_thread.min(MAX_BYTES_PER_THREAD))? {
+        let all = u64::from(store.variants.div_ceil(CHUNK_VARIANTS)) * share.count as u64;
+        let own_bytes = MAX_SITE_BYTES / all.max(1) * store.chunks.len() as u64;
+        if !file.has_room(own_bytes.min(self.threads as u64 * MAX_BYTES_PER_THREAD))? {
             return Ok(None);
         }
         let mut scans = self.scans.lock();
         let soonest = scans.values_mut().filter_map(|scan| scan.next(store, share)).min();
-        let Some((_, chunk)) = soonest.filter(|&(lead, _)| lead <= max_lead) else {
-            return Ok(None);
-        };
+        let Some((_, chunk)) = soonest else { return Ok(None) };
+        let attempt = Arc::new(Attempt::new());
+        let claimed = Arc::new(ChunkRead::Claimed(attempt.clone()));
         let tasks = scans.values_mut().filter_map(|scan| {
             scan.next(store, share).filter(|&(_, next)| next == chunk)?;
-            scan.reads.insert(chunk, None);
+            scan.reads.insert(chunk, claimed.clone());
             let variants = store.variants_of(chunk.number).filter(|&it| scan.variants.contains(it));
             let task = Task::new(variants.collect(), scan.progress.as_ref()?.0.clone());
             Some(ResolvedTask { design: scan.design.clone(), task })
         });
-        Ok(Some(Claim { chunk, tasks: tasks.take(MAX_GROUP_MEMBERS).collect(), file }))
+        Ok(Some(Claim { chunk, tasks: tasks.take(MAX_GROUP_MEMBERS).collect(), file, attempt }))
     }
 
     fn open_file(&self) -> std::io::Result<Arc<SpillFile>> {
@@ -171,14 +193,15 @@ impl ReadAhead {
         Ok(file)
     }
 
-    /// Computes what is still wanted of `claim`, and removes its other tasks. Returns a result for each
-    /// one that is left.
-    pub(super) fn compute(
+    /// Computes what is still wanted of `claim`, and stores it. This blocks the thread, which takes turns with the
+    /// requests of the `runtime`.
+    pub(super) fn read(
         &self,
-        claim: &mut Claim,
+        mut claim: Claim,
         chunk: &Chunk,
+        runtime: Handle,
         scratch: &mut Scratch,
-    ) -> Result<Vec<(Partials, Option<EarlyRead>)>, BoxError> {
+    ) -> Result<(), BoxError> {
         let mut designs = Vec::new();
         claim.tasks.retain(|ResolvedTask { design, .. }| {
             let is_claimed = |scan: &FollowedScan| scan.reads.contains_key(&claim.chunk);
@@ -191,42 +214,50 @@ impl ReadAhead {
             }
             is_prepared
         });
-        let counts = claim.tasks.iter().zip(&designs);
-        let counts = Vec::from_iter(counts.map(|(one, design)| ChunkTask {
-            chunk,
-            design,
-            task: &one.task,
-        }));
-        let beside = Vec::from_iter(counts.iter().map(EarlyRead::task_beside));
-        let reads = counts.iter().zip(&beside);
-        let reads =
-            reads.filter_map(|(&count, it)| Some(ChunkTask { task: it.as_ref()?, ..count }));
-        let jobs = Vec::from_iter(counts.iter().copied().chain(reads));
-        let mut replies = cofit_kernels::run_fused(&jobs, scratch)?;
-        let mut reads = replies.split_off(counts.len()).into_iter();
-        let early = designs.iter().zip(&beside);
-        let early =
-            early.map(|(design, task)| EarlyRead::new(design, task.as_ref()?, reads.next()?));
-        Ok(replies.into_iter().zip(early).collect())
+        let tasks = claim.tasks.iter().zip(&designs);
+        let tasks = tasks.map(|(one, design)| (ChunkTask { chunk, design, task: &one.task }, true));
+        self.turns.read(&claim.attempt, runtime, || {
+            let results = cofit_kernels::run_reading_early(&Vec::from_iter(tasks), scratch)?;
+            let mut results = claim.tasks.iter().zip(results);
+            Ok(results.try_for_each(|(task, result)| self.store(&claim, task, result))?)
+        })
     }
 
-    /// Writes the results of a claim to the disk. This blocks the thread.
-    pub(super) fn store(
+    /// Keeps one scan's results of a claim. This blocks the thread.
+    fn store(
         &self,
-        Claim { chunk, tasks, file }: Claim,
-        results: Vec<(Partials, Option<EarlyRead>)>,
+        Claim { chunk, file, attempt, .. }: &Claim,
+        ResolvedTask { design, task }: &ResolvedTask,
+        (counts, first_read): (Partials, Option<EarlyRead>),
     ) -> std::io::Result<()> {
-        for (ResolvedTask { design, task }, result) in tasks.iter().zip(results) {
-            let (Partials::Counts(counts), first_read) = result else { continue };
-            let counts = file.write(&(counted_up_to(task.work()), task.variants(), counts))?;
+        let Partials::Counts(counts) = counts else { return Ok(()) };
+        let counts = (counted_up_to(task.work()), task.variants().into(), counts);
+        let read = if attempt.is_wanted() && design.early_reads.make_room(*chunk) {
+            first_read.into_iter().for_each(|read| design.early_reads.keep(*chunk, read));
+            ChunkRead::Awaited(counts)
+        } else {
             let first_read = first_read.map(|read| file.write(&read)).transpose()?;
-            let mut scans = self.scans.lock();
-            if let Some(read) = scans.get_mut(&design.id).and_then(|it| it.reads.get_mut(&chunk)) {
-                *read = Some(Arc::new(StoredRead { counts, first_read }));
-                metrics::counter!("cofit_worker_reads_ahead_total", "stage" => "made").increment(1);
-            }
+            ChunkRead::Stored { counts: file.write(&counts)?, first_read }
+        };
+        let mut scans = self.scans.lock();
+        if let Some(place) = scans.get_mut(&design.id).and_then(|it| it.reads.get_mut(chunk)) {
+            *place = read.into();
+            metrics::counter!("cofit_worker_reads_ahead_total", "stage" => "made").increment(1);
         }
         Ok(())
+    }
+
+    /// Returns the attempts that have claimed `chunk` for any of `tasks`.
+    pub(super) fn attempts(&self, chunk: PinnedChunk, tasks: &[ResolvedTask]) -> Vec<Arc<Attempt>> {
+        let scans = self.scans.lock();
+        let attempt =
+            |task: &ResolvedTask| match &**scans.get(&task.design.id)?.reads.get(&chunk)? {
+                ChunkRead::Claimed(attempt) => Some(attempt.clone()),
+                _ => None,
+            };
+        let mut attempts = Vec::from_iter(tasks.iter().filter_map(attempt));
+        attempts.dedup_by(|a, b| Arc::ptr_eq(a, b));
+        attempts
     }
 
     /// Returns whether any of `tasks` has a claim or a result on `chunk`.
@@ -239,7 +270,7 @@ impl ReadAhead {
     }
 
     /// Returns the reply to a task of counting, if it was read ahead. A stored first read is moved to
-    /// the design's early reads instead, and an unstarted claim is withdrawn. This blocks the thread.
+    /// the design's early reads instead, and a claim that has failed is dropped. This blocks the thread.
     pub(super) fn take_up(&self, chunk: PinnedChunk, asked: &ResolvedTask) -> Option<Partials> {
         let ResolvedTask { design, task } = asked;
         let is_first_read = matches!(task.work(), Work::Expand(_));
@@ -247,20 +278,25 @@ impl ReadAhead {
             let mut scans = self.scans.lock();
             let reads = &mut scans.get_mut(&design.id)?.reads;
             let stored = reads.get(&chunk)?.clone();
-            if is_first_read || stored.as_ref().is_none_or(|it| it.first_read.is_none()) {
+            if is_first_read || !matches!(*stored, ChunkRead::Stored { first_read: Some(_), .. }) {
                 reads.remove(&chunk);
             }
-            stored?
+            stored
         };
         if is_first_read {
-            let read: EarlyRead = stored.first_read.as_ref()?.read()?;
+            let ChunkRead::Stored { first_read, .. } = &*stored else { return None };
+            let read: EarlyRead = first_read.as_ref()?.read()?;
             read.rest_of(task)?;
             design.early_reads.keep(chunk, read);
             metrics::counter!("cofit_worker_reads_ahead_total", "stage" => "used").increment(1);
             return None;
         }
         let wanted = counted_up_to(task.work())?;
-        let (enough, (variants, counts)): (Option<u32>, Counts) = stored.counts.read()?;
+        let (enough, variants, counts): Counts = match &*stored {
+            ChunkRead::Claimed(_) => return None,
+            ChunkRead::Stored { counts, .. } => counts.read()?,
+            ChunkRead::Awaited(counts) => counts.clone(),
+        };
         let of = |variant| Some(counts[variants.binary_search(variant).ok()?]);
         let counts = task.variants().iter().map(of).collect::<Option<_>>()?;
         (enough == Some(wanted)).then_some(Partials::Counts(counts))

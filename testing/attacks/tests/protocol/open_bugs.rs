@@ -26,7 +26,7 @@ async fn rows_with_error(error: f64) -> Result<Vec<Row>, String> {
                 let first_read = Task::new(vec![0; packed.rows()], Work::Expand(Vec::new()));
                 let mut all = packed.unpack(&first_read);
                 (0..all.rows()).for_each(|row| all.row_mut(row).0.phi[1] += error);
-                *packed = PackedExpansions::new(all, &first_read);
+                *packed = PackedExpansions::new(&all, &first_read).with_centring_of(packed);
             }
         }
         Some(response)

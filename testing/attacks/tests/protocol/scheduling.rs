@@ -74,7 +74,7 @@ fn refuses_one_variant(full_newton: bool) {
                             phi[1] = f64::NAN;
                         }
                     }
-                    *packed = PackedExpansions::new(all, &first_read);
+                    *packed = PackedExpansions::new(&all, &first_read).with_centring_of(packed);
                 }
             }
             Some(response)

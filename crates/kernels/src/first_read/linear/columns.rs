@@ -8,7 +8,6 @@ use cofit_regression::{BasisSummary, Design, SiteBasis};
 
 use super::MAX_DENOMINATOR;
 use super::shared::SharedColumns;
-use crate::first_read::centring::Centring;
 use crate::first_read::columns::{BLOCK, Columns, Dither, Format, Precision, block_dot, sizes};
 use crate::first_read::places::Places;
 use crate::simd::register::Register;
@@ -45,7 +44,6 @@ pub(crate) struct LinearColumns {
     /// The sums of those columns.
     pub(super) factor_totals: [f64; 2],
     pub(super) summary: BasisSummary,
-    pub centring: Centring,
 }
 
 /// One column that is stored as a sum of digits.
@@ -160,7 +158,6 @@ impl LinearColumns {
             factor_columns,
             factor_totals,
             summary: basis.summary.clone(),
-            centring: Centring::new(design, &basis.summary),
         }
     }
 

@@ -11,6 +11,7 @@ mod shared;
 use std::ptr;
 
 use cofit_regression::linalg::add_scaled;
+use cofit_regression::{Expansions, Packer};
 
 pub(crate) use self::columns::LinearColumns;
 use self::row::RowSums;
@@ -40,11 +41,16 @@ type Readers = Vec<Vec<(Row, usize)>>;
 pub(super) struct LinearReads<'a> {
     tasks: &'a [FirstReadTask<'a, LinearColumns>],
     replies: Vec<FirstReply>,
+    packer: Packer,
 }
 
 impl<'a> LinearReads<'a> {
     pub(super) fn new(tasks: &'a [FirstReadTask<'a, LinearColumns>]) -> Self {
-        Self { tasks, replies: tasks.iter().map(FirstReply::zeros).collect() }
+        Self {
+            tasks,
+            replies: tasks.iter().map(FirstReply::empty).collect(),
+            packer: Packer::default(),
+        }
     }
 
     /// Returns the rows that can be read while a `group` of the `counts` is surveyed.
@@ -82,22 +88,28 @@ impl<'a> LinearReads<'a> {
         for (reader, rows) in readers.iter().enumerate() {
             called.write(reader, of_called);
             uncalled.write(reader, of_uncalled);
-            for &(Row { request, row }, lane) in rows {
-                let (task, reply) = (&self.tasks[request], &mut self.replies[request]);
-                if std::mem::replace(&mut reply.is_read[row], true) {
-                    continue;
+            for rows in rows.chunk_by(|a, b| a.0.request == b.0.request) {
+                let (task, reply) =
+                    (&self.tasks[rows[0].0.request], &mut self.replies[rows[0].0.request]);
+                let (mut expansions, mut places) =
+                    (Expansions::zeros(rows.len(), task.scan.rows.columns()), Vec::new());
+                for &(Row { row, .. }, lane) in rows {
+                    if std::mem::replace(&mut reply.is_read[row], true) {
+                        continue;
+                    }
+                    let squares =
+                        sums.squares.each_ref().map(|it| called.product.sums(it[reader])[lane]);
+                    let sums = RowSums {
+                        called: &of_called[lane..],
+                        uncalled: &of_uncalled[lane..],
+                        stride: called.lanes,
+                        squares: joined_squares(squares, task.scan.factor_totals[1]),
+                    };
+                    let to = expansions.row_mut(places.len());
+                    sums.expand(task.scan, &records[lane], (task.points[row].mean, products), to);
+                    places.push(row);
                 }
-                let squares =
-                    sums.squares.each_ref().map(|it| called.product.sums(it[reader])[lane]);
-                let sums = RowSums {
-                    called: &of_called[lane..],
-                    uncalled: &of_uncalled[lane..],
-                    stride: called.lanes,
-                    squares: joined_squares(squares, task.scan.factor_totals[1]),
-                };
-                let (mean, reply) = (task.points[row].mean, &mut reply.expansions);
-                sums.expand(task.scan, &records[lane], (mean, products), reply.row_mut(row));
-                task.scan.centring.apply(mean, reply.row_mut(row));
+                reply.parts.push(self.packer.pack_first(&expansions, task.own_columns, &places));
             }
         }
     }

@@ -1,5 +1,5 @@
 //! Computes the expansions that do not come from the planes: every second read, and the first
-//! expansion of a sparse record or of a row that needs float64.
+//! expansion of a [`sparse`] record or of a row that needs float64.
 //!
 //! A logistic row takes the cheapest method whose slack stays within its limits. It visits only the
 //! carriers if the series for the others is close enough, and it uses float32 unless too much cancels.
@@ -24,7 +24,7 @@ use self::non_carriers::{NonCarriers, Slack, affordable_degrees};
 use self::point::{PointSums, max_drift};
 use self::projection::{Projection, ProjectionSums};
 use self::row::Row;
-use self::sparse::{CarrierColumns, Powers};
+pub(crate) use self::sparse::{SparseTask, expand_sparse};
 use super::decoder::SampleBlock;
 use super::design_rows::DesignRows;
 use super::visits::{CarrierLists, Genotype, Visit, Visitor};
@@ -39,9 +39,6 @@ const MIN_SAMPLES_PER_LINEAR_CARRIER: usize = 4;
 /// A series below the highest degree must stay within this share of a row's limits. It saves too little
 /// to risk a failed verdict.
 const LOW_DEGREE_SHARE_OF_SLACK: f64 = 0.125;
-/// A first expansion needs no fourth moments if φ₄'s slack is below this share of the information.
-/// Derived: the information then changes by 1e-8 of itself at β = 0.04, beyond which a row is read again.
-const MAX_QUARTIC_SHARE: f64 = 5e-7;
 /// The most rows that are visited together, which limits their accumulators to a few megabytes.
 const MAX_VISITS: usize = 1024;
 /// A small site's batch has one row for this many samples, but at least [`MIN_VISITS`]. Its accumulators
@@ -60,9 +57,10 @@ pub(crate) struct ExpansionTask<'a> {
     pub chunk: &'a Chunk,
     pub rows: &'a DesignRows,
     pub task: &'a Task,
-    /// The rows of the reply that are wanted. They are zero so far.
+    /// The task's rows that are wanted.
     pub wanted: Vec<usize>,
-    pub reply: &'a mut Expansions,
+    /// Has a row for each of those, which is zero so far. A first read's are for a mean of zero.
+    pub reply: Expansions,
 }
 
 /// Fills in the tasks' wanted rows. Returns `None` if a record does not decode.
@@ -90,27 +88,16 @@ impl<'a> Vectorised for Expander<'a, '_> {
         let (mut singles, mut doubles) = (Visitor::<V>::new(), Visitor::<V::Wide>::new());
         let higher = &mut HigherTerms::<V>::new();
         let (mut to_project, mut in_singles, mut in_doubles) = (Vec::new(), Vec::new(), Vec::new());
-        let (gathered, mut alike) = (&mut CarrierColumns::new(), Vec::new());
         for (_, task, place) in self.places() {
             let row = self.row(task as usize, place as usize)?;
-            let Genotype { rows, carrier_count, .. } = row.genotype;
-            if row.max_slack.is_some() && rows.family.is_binary() {
+            if row.max_slack.is_some() && row.genotype.rows.family.is_binary() {
                 let degree = choose_degree(&row);
                 if suits_singles(&row, degree) { &mut in_singles } else { &mut in_doubles }
                     .push((row, degree));
-            } else if row.max_slack.is_none()
-                && suits_singles(&row, None)
-                && carrier_count.is_some()
-            {
-                if alike.first().is_some_and(|first: &Row| !first.genotype.is_like(&row.genotype)) {
-                    self.expand_sparse(&mut alike, (gathered, higher), &mut in_singles)?;
-                }
-                alike.push(row);
             } else {
                 to_project.push(row);
             }
         }
-        self.expand_sparse(&mut alike, (gathered, higher), &mut in_singles)?;
         for rows in batches(to_project, |row| (false, row.genotype)) {
             for (row, degree) in self.project(&mut doubles, rows)? {
                 if suits_singles(&row, degree) { &mut in_singles } else { &mut in_doubles }
@@ -134,7 +121,7 @@ impl<'a> Expander<'a, '_> {
     fn places(&self) -> Vec<(VariantIndex, u32, u32)> {
         let mut all = Vec::with_capacity(self.tasks.iter().map(|task| task.wanted.len()).sum());
         for (index, ExpansionTask { task, wanted, .. }) in (0..).zip(&*self.tasks) {
-            all.extend(wanted.iter().map(|&place| (task.variants()[place], index, place as u32)));
+            all.extend((0..).zip(wanted).map(|(place, &row)| (task.variants()[row], index, place)));
         }
         all.sort_by_key(|place| place.0);
         all
@@ -142,64 +129,19 @@ impl<'a> Expander<'a, '_> {
 
     /// Returns one row of a task that asks for expansions.
     fn row(&self, index: usize, place: usize) -> Option<Row<'a>> {
-        let ExpansionTask { chunk, rows, task, .. } = self.tasks[index];
-        let genotype = |mean| Genotype::new(rows, chunk, task.variants()[place], mean);
+        let ExpansionTask { chunk, rows, task, ref wanted, .. } = self.tasks[index];
+        let genotype = |mean| Genotype::new(rows, chunk, task.variants()[wanted[place]], mean);
         match task.work() {
             Work::Expand(points) => {
-                let NullPoint { mean, exact } = points[place];
+                let NullPoint { mean, exact } = points[wanted[place]];
                 Some(Row::at_null(genotype(mean), (index, place), exact))
             }
             Work::ExpandAt(points) => {
-                let (point, estimate) = (points.row(place), points.estimate(place));
+                let (point, estimate) = (points.row(wanted[place]), points.estimate(wanted[place]));
                 Some(Row::at_point(genotype(point.0.mean), (index, place), point, estimate))
             }
             _ => None,
         }
-    }
-
-    /// Takes the first expansions of one sparse record out of `alike` and computes them. Those for which
-    /// it is cheaper to read everybody go to `others`.
-    fn expand_sparse<V: SimdVector<Real = f32>>(
-        &mut self,
-        alike: &mut Vec<Row<'a>>,
-        (gathered, higher): (&mut CarrierColumns<V>, &mut HigherTerms<V>),
-        others: &mut Vec<Planned<'a>>,
-    ) -> Option<()> {
-        let Some(&Row { genotype: first, .. }) = alike.first() else { return Some(()) };
-        let (list, has_missing) = (self.lists.of(&first)?, first.chunk.has_missing(first.variant));
-        gathered.gather_shared(first.rows, &list.indices);
-        gathered.set_values(&first, &list);
-        let (mut rows, mut last) = (alike.drain(..), None::<(Row, usize, f64, Powers<V>)>);
-        while rows.len() > 0 || last.is_some() {
-            let [genotype, next] = [0, 1].map(|i| rows.as_slice().get(i).map(|row| &row.genotype));
-            genotype.filter(|_| has_missing).inspect(|it| gathered.set_values(it, &list));
-            let powers = last.as_mut().map(|(.., powers)| powers);
-            let sums = gathered.sweep(&list.indices, powers, genotype, next.map(|it| it.rows));
-            if let Some((row, degree, rounding, powers)) = &mut last {
-                let (basis, (mut taylor, mut sizes)) = (row.genotype.rows, powers.finish());
-                higher.add_at_null(basis, *degree, &row.source_line[1], &mut taylor);
-                taylor.gradient[2..].iter_mut().for_each(|term| basis.to_basis_products(term));
-                taylor.loss[2] += 0.5 * dot(&row.slope, &row.slope);
-                sizes.second = 2.0 * taylor.loss[2].abs();
-                let non_carriers = NonCarriers::new(basis, row.line());
-                let mut slack = non_carriers.slack_at_null(*degree);
-                slack.gamma[1] += *rounding;
-                row.allow_for_singles(true, [sizes.second, 0.0], &mut slack);
-                let reply = &mut self.tasks[row.place.0].reply;
-                row.write(&taylor, &slack, reply.row_mut(row.place.1));
-                row.write_bounds(&taylor, sizes, Some(&non_carriers), reply.row_mut(row.place.1).0);
-            }
-            last = None;
-            let Some((row, sums)) = rows.next().zip(sums) else { continue };
-            match self.accept(row, &sums) {
-                Some((row, Some(degree))) => {
-                    let powers = Powers::new(row.genotype.rows, &row.source_line[1]);
-                    last = Some((row, degree, sums.rounding, powers));
-                }
-                planned => others.extend(planned),
-            }
-        }
-        Some(())
     }
 
     /// Projects the rows in float64, and returns the logistic ones.
@@ -226,14 +168,12 @@ impl<'a> Expander<'a, '_> {
     fn accept(&mut self, mut row: Row<'a>, sums: &Projection) -> Option<Planned<'a>> {
         row.project(sums);
         if row.genotype.rows.family.is_quantitative() {
-            let (taylor, slack) = row.linear_loss(sums);
+            let (taylor, slack) = (row.linear_loss(sums), Slack::default());
             row.write(&taylor, &slack, self.tasks[row.place.0].reply.row_mut(row.place.1));
             return None;
         }
-        let information = sums.squares - dot(&sums.coordinates, &sums.coordinates);
-        let quartic = NonCarriers::new(row.genotype.rows, row.line()).slack(MIN_DEGREE).phi[4];
-        let wanted = MIN_DEGREE + usize::from(quartic > MAX_QUARTIC_SHARE * information);
-        let degree = affordable_degrees(&row).take_while(|&degree| degree <= wanted).last();
+        let degrees = affordable_degrees(&row.genotype, false);
+        let degree = degrees.take_while(|&degree| degree <= MIN_DEGREE + 1).last();
         Some((row, degree))
     }
 
@@ -292,7 +232,7 @@ impl<'a> Expander<'a, '_> {
 /// Returns the lowest degree at which the non-carriers' series serves a second read, if there is one.
 fn choose_degree(row: &Row) -> Option<usize> {
     let others = NonCarriers::new(row.genotype.rows, row.line());
-    affordable_degrees(row).find(|&degree| {
+    affordable_degrees(&row.genotype, row.estimate.is_some()).find(|&degree| {
         let share = if degree < MAX_DEGREE { LOW_DEGREE_SHARE_OF_SLACK } else { 0.75 };
         row.permits(&others.slack(degree), share)
     })

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use bytemuck::{Pod, Zeroable, cast, cast_slice};
+use cofit_regression::linalg::lanes::{LANES, Lanes};
 use cofit_regression::linalg::{add_scaled, dot};
 
 use super::Taylor;
@@ -102,34 +103,6 @@ impl<V: SimdVector<Real = f32>> HigherTerms<V> {
         }
     }
 
-    /// Does the same at the null fit, where each degree gives one power of t.
-    pub(super) fn add_at_null(
-        &mut self,
-        rows: &DesignRows,
-        degree: usize,
-        slope: &[f64],
-        to: &mut Taylor,
-    ) {
-        let Self { line, levels: [latest, next] } = self;
-        line.clear();
-        line.extend(slope.iter().map(|&slope| [slope as f32, 0.0]));
-        for (n, moments) in (MIN_DEGREE..=degree).zip(&rows.moments.0) {
-            let moments = moments.get_or_init(|| Gradient::new::<V>(rows, n));
-            for (block, first) in moments.coefficients.iter().zip((0..).step_by(MAX_LANES)) {
-                for (done, level) in moments.last_columns.iter().rev().enumerate() {
-                    let sums = if done == 0 { cast_slice(block) } else { &latest[..] };
-                    contract::<V, 1, 1>(sums, level, line, next);
-                    std::mem::swap(latest, next);
-                }
-                let term = &cast::<V, [f32; MAX_LANES]>(latest[0]).map(f64::from);
-                to.loss[n] += dot(&slope[first..], term) / n as f64;
-                if let Some(gradient) = to.gradient.get_mut(n - 1) {
-                    add_scaled(&mut gradient[first..], 1.0, term);
-                }
-            }
-        }
-    }
-
     /// Returns the coefficients of up to t³ in one block of a gradient along the line, by Horner's rule.
     fn along(&mut self, block: &[Line], last_columns: &[Vec<u16>]) -> &[V] {
         let (Self { line, levels: [odd, even] }, mut levels) = (self, last_columns.iter().rev());
@@ -140,6 +113,74 @@ impl<V: SimdVector<Real = f32>> HigherTerms<V> {
         let sums = contract::<V, 3, 4>(sums, level, line, odd);
         let Some(level) = next() else { return &odd[..4] };
         contract::<V, 4, 4>(sums, level, line, even)
+    }
+}
+
+/// Writes the gradient of everybody's loss of `degree` three or four, where the linear predictors have changed
+/// from the null fit by the sources times `slopes`. Each lane is a row of its own.
+pub(super) fn gradient_at_null<V: SimdVector<Real = f32>>(
+    rows: &DesignRows,
+    degree: usize,
+    slopes: &[Lanes],
+    to: &mut [Lanes],
+) {
+    let moments =
+        rows.moments.0[degree - MIN_DEGREE].get_or_init(|| Gradient::new::<V>(rows, degree));
+    V::enabled(
+        #[inline(always)]
+        || {
+            let slopes = Vec::from_iter(slopes.iter().map(|all| all.0.map(|one| one as f32)));
+            for (block, to) in moments.coefficients.iter().zip(to.chunks_mut(MAX_LANES)) {
+                let mut sums = [V::zeroed(); LANES];
+                for part in 0..V::PARTS {
+                    let mut lines = cast_slice::<_, V>(block);
+                    let mut parts = [V::Part::zeroed(); LANES];
+                    if degree == MIN_DEGREE {
+                        parts = quadratic_form((&mut lines, part), &slopes);
+                    } else {
+                        for first in 0..slopes.len() {
+                            let inner = quadratic_form((&mut lines, part), &slopes[first..]);
+                            add_terms(&mut parts, inner, &slopes[first]);
+                        }
+                    }
+                    sums.iter_mut().zip(parts).for_each(|(sum, new)| *sum.part_mut(part) = new);
+                }
+                let sums: [[f32; MAX_LANES]; LANES] = sums.map(cast);
+                for (column, to) in to.iter_mut().enumerate() {
+                    *to = Lanes::of(&sums, |sums| sums[column].into());
+                }
+            }
+        },
+    );
+}
+
+/// Evaluates one `part` of a vector of quadratic forms at several points, by Horner's rule. It takes their
+/// coefficients off the front of the `lines`.
+#[inline(always)]
+fn quadratic_form<V: SimdVector<Real = f32>>(
+    (lines, part): (&mut &[V], usize),
+    points: &[[f32; LANES]],
+) -> [V::Part; LANES] {
+    let mut sums = [V::Part::zeroed(); LANES];
+    for first in 0..points.len() {
+        let own = lines.split_off(..points.len() - first).expect("each monomial has a line");
+        let mut inner = [V::Part::zeroed(); LANES];
+        for (line, factors) in own.iter().zip(&points[first..]) {
+            add_terms(&mut inner, [line.part(part); LANES], factors);
+        }
+        add_terms(&mut sums, inner, &points[first]);
+    }
+    sums
+}
+
+#[inline(always)]
+fn add_terms<P: SimdVector<Real = f32>>(
+    sums: &mut [P; LANES],
+    terms: [P; LANES],
+    by: &[f32; LANES],
+) {
+    for lane in 0..LANES {
+        sums[lane] = terms[lane].mul_add(P::splat(by[lane]), sums[lane]);
     }
 }
 

@@ -9,9 +9,9 @@ use cofit_regression::{GAMMA_TERMS, PHI_TERMS};
 
 use super::moments::{MAX_DEGREE, MIN_DEGREE, series_vectors};
 use super::point::Sizes;
-use super::row::Row;
 use super::{FACTORIALS, FLOAT32_ALLOWANCE};
 use crate::tiled::design_rows::DesignRows;
+use crate::tiled::visits::Genotype;
 
 /// What a visit to a carrier costs, in visits to samples that are read in order, without and with an
 /// estimate of Γ. Tuned: see `journal/second-reads.md`. A vector of moments costs about one.
@@ -20,9 +20,11 @@ const CARRIER_COSTS: [f64; 2] = [3.5, 5.0];
 const MAX_SERIES_VECTORS: usize = 1 << 14;
 
 /// Returns the degrees of series with which it is cheaper to visit the carriers than everybody.
-pub(super) fn affordable_degrees(row: &Row) -> impl Iterator<Item = usize> + use<> {
-    let (genotype, rows) = (row.genotype, row.genotype.rows);
-    let cost = CARRIER_COSTS[usize::from(row.estimate.is_some())];
+pub(super) fn affordable_degrees(
+    genotype: &Genotype,
+    has_estimate: bool,
+) -> impl Iterator<Item = usize> + use<> {
+    let (rows, cost) = (genotype.rows, CARRIER_COSTS[usize::from(has_estimate)]);
     let carriers = genotype.carrier_count.filter(|_| rows.suits_singles());
     let spare = carriers.map_or(0.0, |count| rows.samples as f64 - cost * count as f64);
     let (most, columns) = ((spare as usize).min(MAX_SERIES_VECTORS), rows.columns());
@@ -118,23 +120,12 @@ impl NonCarriers {
         slack
     }
 
-    /// Returns the same at the null fit, where φ and Γ have one more coefficient each.
-    pub(super) fn slack_at_null(&self, degree: usize) -> Slack {
-        let (mut slack, h) = (self.slack(degree), self.h);
-        let missing = |power: usize| self.allowance + f64::from(power > degree);
-        let cubes = h.top * h.fourth * h.fourth;
-        slack.phi[5] = missing(5) * cubes * h.fourth * h.fourth / FACTORIALS[5];
-        slack.gamma[3] = missing(4) * cubes / FACTORIALS[3];
-        slack
-    }
-
     /// Adds the non-carriers' parts to the carriers' sizes.
     pub(super) fn add_to(&self, sizes: &mut Sizes) {
         let Self { delta, h, growth, .. } = *self;
         sizes.second += growth * h.second * h.second;
         let fourth = growth * (h.fourth * h.fourth) * (h.fourth * h.fourth);
         sizes.fourth += fourth;
-        sizes.sixth = sizes.sixth.map(|sixth| sixth + h.top * h.top * fourth);
         sizes.second_by_leverage += growth * h.squares_by_columns * h.squares_by_columns;
         sizes.first_by_leverage += growth * h.by_columns;
         sizes.weight_change += growth * delta.by_columns;

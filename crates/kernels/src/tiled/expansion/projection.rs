@@ -13,8 +13,6 @@ use crate::tiled::visits::{Accumulators, Sums, Workspace};
 pub(super) struct Projection {
     /// Σ w g z.
     pub coordinates: Vec<f64>,
-    /// An allowance for the length of the error in `coordinates`.
-    pub rounding: f64,
     /// Σ w g².
     pub squares: f64,
     /// Σ r g.
@@ -36,7 +34,7 @@ impl<V: Doubles> ProjectionSums<V> {
     pub(super) fn finish(&mut self, rows: &DesignRows) -> Projection {
         let sums = self.sums.totals();
         let coordinates = rows.basis_products(&sums[2..]);
-        Projection { coordinates, rounding: 0.0, squares: sums[0], score: sums[1] }
+        Projection { coordinates, squares: sums[0], score: sums[1] }
     }
 }
 

@@ -96,8 +96,8 @@ impl<'a> Row<'a> {
         [&self.shift, &self.slope]
     }
 
-    /// Returns a linear model's loss, which is exactly quadratic, and the errors that `sums` leave in it.
-    pub(super) fn linear_loss(&self, sums: &Projection) -> (Taylor, Slack) {
+    /// Returns a linear model's loss, which is exactly quadratic.
+    pub(super) fn linear_loss(&self, sums: &Projection) -> Taylor {
         let mut gradient = [self.shift.clone(), self.slope.clone(), Vec::new(), Vec::new()];
         add_scaled(&mut gradient[0], self.beta, &sums.coordinates);
         add_scaled(&mut gradient[1], 1.0, &sums.coordinates);
@@ -111,11 +111,7 @@ impl<'a> Row<'a> {
             0.0,
             0.0,
         ];
-        // Only the sums at the null fit are ever rounded.
-        let mut slack = Slack::default();
-        slack.phi[2] = sums.rounding * dot(&self.slope[1..], &self.slope[1..]).sqrt();
-        slack.gamma[1] = sums.rounding;
-        (Taylor { loss, gradient }, slack)
+        Taylor { loss, gradient }
     }
 
     /// Replaces all of the gradient but the intercept's entry by any estimate.
@@ -161,8 +157,13 @@ impl<'a> Row<'a> {
         slack: &Slack,
         (expansion, vectors): (&mut Expansion, ExpansionVectors<&mut [f64]>),
     ) {
-        let (null_score, centring) =
-            (&self.genotype.rows.summary.null_score, centring(&self.genotype));
+        let summary = &self.genotype.rows.summary;
+        // A first read is written for a mean of zero.
+        let centring = match self.max_slack {
+            None => self.genotype.level() * summary.weight.sqrt(),
+            Some(_) => centring(&self.genotype),
+        };
+        let null_score = &summary.null_score;
         let (score, score_sd) = self.score;
         *expansion = Expansion {
             beta: self.beta,
@@ -232,11 +233,6 @@ impl<'a> Row<'a> {
             largest,
             ..*expansion
         };
-        if let Some(sixth) = sizes.sixth {
-            (expansion.phi_degree, expansion.gamma_degree) = (5, [3; 2]);
-            expansion.phi_tail = sixth;
-            expansion.gamma_tail = [fourth / weight.sqrt(), sixth.sqrt() * weighted_h[1]];
-        }
     }
 }
 

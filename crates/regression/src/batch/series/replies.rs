@@ -6,7 +6,7 @@
 use super::fit::{Block, SeriesFit};
 use super::lanes::{Each, LANES, Lanes, from_fn};
 use super::scan::Scan;
-use crate::task::{PackedRow, SCALARS, numbers_per_row, unpack_rows};
+use crate::task::{PackedRow, SCALARS, degrees, numbers_per_row, unpack_rows};
 use crate::{Expansion, GAMMA_TERMS, PackedExpansions, Task};
 
 /// The replies to one batch's reads so far. There are none at a site that analyses nobody.
@@ -46,6 +46,8 @@ pub(super) struct BlockExpansions {
     numbers: Vec<[f64; LANES]>,
     /// Which of them are unpacked.
     wanted: Vec<bool>,
+    /// The working memory of unpacking.
+    joined: Vec<[u64; LANES]>,
     columns: usize,
 }
 
@@ -53,7 +55,7 @@ impl BlockExpansions {
     pub(super) fn new(scan: &Scan) -> Self {
         let (count, columns) = (numbers_per_row(scan.columns), scan.columns);
         let (numbers, wanted) = (vec![[0.0; LANES]; count], vec![true; count]);
-        Self { scalars: Expansion::default(), numbers, wanted, columns }
+        Self { scalars: Expansion::default(), numbers, wanted, joined: Vec::new(), columns }
     }
 
     /// Leaves out the [lines](Self::line) of the site's own covariates, which no round needs.
@@ -77,12 +79,10 @@ impl BlockExpansions {
                 replies.packed[reply].as_ref().expect("a fit's latest reply is kept");
             PackedRow { reply, task, row }
         });
-        unpack_rows(&rows, &self.wanted, &mut self.numbers);
+        unpack_rows(&rows, &self.wanted, (&mut self.numbers, &mut self.joined));
         self.scalars.fill(&self.numbers, Lanes);
-        let Expansion { phi_degree, gamma_degree: [first, others], .. } = &mut self.scalars;
-        for (lane, row) in rows.into_iter().enumerate() {
-            [phi_degree[lane], first[lane], others[lane]] = row.degrees();
-        }
+        let [phi, first, others] = degrees(&self.numbers);
+        (self.scalars.phi_degree, self.scalars.gamma_degree) = (phi, [first, others]);
     }
 
     #[inline(always)]

@@ -7,11 +7,11 @@ use std::iter::Sum;
 use std::ops::{Add, AddAssign, Div, Mul, Neg, Sub, SubAssign};
 
 /// The number of rows that are computed together. Tuned for speed.
-pub(super) const LANES: usize = 8;
+pub const LANES: usize = 8;
 
 /// Is [`std::array::from_fn`], but is always inlined. `N` must not be zero.
 #[inline(always)]
-pub(super) fn from_fn<T: Copy, const N: usize>(mut entry: impl FnMut(usize) -> T) -> [T; N] {
+pub fn from_fn<T: Copy, const N: usize>(mut entry: impl FnMut(usize) -> T) -> [T; N] {
     let (mut all, mut index) = ([entry(0); N], 1);
     while index < N {
         all[index] = entry(index);
@@ -21,7 +21,7 @@ pub(super) fn from_fn<T: Copy, const N: usize>(mut entry: impl FnMut(usize) -> T
 }
 
 /// Gives arrays a `map` that is always inlined.
-pub(super) trait Each<T, const N: usize> {
+pub(crate) trait Each<T, const N: usize> {
     fn each<U: Copy>(self, operation: impl Fn(T) -> U) -> [U; N];
 }
 
@@ -37,78 +37,85 @@ impl<T: Copy, const N: usize> Each<T, N> for [T; N] {
 
 /// Returns its argument. A closure can be marked for inlining only where it is one.
 #[inline(always)]
-pub(super) fn inlined<F>(closure: F) -> F {
+pub(crate) fn inlined<F>(closure: F) -> F {
     closure
 }
 
 /// One number for each of several rows.
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
-pub(super) struct Lanes(pub [f64; LANES]);
+pub struct Lanes(pub [f64; LANES]);
 
 impl Lanes {
-    pub(super) const ZERO: Self = Self::splat(0.0);
+    /// Zero in every lane.
+    pub const ZERO: Self = Self::splat(0.0);
 
+    /// Puts `value` in every lane.
     #[inline(always)]
-    pub(super) const fn splat(value: f64) -> Self {
+    pub const fn splat(value: f64) -> Self {
         Self([value; LANES])
     }
 
     /// Collects one number from each lane's item.
     #[inline(always)]
-    pub(super) fn of<T>(items: &[T; LANES], number: impl Fn(&T) -> f64) -> Self {
+    pub fn of<T>(items: &[T; LANES], number: impl Fn(&T) -> f64) -> Self {
         Self(from_fn(|lane| number(&items[lane])))
     }
 
+    /// Applies `operation` to each lane.
     #[inline(always)]
-    pub(super) fn map(self, operation: impl Fn(f64) -> f64) -> Self {
+    pub fn map(self, operation: impl Fn(f64) -> f64) -> Self {
         Self(from_fn(|lane| operation(self.0[lane])))
     }
 
+    /// Applies `operation` to each lane and that of `other`.
     #[inline(always)]
-    pub(super) fn zip(self, other: impl Into<Self>, operation: impl Fn(f64, f64) -> f64) -> Self {
+    pub fn zip(self, other: impl Into<Self>, operation: impl Fn(f64, f64) -> f64) -> Self {
         let other = other.into();
         Self(from_fn(|lane| operation(self.0[lane], other.0[lane])))
     }
 
     /// Takes `self` in the lanes that are `chosen`, and `other` in the rest.
     #[inline(always)]
-    pub(super) fn where_else(self, chosen: [bool; LANES], other: impl Into<Self>) -> Self {
+    pub fn where_else(self, chosen: [bool; LANES], other: impl Into<Self>) -> Self {
         let other = other.into();
         Self(from_fn(|lane| if chosen[lane] { self.0[lane] } else { other.0[lane] }))
     }
 
+    /// Returns the absolute values.
     #[inline(always)]
-    pub(super) fn abs(self) -> Self {
+    pub fn abs(self) -> Self {
         self.map(f64::abs)
     }
 
+    /// Returns the square roots.
     #[inline(always)]
-    pub(super) fn sqrt(self) -> Self {
+    pub fn sqrt(self) -> Self {
         self.map(f64::sqrt)
     }
 
+    /// Returns the squares.
     #[inline(always)]
-    pub(super) fn squared(self) -> Self {
+    pub fn squared(self) -> Self {
         self * self
     }
 
     /// Returns the greater number. Unlike [`f64::max`], it keeps a NaN, so that no bound loses one.
     #[inline(always)]
-    pub(super) fn max(self, other: impl Into<Self>) -> Self {
+    pub fn max(self, other: impl Into<Self>) -> Self {
         self.zip(other, |a, b| if a > b || a.is_nan() { a } else { b })
     }
 
     /// Returns the lesser number, and keeps a NaN.
     #[inline(always)]
-    pub(super) fn min(self, other: impl Into<Self>) -> Self {
+    pub fn min(self, other: impl Into<Self>) -> Self {
         self.zip(other, |a, b| if a < b || a.is_nan() { a } else { b })
     }
 
     /// Returns an upper bound on the exponential of a number that is not negative, which is
     /// (1 - x / 64)⁻⁶⁴. From 64 on, it is so large that no error bound with it holds.
     #[inline(always)]
-    pub(super) fn exp_bound(self) -> Self {
+    pub(crate) fn exp_bound(self) -> Self {
         (0..6).fold(64.0 / (64.0 - self.min(60.0)), |power, _| power.squared())
     }
 }
@@ -173,15 +180,25 @@ impl Sum for Lanes {
     }
 }
 
+/// Returns each lane's inner product. If one vector is longer, its extra entries are ignored.
+#[inline(always)]
+pub fn dot<T: Copy + Into<Lanes>>(a: &[Lanes], b: &[T]) -> Lanes {
+    let mut sum = Lanes::ZERO;
+    for (&a, &b) in a.iter().zip(b) {
+        sum += a * b;
+    }
+    sum
+}
+
 /// Returns the factor that differentiating `times` times puts in front of the term with this power.
 #[inline(always)]
-pub(super) fn falling_factorial(power: usize, times: usize) -> f64 {
+pub(crate) fn falling_factorial(power: usize, times: usize) -> f64 {
     (0..times).map(|i| power as f64 - i as f64).product()
 }
 
 /// Evaluates a derivative of a polynomial, whose coefficients go from the constant up, by Horner's rule.
 #[inline(always)]
-pub(super) fn at<const N: usize>(polynomial: &[Lanes; N], t: Lanes, derivative: usize) -> Lanes {
+pub(crate) fn at<const N: usize>(polynomial: &[Lanes; N], t: Lanes, derivative: usize) -> Lanes {
     let (mut sum, mut power) = (polynomial[N - 1] * falling_factorial(N - 1, derivative), N - 1);
     while power > derivative {
         power -= 1;
@@ -192,7 +209,7 @@ pub(super) fn at<const N: usize>(polynomial: &[Lanes; N], t: Lanes, derivative: 
 
 /// Returns a derivative of each of 1, t, t² and so on.
 #[inline(always)]
-pub(super) fn powers<const N: usize>(t: Lanes, derivative: usize) -> [Lanes; N] {
+pub(crate) fn powers<const N: usize>(t: Lanes, derivative: usize) -> [Lanes; N] {
     let (mut all, mut power) = ([Lanes::ZERO; N], Lanes::splat(1.0));
     for (exponent, entry) in all.iter_mut().enumerate().skip(derivative) {
         *entry = power * falling_factorial(exponent, derivative);
@@ -203,7 +220,7 @@ pub(super) fn powers<const N: usize>(t: Lanes, derivative: usize) -> [Lanes; N] 
 
 /// Returns the coefficients of the same polynomial around `t`, by repeated synthetic division.
 #[inline(always)]
-pub(super) fn shifted<const N: usize>(mut polynomial: [Lanes; N], t: Lanes) -> [Lanes; N] {
+pub(crate) fn shifted<const N: usize>(mut polynomial: [Lanes; N], t: Lanes) -> [Lanes; N] {
     for done in 0..N - 1 {
         for power in (done..N - 1).rev() {
             polynomial[power] += polynomial[power + 1] * t;
@@ -214,7 +231,7 @@ pub(super) fn shifted<const N: usize>(mut polynomial: [Lanes; N], t: Lanes) -> [
 
 /// Adds `factor` times the square of `polynomial` to `sum`.
 #[inline(always)]
-pub(super) fn add_square<const N: usize>(sum: &mut [Lanes], factor: f64, polynomial: &[Lanes; N]) {
+pub(crate) fn add_square<const N: usize>(sum: &mut [Lanes], factor: f64, polynomial: &[Lanes; N]) {
     for i in 0..N {
         let scaled = polynomial[i] * factor;
         sum[2 * i] += scaled * polynomial[i];

@@ -2,22 +2,19 @@
 //!
 //! Those columns and the dosages are gathered once. Each scan then gathers its own row once, and makes two
 //! passes over the gathered columns: one for the [`Projection`], and one for the [`Powers`] of its residual
-//! h. A scan's second pass shares a loop with the next scan's first, so that it hides the wait for memory.
+//! h. A scan's second pass shares a loop with the next scan's first, so that it hides the wait for memory. A
+//! linear scan needs only the projection, which it takes in float64 straight from its rows.
 //!
 //! Unlike in a [`Tile`](crate::tiled::tile::Tile), no sample's columns are flipped.
 
 use bytemuck::{Zeroable, cast, cast_slice, cast_slice_mut};
-use cofit_core::Family;
 use cofit_genotypes::MISSING;
 
-use super::moments::null_derivatives;
-use super::point::Sizes;
-use super::projection::Projection;
-use super::{FACTORIALS, FLOAT32_ALLOWANCE, Taylor};
 use crate::simd::{Gather, HALF_LINE_WORDS, MAX_LANES, SimdVector, reals};
 use crate::tiled::decoder::CarrierList;
 use crate::tiled::design_rows::{DesignRows, LEVERAGE, NULL_FIT, OWN_SOURCES, sign_of};
 use crate::tiled::dosage_slice::DosageValues;
+use crate::tiled::expansion::null_derivatives;
 use crate::tiled::products::{
     MAX_TILE_SAMPLES, TILE_VECTORS, TileColumn, add_each, add_products, combine,
 };
@@ -27,7 +24,17 @@ use crate::tiled::visits::{Accumulators, Genotype};
 /// The number of lanes in a vector of float64.
 const HALF: usize = MAX_LANES / 2;
 /// The number of scalar sums in [`Powers`]. The products with the sources follow them.
-const SCALARS: usize = 8;
+pub(super) const POWER_SUMS: usize = 8;
+
+/// The products of a [`Genotype`] g, for the null fit's weights w and residuals r.
+pub(super) struct Projection<'a> {
+    /// Σ w g².
+    pub squares: f64,
+    /// Σ r g.
+    pub score: f64,
+    /// Σ w g times each source.
+    pub products: &'a [f64],
+}
 
 /// One variant's gathered columns, tile by tile.
 pub(super) struct CarrierColumns<V> {
@@ -36,7 +43,14 @@ pub(super) struct CarrierColumns<V> {
     own: Vec<Vec<TileColumn<V>>>,
     /// The genotype's column before any halving, padded to whole tiles.
     values: Vec<f64>,
+    /// The mean that fills the missing ones among the `values`.
+    fill: f64,
     spare: Box<[TileColumn<V>; 2]>,
+    sums: Accumulators<V>,
+    /// The memory of [`Projection::products`].
+    products: Vec<f64>,
+    /// A linear scan's carriers, each with its g.
+    terms: Vec<(usize, f64)>,
 }
 
 /// The rows that the next tile will gather. They are prefetched a few at a time.
@@ -64,7 +78,8 @@ impl<'a> RowsAhead<'a> {
 impl<V: SimdVector<Real = f32>> CarrierColumns<V> {
     pub(super) fn new() -> Self {
         let spare = Box::new([[V::zeroed(); TILE_VECTORS]; 2]);
-        Self { shared: Vec::new(), own: Vec::new(), values: Vec::new(), spare }
+        let (shared, own, values, products, terms) = Default::default();
+        Self { shared, own, values, fill: 0.0, spare, sums: Accumulators::new(0), products, terms }
     }
 
     /// Gathers what the scans have in common with the one that has these `rows`.
@@ -80,8 +95,9 @@ impl<V: SimdVector<Real = f32>> CarrierColumns<V> {
         }
     }
 
-    /// Sets the dosages, which differ between scans only if some are missing.
+    /// Sets the dosages of a new record.
     pub(super) fn set_values(&mut self, genotype: &Genotype, list: &CarrierList) {
+        self.fill = genotype.value(f64::NAN);
         let values = &mut self.values;
         values.clear();
         V::enabled(
@@ -99,26 +115,62 @@ impl<V: SimdVector<Real = f32>> CarrierColumns<V> {
         values.resize(values.len().next_multiple_of(MAX_LANES), 0.0);
     }
 
-    /// Makes the last scan's second pass if it has `powers`, and the first pass of any `genotype`. The scan
-    /// after that has the rows `next`.
+    /// Sets the same record's dosages for another scan. They differ only if some are missing.
+    fn refill(&mut self, genotype: &Genotype, list: &CarrierList) {
+        if list.has_missing && self.fill.to_bits() != genotype.value(f64::NAN).to_bits() {
+            self.set_values(genotype, list);
+        }
+    }
+
+    /// Projects a linear scan's `genotype` in float64.
+    pub(super) fn project_exactly(
+        &mut self,
+        genotype: &Genotype,
+        list: &CarrierList,
+    ) -> Projection<'_> {
+        self.refill(genotype, list);
+        let (rows, (own, shared)) = (genotype.rows, genotype.rows.matrices::<f64>());
+        let (end, mut totals) = (rows.end_of_sources(), [0.0; 3]);
+        self.terms.clear();
+        self.terms.extend(list.indices.iter().zip(&self.values).map(|(&sample, &value)| {
+            let row = own.row::<f64>(sample as usize);
+            let is_analysed = f64::from(row[LEVERAGE] != 0.0);
+            let g = value * if rows.male_share.is_some() { row[end] } else { is_analysed };
+            totals = [totals[0] + g * g, totals[1] + g * row[NULL_FIT], totals[2] + g];
+            (sample as usize, g)
+        }));
+        let [squares, score, sum] = totals;
+        self.products.clear();
+        self.products.resize(rows.columns(), 0.0);
+        self.products[0] = sum;
+        let (first, later) = self.products[1..].split_at_mut(rows.sources.own);
+        own.add_rows(&self.terms, OWN_SOURCES, first);
+        shared.inspect(|shared| shared.add_rows(&self.terms, 0, later));
+        Projection { squares, score, products: &self.products }
+    }
+
+    /// Makes the second pass of the `last` logistic scan, and the first pass of any `genotype`. The scan after
+    /// that has the rows `next`.
     pub(super) fn sweep(
         &mut self,
-        carriers: &[u32],
-        mut powers: Option<&mut Powers<V>>,
+        list: &CarrierList,
+        mut last: Option<(&DesignRows, &mut Powers<V>)>,
         genotype: Option<&Genotype>,
         next: Option<&DesignRows>,
-    ) -> Option<Projection> {
-        let rows = genotype.map(|it| it.rows).or(powers.as_ref().map(|it| it.rows))?;
+    ) -> Option<Projection<'_>> {
+        let rows = genotype.map(|it| it.rows).or(last.as_ref().map(|it| it.0))?;
         let (matrix, width) = (rows.matrices::<f32>().0, rows.shared_sources());
+        genotype.inspect(|genotype| self.refill(genotype, list));
+        let (carriers, products) = (&list.indices[..], &mut self.sums);
         let wanted = if genotype.is_some() { carriers } else { &[] };
-        let mut products = Accumulators::new(rows.columns() - 1);
+        products.restart(rows.columns() - 1);
         let mut scalars = [V::Wide::zeroed(); 3];
         for (tile, samples) in carriers.chunks(MAX_TILE_SAMPLES).enumerate() {
             let mut ahead = rows_after(tile, wanted, matrix, next.map(|it| it.matrices::<f32>().0));
             let (own, shared) = (&mut self.own[tile], &self.shared[tile * width..][..width]);
             let steps = samples.len().div_ceil(MAX_LANES);
-            if let Some(powers) = &mut powers {
-                powers.add([own, shared], steps, &mut self.spare, &mut ahead);
+            if let Some((rows, powers)) = &mut last {
+                powers.add(rows, [own, shared], steps, &mut self.spare, &mut ahead);
             }
             if genotype.is_some() {
                 grow(own, own_width(rows));
@@ -134,19 +186,15 @@ impl<V: SimdVector<Real = f32>> CarrierColumns<V> {
         }
         genotype?;
         let [squares, score, sum] = scalars.map(|lanes| lanes.total());
-        // The root bounds Σ w |g| |z|, by the Cauchy-Schwarz inequality.
-        let longest = rows.summary.longest;
-        let leverages = (carriers.len() as f64 * longest * longest).min(rows.columns() as f64);
-        let rounding =
-            FLOAT32_ALLOWANCE * rows.sources.amplification * (squares * leverages).sqrt();
-        let coordinates = rows.basis_products(&[&[sum], products.totals()].concat());
-        Some(Projection { coordinates, rounding, squares, score })
+        self.products.clear();
+        self.products.push(sum);
+        self.products.extend_from_slice(products.totals());
+        Some(Projection { squares, score, products: &self.products })
     }
 }
 
 /// A logistic scan's sums of powers of h over the carriers, less what they would be for non-carriers.
-pub(super) struct Powers<'a, V> {
-    rows: &'a DesignRows,
+pub(super) struct Powers<V> {
     /// The coefficient of each source in h.
     slope: Vec<[f32; 1]>,
     sums: Accumulators<V>,
@@ -154,30 +202,38 @@ pub(super) struct Powers<'a, V> {
     largest: V,
 }
 
-impl<'a, V: SimdVector<Real = f32>> Powers<'a, V> {
-    pub(super) fn new(rows: &'a DesignRows, slope: &[f64]) -> Self {
-        let (slope, sums) = (slope.iter().map(|&part| [part as f32]), SCALARS + 2 * slope.len());
-        Self { rows, slope: slope.collect(), sums: Accumulators::new(sums), largest: V::zeroed() }
+impl<V: SimdVector<Real = f32>> Powers<V> {
+    pub(super) fn new() -> Self {
+        Self { slope: Vec::new(), sums: Accumulators::new(0), largest: V::zeroed() }
+    }
+
+    /// Starts a row, in whose h the sources have these coefficients.
+    pub(super) fn start(&mut self, slope: &[f64]) {
+        self.slope.clear();
+        self.slope.extend(slope.iter().map(|&part| [part as f32]));
+        self.sums.restart(POWER_SUMS + 2 * slope.len());
+        self.largest = V::zeroed();
     }
 
     fn add(
         &mut self,
+        rows: &DesignRows,
         [own, shared]: [&[TileColumn<V>]; 2],
         steps: usize,
         [second, third]: &mut [TileColumn<V>; 2],
         ahead: &mut RowsAhead,
     ) {
-        let sources = &own[OWN_SOURCES..self.rows.end_of_sources()];
+        let sources = &own[OWN_SOURCES..rows.end_of_sources()];
         let (of_own, of_shared) = self.slope[1..].split_at(sources.len());
         combine::<V, 1, false>(std::array::from_mut(second), of_shared, shared, steps);
         combine::<V, 1, true>(std::array::from_mut(second), of_own, sources, steps);
-        let (sums, genotype) = (self.sums.for_next_tile(), &own[own_width(self.rows) - 1]);
+        let (sums, genotype) = (self.sums.for_next_tile(), &own[own_width(rows) - 1]);
         let (null_fits, leverages) = (&own[NULL_FIT], &own[LEVERAGE]);
         V::enabled(
             #[inline(always)]
             || {
                 let (constant, mut largest) = (V::splat(self.slope[0][0]), self.largest);
-                let mut parts = [V::zeroed(); SCALARS + 2];
+                let mut parts = [V::zeroed(); POWER_SUMS + 2];
                 for step in 0..steps.min(TILE_VECTORS) {
                     ahead.step();
                     let (sign, leverage) = (sign_of(leverages[step]), leverages[step].abs());
@@ -209,29 +265,16 @@ impl<'a, V: SimdVector<Real = f32>> Powers<'a, V> {
                 add_each(sums, parts);
             },
         );
-        let (first, later) = sums[SCALARS + 2..].split_at_mut(2 * sources.len());
+        let (first, later) = sums[POWER_SUMS + 2..].split_at_mut(2 * sources.len());
         add_products(first, [second, third], sources, steps);
         add_products(later, [second, third], shared, steps);
     }
 
-    /// Returns the loss's polynomial in the sources, and the carriers' sizes other than Σ w h². The
-    /// gradient's slope is left out, because the projection has made it zero.
-    pub(super) fn finish(&mut self) -> (Taylor, Sizes) {
-        let (sums, products) = self.sums.totals().split_at(SCALARS);
-        let loss = std::array::from_fn(|j| if j < 2 { 0.0 } else { sums[j - 2] / FACTORIALS[j] });
-        let gradient = std::array::from_fn(|j| match j {
-            0 | 1 => vec![0.0; products.len() / 2],
-            _ => products.as_chunks::<2>().0.iter().map(|it| it[j - 2] / FACTORIALS[j]).collect(),
-        });
-        let sizes = Sizes {
-            fourth: sums[4],
-            sixth: Some(sums[5]),
-            second_by_leverage: sums[6],
-            first_by_leverage: sums[7],
-            largest: f64::from(reals(&[self.largest]).iter().copied().fold(0.0, f32::max)).sqrt(),
-            ..Sizes::default()
-        };
-        (Taylor { loss, gradient }, sizes)
+    /// Returns the greatest |h|, and the sums. The first four are those of φ, from its second coefficient on, and the
+    /// next four are bounds. Then come the sums of Γ's last two coefficients, for each source in turn.
+    pub(super) fn finish(&mut self) -> (f64, &[f64]) {
+        let largest = reals(&[self.largest]).iter().copied().fold(0.0, f32::max);
+        (f64::from(largest).sqrt(), self.sums.totals())
     }
 }
 
@@ -295,7 +338,7 @@ fn weigh<V: SimdVector<Real = f32>>(
     ahead: &mut RowsAhead,
 ) {
     let (last, own) = own[..own_width(rows)].split_last_mut().expect("a row is not empty");
-    let (halving, family) = (own.get(rows.end_of_sources()), rows.family);
+    let halving = own.get(rows.end_of_sources());
     let (null_fits, leverages) = (&own[NULL_FIT], &own[LEVERAGE]);
     V::enabled(
         #[inline(always)]
@@ -308,14 +351,9 @@ fn weigh<V: SimdVector<Real = f32>>(
                     ahead.step();
                     let null_fit = widen(null_fits[step], half) + widen(rest, half);
                     let g = widen(factor, half) * cast(values.as_chunks::<HALF>().0[half]);
-                    let (residual, product) = match family {
-                        Family::Linear => (null_fit, g),
-                        Family::Logistic => {
-                            let (p, outcome) =
-                                (null_fit.abs(), null_fit.sign().max(V::Wide::zeroed()));
-                            ((outcome - p) * widen(sign, half), p * (one - p) * g)
-                        }
-                    };
+                    let (p, outcome) = (null_fit.abs(), null_fit.sign().max(V::Wide::zeroed()));
+                    let (residual, product) =
+                        ((outcome - p) * widen(sign, half), p * (one - p) * g);
                     (squares, score) = (product.mul_add(g, squares), residual.mul_add(g, score));
                     sum = sum + product;
                     narrow::<V>(g, last, 2 * step + half);

@@ -1,0 +1,212 @@
+//! Stores rows of words in as few bits as their differences need (frame-of-reference bit packing).
+//!
+//! A word is a sign in its highest bit and a magnitude, as a float is. This step loses nothing.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::linalg::lanes::{LANES, from_fn};
+
+/// The highest bit of a word.
+pub(super) const SIGN: u64 = 1 << 63;
+/// The zeros after the last row, which let every row be read and written in whole words.
+const PADDING_BYTES: usize = 8;
+
+/// One place of the words of several rows.
+pub(super) type Words = [u64; LANES];
+
+/// Says how the rows hold their word at one place. A place at which all are zero has no field.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Field {
+    place: u32,
+    /// The bits that each row has for it. They hold what its magnitude has beyond `least`, and then any sign.
+    bits: u8,
+    /// The number of low bits that are zero in all magnitudes, and so are left out.
+    shift: u8,
+    is_signed: bool,
+    least: u64,
+}
+
+/// Some rows with the same fields. Clones share their bytes.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Section {
+    fields: Arc<[Field]>,
+    pub rows: usize,
+    row_bytes: usize,
+    bytes: Arc<ByteBuf>,
+}
+
+impl Field {
+    /// Fits a field to the words at one `place`, unless all are zero.
+    #[inline(always)]
+    fn of<'a>(place: usize, all: impl Iterator<Item = &'a Words>) -> Option<Self> {
+        let (mut used, mut least, mut most) = ([0; LANES], [i64::MAX; LANES], [0; LANES]);
+        for words in all {
+            for lane in 0..LANES {
+                let magnitude = (words[lane] & !SIGN) as i64;
+                used[lane] |= words[lane];
+                (least[lane], most[lane]) = (least[lane].min(magnitude), most[lane].max(magnitude));
+            }
+        }
+        // Without this barrier the compiler merges the reductions below into the loop, and uses no vectors.
+        let (used, least, most) = std::hint::black_box((used, least, most));
+        let used = used.into_iter().fold(0, |all, bits| all | bits);
+        if used == 0 {
+            return None;
+        }
+        let (shift, is_signed) = (used.trailing_zeros(), used >= SIGN);
+        let least = least.into_iter().fold(i64::MAX, i64::min) as u64 >> shift;
+        let range = (most.into_iter().fold(0, i64::max) as u64 >> shift) - least;
+        let bits = 64 - range.leading_zeros() + u32::from(is_signed);
+        Some(Self { place: place as u32, bits: bits as u8, shift: shift as u8, is_signed, least })
+    }
+
+    #[inline(always)]
+    fn encode(self, word: u64) -> u64 {
+        (((word & !SIGN) >> self.shift) - self.least) << u32::from(self.is_signed) | word >> 63
+    }
+
+    /// Ignores what `bits` has above the field.
+    #[inline(always)]
+    fn decode(self, bits: u64) -> u64 {
+        let (value, sign) = (bits & !u64::MAX.unbounded_shl(self.bits.into()), self.is_signed);
+        let magnitude = (value >> u32::from(sign)).wrapping_add(self.least) << (self.shift % 64);
+        magnitude | (value & u64::from(sign)) << 63
+    }
+}
+
+fn row_bytes(fields: &[Field]) -> usize {
+    fields.iter().map(|field| usize::from(field.bits)).sum::<usize>().div_ceil(8)
+}
+
+impl Section {
+    /// Packs blocks of rows, each of which has `places` entries in `words`. `is_kept` says which lanes of
+    /// each block are rows. The others must repeat one of those.
+    #[inline(always)]
+    pub(super) fn new(words: &[Words], places: usize, is_kept: &[[bool; LANES]]) -> Self {
+        let mut fields = Vec::with_capacity(places);
+        for place in 0..places {
+            if let Some(field) = Field::of(place, words.chunks_exact(places).map(|it| &it[place])) {
+                fields.push(field);
+            }
+        }
+        let rows = is_kept.as_flattened().iter().filter(|&&is| is).count();
+        let row_bytes = row_bytes(&fields);
+        let (mut bytes, mut end) = (vec![0; rows * row_bytes + PADDING_BYTES], 0);
+        let mut joined = vec![[0; LANES]; row_bytes / 8 + 1];
+        for (block, is_kept) in words.chunks_exact(places).zip(is_kept) {
+            let (mut open, mut offset): (Words, _) = ([0; LANES], 0);
+            for field in &fields {
+                let (words, filled) = (block[field.place as usize], offset % 64);
+                let values: Words = from_fn(|lane| field.encode(words[lane]));
+                open = from_fn(|lane| open[lane] | values[lane] << filled);
+                if filled + usize::from(field.bits) >= 64 {
+                    joined[offset / 64] = open;
+                    open = from_fn(|lane| values[lane] >> 1 >> (63 - filled));
+                }
+                offset += usize::from(field.bits);
+            }
+            joined[offset / 64] = open;
+            for lane in (0..LANES).filter(|&lane| is_kept[lane]) {
+                let row = bytes[end..][..row_bytes.next_multiple_of(8)].as_chunks_mut().0;
+                for (to, words) in row.iter_mut().zip(&joined) {
+                    *to = u64::to_le_bytes(words[lane]);
+                }
+                end += row_bytes;
+            }
+        }
+        Self { fields: fields.into(), rows, row_bytes, bytes: Arc::new(bytes.into()) }
+    }
+
+    /// Returns whether the section can be read into rows with this many places.
+    pub(super) fn is_sound(&self, places: usize) -> bool {
+        let length = self.rows.checked_mul(self.row_bytes);
+        self.fields.len() <= places
+            && self.fields.iter().all(|field| field.bits <= 64 && (field.place as usize) < places)
+            && self.row_bytes == row_bytes(&self.fields)
+            && length.is_some_and(|it| Some(it) == self.bytes.len().checked_sub(PADDING_BYTES))
+    }
+
+    /// Returns a section with only these of the rows, which must be in ascending order.
+    pub(super) fn select(&self, rows: &[usize]) -> Self {
+        if rows.len() == self.rows {
+            return self.clone();
+        }
+        let mut bytes = Vec::with_capacity(rows.len() * self.row_bytes + PADDING_BYTES);
+        for row in rows {
+            bytes.extend_from_slice(&self.bytes[row * self.row_bytes..][..self.row_bytes]);
+        }
+        bytes.extend([0; PADDING_BYTES]);
+        Self { rows: rows.len(), bytes: Arc::new(bytes.into()), ..self.clone() }
+    }
+
+    /// Returns a row's bytes, as whole words.
+    #[inline(always)]
+    pub(super) fn row(&self, row: usize) -> &[[u8; 8]] {
+        self.bytes[row * self.row_bytes..][..self.row_bytes.next_multiple_of(8)].as_chunks().0
+    }
+
+    /// Sets the `wanted` places of those lanes that have one of the `rows`, which must be zero so far. The
+    /// words are stored as the bits of floats, and `joined` is working memory.
+    #[inline(always)]
+    pub(super) fn read<const N: usize>(
+        &self,
+        rows: [Option<usize>; N],
+        wanted: &[bool],
+        (to, joined): (&mut [[f64; N]], &mut Vec<[u64; N]>),
+    ) {
+        joined.resize(joined.len().max(self.row_bytes / 8 + 2), [0; N]);
+        for (lane, row) in rows.into_iter().enumerate() {
+            for (words, bytes) in joined.iter_mut().zip(row.map_or(&[][..], |it| self.row(it))) {
+                words[lane] = u64::from_le_bytes(*bytes);
+            }
+        }
+        let masks: [u64; N] = from_fn(|lane| if rows[lane].is_some() { u64::MAX } else { 0 });
+        let mut offset = 0;
+        for field in &self.fields[..] {
+            if wanted[field.place as usize] {
+                let (low, high, skip) = (joined[offset / 64], joined[offset / 64 + 1], offset % 64);
+                let to = &mut to[field.place as usize];
+                *to = from_fn(|lane| {
+                    let word = field.decode(low[lane] >> skip | high[lane] << 1 << (63 - skip));
+                    f64::from_bits(to[lane].to_bits() | word & masks[lane])
+                });
+            }
+            offset += usize::from(field.bits);
+        }
+    }
+
+    /// Returns the memory that the section takes.
+    pub(super) fn size_bytes(&self) -> usize {
+        size_of_val(&self.fields[..]) + self.bytes.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn words_of_every_width_come_back_and_constant_ones_take_no_bits() {
+        const PLACES: usize = 200;
+        let mut rng = fastrand::Rng::with_seed(1);
+        let mut word = |place: usize| {
+            let magnitude = rng.u64(..).unbounded_shr(place as u32 % 65) << (place / 65 * 7);
+            [magnitude & !SIGN, magnitude | rng.u64(..) & SIGN][place % 2]
+        };
+        let words = Vec::from_iter((0..3 * PLACES).map(|at| from_fn(|_| word(at % PLACES))));
+        let section = Section::new(&words, PLACES, &[[true; LANES]; 3]);
+        assert!(section.is_sound(PLACES) && !section.is_sound(PLACES - 1));
+        for (slot, row) in [2, 9, 23].into_iter().enumerate() {
+            let mut found = [[0.0]; PLACES];
+            let chosen = section.select(&[2, 9, 23]);
+            chosen.read([Some(slot)], &[true; PLACES], (&mut found, &mut Vec::new()));
+            let given = words[row / LANES * PLACES..].iter().map(|words| words[row % LANES]);
+            assert!(found.iter().zip(given).all(|(found, word)| found[0].to_bits() == word));
+        }
+        let constant = Section::new(&[[0; LANES], [12_345; LANES]], 2, &[[true; LANES]]);
+        assert_eq!((constant.fields.len(), constant.row_bytes), (1, 0));
+    }
+}
