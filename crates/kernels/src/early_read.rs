@@ -5,8 +5,11 @@
 //! site intercepts those take the site's own mean, which the counts give.
 
 use cofit_core::{Coding, VariantIndex};
-use cofit_regression::{NullPoint, PackedExpansions, Partials, SampleGroup, Task, Work};
+use cofit_regression::{
+    DosageCounts, NullPoint, PackedExpansions, Partials, SampleGroup, Task, Work,
+};
 
+use crate::first_read::{COUNTED_MEAN, has_whole_codes};
 use crate::{ChunkTask, DesignLayout, KernelError, Scratch, run_fused};
 
 /// One scan's expansions of some variants of a chunk, taken before their pooled means were known.
@@ -30,35 +33,41 @@ pub fn run_reading_early(
     tasks: &[(ChunkTask, bool)],
     scratch: &mut Scratch,
 ) -> Result<Vec<(Partials, Option<EarlyRead>)>, KernelError> {
-    let counts = Vec::from_iter(
-        (0..tasks.len()).filter(|&index| tasks[index].1 && own_columns(&tasks[index].0).is_some()),
-    );
-    let mut run = |asked: &[(ChunkTask, bool)], reads: &[Task]| {
-        let reads = counts.iter().zip(reads).map(|(&at, task)| ChunkTask { task, ..tasks[at].0 });
-        run_fused(&Vec::from_iter(asked.iter().map(|it| it.0).chain(reads)), scratch)
-    };
-    // A linear scan reads the records that lack no dosage on the way. All else is read after the counts.
-    let is_beside = |count: &ChunkTask, variant| {
-        count.design.family.is_quantitative() && !count.chunk.lacks_dosages(variant)
-    };
-    let beside = Vec::from_iter(counts.iter().map(|&at| {
-        first_read(&tasks[at].0, |_, variant| is_beside(&tasks[at].0, variant).then_some(0.0))
+    let is_early =
+        |&(task, is_flagged): &(ChunkTask, bool)| is_flagged && own_columns(&task).is_some();
+    // A linear scan reads its dense records on the way. All else is read after the counts.
+    let beside = Vec::from_iter(tasks.iter().map(|one @ (count, _)| {
+        let ChunkTask { chunk, design, .. } = count;
+        let mean = |_, variant| match chunk.lacks_dosages(variant) {
+            _ if design.family.is_binary() => None,
+            false => Some(0.0),
+            true => (design.fills_with_own_mean && has_whole_codes(chunk, variant))
+                .then_some(COUNTED_MEAN),
+        };
+        is_early(one).then(|| first_read(count, mean))
     }));
-    let mut replies = run(tasks, &beside)?;
-    let of_beside = replies.split_off(tasks.len());
-    let after = Vec::from_iter(counts.iter().map(|&at| {
-        let count @ ChunkTask { chunk, design, .. } = &tasks[at].0;
-        first_read(count, |row, variant| {
-            let Partials::Counts(own) = &replies[at] else { return None };
-            let is_known = design.fills_with_own_mean || !chunk.lacks_dosages(variant);
-            (is_known && !is_beside(count, variant)).then(|| own[row].mean())
-        })
-    }));
-    let of_after = run(&[], &after)?;
-    let mut results = Vec::from_iter(replies.into_iter().map(|reply| (reply, None)));
-    for (place, &at) in counts.iter().enumerate() {
-        let parts = [(&beside[place], &of_beside[place]), (&after[place], &of_after[place])];
-        results[at].1 = EarlyRead::new(&tasks[at].0, parts);
+    let all = tasks.iter().zip(&beside).flat_map(|(&(one, _), read)| {
+        [one].into_iter().chain(read.as_ref().map(|task| ChunkTask { task, ..one }))
+    });
+    let mut replies = run_fused(&Vec::from_iter(all), scratch)?.into_iter();
+    let (mut results, mut reads) = (Vec::with_capacity(tasks.len()), Vec::new());
+    for (at, beside) in beside.into_iter().enumerate() {
+        let reply = replies.next().ok_or(KernelError::Malformed)?;
+        if let (Some(beside), Partials::Counts(own)) = (beside, &reply) {
+            let count @ ChunkTask { chunk, design, .. } = &tasks[at].0;
+            let after = first_read(count, |row, variant| {
+                let is_known = design.fills_with_own_mean || !chunk.lacks_dosages(variant);
+                (is_known && beside.variants().binary_search(&variant).is_err())
+                    .then(|| own[row].mean())
+            });
+            reads.push((at, beside, replies.next().ok_or(KernelError::Malformed)?, after));
+        }
+        results.push((reply, None));
+    }
+    let all = Vec::from_iter(reads.iter().map(|(at, .., task)| ChunkTask { task, ..tasks[*at].0 }));
+    for ((at, beside, of_beside, after), of_after) in reads.iter().zip(run_fused(&all, scratch)?) {
+        let (Partials::Counts(own), read) = &mut results[*at] else { continue };
+        *read = EarlyRead::new(&tasks[*at].0, own, [(beside, of_beside), (after, &of_after)]);
     }
     Ok(results)
 }
@@ -86,18 +95,20 @@ fn points(task: &Task) -> &[NullPoint] {
 }
 
 impl EarlyRead {
-    /// Joins two first reads of the variants of a `count`.
-    fn new(count: &ChunkTask, parts: [(&Task, &Partials); 2]) -> Option<Self> {
-        let mut all = Vec::with_capacity(count.task.variants().len());
-        for (part, (task, _)) in parts.iter().enumerate() {
-            let rows = task.variants().iter().zip(points(task)).enumerate();
-            all.extend(rows.map(|(row, (&variant, point))| (variant, point.mean, part, row)));
-        }
-        all.sort_by_key(|row| row.0);
-        let (mut rows, mut places) = (Vec::with_capacity(all.len()), [Vec::new(), Vec::new()]);
-        for (variant, mean, part, row) in all {
-            places[part].push((row, rows.len()));
-            rows.push((variant, count.chunk.lacks_dosages(variant).then_some(mean)));
+    /// Joins two first reads of the variants of a `count`, which have filled missing dosages with the means of the
+    /// site's `own` counts.
+    fn new(
+        count: &ChunkTask,
+        own: &[DosageCounts],
+        parts: [(&Task, &Partials); 2],
+    ) -> Option<Self> {
+        let (mut rows, mut places) = (Vec::with_capacity(own.len()), [Vec::new(), Vec::new()]);
+        for (&variant, counts) in count.task.variants().iter().zip(own) {
+            let is_next =
+                |&part: &usize| parts[part].0.variants().get(places[part].len()) == Some(&variant);
+            let Some(part) = (0..2).find(is_next) else { continue };
+            places[part].push((places[part].len(), rows.len()));
+            rows.push((variant, count.chunk.lacks_dosages(variant).then(|| counts.mean())));
         }
         let [(task, Partials::Packed(first)), (_, Partials::Packed(second))] = parts else {
             return None;

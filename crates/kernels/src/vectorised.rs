@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cofit_genotypes::{Chunk, SimdLevel};
 use cofit_regression::{
-    Centring, Design, Expansions, PackedExpansions, Partials, SiteBasis, Task, Work,
+    Centring, Design, Expansions, PackedExpansions, Partials, SampleGroup, SiteBasis, Task, Work,
 };
 
 use crate::carriers::CarrierLimits;
@@ -71,7 +71,8 @@ pub(crate) fn answer(
         match task.work() {
             &Work::Count { group, enough } => {
                 let samples = &design.counted[group as usize];
-                counts.push(CountTask { chunk, variants, samples, enough, scan });
+                let counts_all = group == SampleGroup::All;
+                counts.push(CountTask { chunk, variants, samples, enough, counts_all, scan });
             }
             Work::Expand(points) => {
                 let own_columns = task.own_columns();

@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 
 use super::designs::{ResolvedTask, Retention};
 use super::early_reads::CountedRead;
-use super::messages::{MAX_SCANS_READ_EARLY, PinnedChunk, TaskOutput};
+use super::messages::{PinnedChunk, TaskOutput};
 
 /// Leads to whoever waits for a request's outputs.
 type ReplySender = oneshot::Sender<Result<Vec<TaskOutput>, KernelError>>;
@@ -106,8 +106,7 @@ fn answer_all(
     let (mut tasks, mut run, mut outputs) = (tasks.peekable(), Vec::new(), Vec::new());
     while let Some((chunk, fit, queued)) = tasks.next() {
         let (design, retention) = queued.asked.design.prepared();
-        let is_early = fit.tasks.len() <= MAX_SCANS_READ_EARLY
-            && queued.asked.design.early_reads.make_room(fit.chunk);
+        let is_early = queued.asked.design.early_reads.make_room(fit.chunk);
         run.push((chunk, design, is_early, (fit.chunk, queued)));
         if matches!(retention, Retention::Kept) && tasks.peek().is_some() {
             continue;

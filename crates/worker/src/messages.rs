@@ -18,10 +18,6 @@ use serde::{Deserialize, Serialize};
 use super::matrix_query::{MatrixAnswer, MatrixQuery};
 use super::model_inputs::{AncestryInputs, ModelInputs};
 
-/// A worker that counts a chunk for up to this many scans takes their first reads too. With more, reading
-/// the chunk again costs each scan little, and the results would take much memory.
-pub const MAX_SCANS_READ_EARLY: usize = 4;
-
 /// The number of samples at which a row counts in full towards a request's size. Derived: a lone scan's
 /// first read of a chunk then takes about thirty times what the request itself costs.
 const FULL_ROW_SAMPLES: usize = 40_000;

@@ -7,7 +7,7 @@ use cofit_regression::DosageCounts;
 use super::Buffers;
 use super::counted_samples::{CountedSamples, SetSums};
 use super::group::{Group, Request, group};
-use super::linear::LinearReads;
+use super::linear::{LinearColumns, LinearReads};
 use super::sparse_counts::SparseCounting;
 use super::survey::{Purpose, Survey};
 use super::task::FirstReadColumns;
@@ -21,6 +21,8 @@ pub(crate) struct CountTask<'a> {
     pub samples: &'a CountedSamples,
     /// Carriers are counted up to this number.
     pub enough: u32,
+    /// Whether the samples are all that the scan analyses.
+    pub counts_all: bool,
     /// The scan's columns, if a first read will follow. A logistic one's regressions are computed on the way.
     pub scan: Option<&'a FirstReadColumns>,
 }
@@ -80,16 +82,25 @@ fn count_dense<V: Register>(
     for (record, fit) in group.records.iter().zip(survey.fits()) {
         ancestry?.remember(record.checksum, fit);
     }
-    let sums = &mut SetSums::default();
+    let (sums, lanes) = (&mut SetSums::default(), group.records.len());
+    let mut means = vec![None; if beside.is_empty() { 0 } else { sets.len() * lanes }];
     for (set, rows) in group.readers.iter().enumerate() {
         for &(row, lane) in rows {
             let mut counts = survey.counts(set, lane, sums);
             // The variation is that of the codes, which only approximate floats.
             counts.counted_carriers *= u32::from(!group.records[lane].has_fractions());
             replies[row.request][row.row] = counts;
+            means.get_mut(set * lanes + lane).into_iter().for_each(|it| *it = Some(counts.mean()));
         }
     }
-    survey.linear.as_ref().inspect(|sums| linear.fill(sums, &group.records, &beside));
+    let counted = |scan: &LinearColumns, lane: usize| {
+        let is_scan = |task: &CountTask| {
+            task.counts_all
+                && matches!(task.scan, Some(FirstReadColumns::Linear(it)) if std::ptr::eq(it, scan))
+        };
+        readers().enumerate().filter(|it| is_scan(it.1)).find_map(|it| means[it.0 * lanes + lane])
+    };
+    survey.linear.as_ref().inspect(|sums| linear.fill(sums, &group.records, &beside, counted));
     survey.finish(buffers);
     Some(())
 }

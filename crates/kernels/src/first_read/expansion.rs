@@ -40,7 +40,8 @@ impl VariantSizes {
         (1..7).for_each(|power| units[power] = units[power - 1] / f64::from(denominator));
         let mut offsets = ROUNDED_PLANES.map(|plane| plane.offset());
         offsets[RANGED_PLANE] += fit.range.shift;
-        let step = |plane: usize| units[ROUNDED_PLANES[plane].power] / f64::from(fit.range.scale(plane));
+        let step =
+            |plane: usize| units[ROUNDED_PLANES[plane].power] / f64::from(fit.range.scale(plane));
         Self {
             units,
             steps: std::array::from_fn(step),

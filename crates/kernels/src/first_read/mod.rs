@@ -38,6 +38,7 @@ use std::ops::Range;
 
 pub(crate) use self::counted_samples::CountedSamples;
 pub(crate) use self::counts::CountTask;
+pub(crate) use self::linear::{COUNTED_MEAN, has_whole_codes};
 use self::records::DecodedSpan;
 pub(crate) use self::task::{FirstReadColumns, FirstReadTask, FirstReads, FirstReply, Preparation};
 use crate::simd::register::{Aligned, Register};

@@ -1,9 +1,9 @@
 //! Stores a matrix with one row for each sample, so that a variant's carriers are cheap to fetch.
 
-use bytemuck::{cast_slice, cast_slice_mut};
+use bytemuck::{cast, cast_slice, cast_slice_mut};
 use memmap2::MmapMut;
 
-use crate::simd::{HALF_LINE_WORDS, Real, prefetch};
+use crate::simd::{HALF_LINE_WORDS, Real, SimdVector, prefetch};
 
 /// A row-major matrix of float32 or float64. One more row follows the samples', which is zero.
 pub(super) struct RowMatrix {
@@ -19,8 +19,8 @@ impl RowMatrix {
     /// Returns zeros. It asks for huge pages, because carriers' rows would otherwise miss the TLB.
     pub(super) fn zeros<T: Real>(samples: usize, width: usize) -> Self {
         let stride = if T::IS_SINGLE { width.next_multiple_of(HALF_LINE_WORDS) } else { 2 * width };
-        // The last half line of a row may reach beyond it.
-        let bytes = ((samples + 1) * stride + HALF_LINE_WORDS) * size_of::<f32>();
+        // The last line that is read of a row may reach beyond it.
+        let bytes = ((samples + 1) * stride + 2 * HALF_LINE_WORDS) * size_of::<f32>();
         assert!(u32::try_from(bytes / size_of::<f32>()).is_ok(), "a design takes under 16 GB");
         let pages = MmapMut::map_anon(bytes).expect("there is memory for the design");
         #[cfg(target_os = "linux")]
@@ -60,6 +60,32 @@ impl RowMatrix {
             }
             sums.iter_mut().zip(part).for_each(|(sum, part)| *sum += part);
         }
+    }
+
+    /// Returns the sum of eight columns of float64 from `first` on, over some samples' rows. Each is multiplied by
+    /// the `factor` of its place among them and of its row. Columns beyond the row's have any values. The caller
+    /// must enable its instruction set.
+    #[inline(always)]
+    pub(super) fn weighted_sum<D: SimdVector<Real = f64>>(
+        &self,
+        samples: &[u32],
+        first: usize,
+        mut factor: impl FnMut(usize, &[f64]) -> f64,
+    ) -> [f64; 8] {
+        /// The rows that are on their way from memory. Tuned for speed.
+        const AHEAD: usize = 24;
+        let (all, stride): (&[f64], _) = (cast_slice(&self.pages), self.stride / 2);
+        let (mut sums, last) = ([D::zeroed(); 2], (stride - 1).min(first + 7));
+        for (place, &sample) in samples.iter().enumerate() {
+            let later = samples[(place + AHEAD).min(samples.len() - 1)] as usize * stride;
+            prefetch(all, later + first);
+            prefetch(all, later + last);
+            let row = &all[sample as usize * stride..];
+            let values: D = cast(*row[first..].first_chunk::<8>().expect("the rows are padded"));
+            // Alternate samples have sums of their own, which hides half of the latency.
+            sums = [sums[1], values.mul_add(D::of(factor(place, row)), sums[0])];
+        }
+        cast(sums[0] + sums[1])
     }
 
     /// Prefetches the rows of these samples.

@@ -37,7 +37,7 @@ impl<T: Copy, const N: usize> Each<T, N> for [T; N] {
 
 /// Returns its argument. A closure can be marked for inlining only where it is one.
 #[inline(always)]
-pub(crate) fn inlined<F>(closure: F) -> F {
+pub fn inlined<F>(closure: F) -> F {
     closure
 }
 

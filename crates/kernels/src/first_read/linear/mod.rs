@@ -10,6 +10,8 @@ mod shared;
 
 use std::ptr;
 
+use cofit_core::VariantIndex;
+use cofit_genotypes::Chunk;
 use cofit_regression::linalg::add_scaled;
 use cofit_regression::{Expansions, Packer};
 
@@ -29,9 +31,18 @@ use crate::simd::register::{Aligned, Register};
 /// The largest denominator of a record that is read here. A larger one would cost every digit a bit.
 const MAX_DENOMINATOR: u16 = MAX_SHORT_WORD;
 
+/// A read that directly follows its scan's count may ask for this mean, if its record [can be read](can_read). It
+/// stands for the mean that the count finds.
+pub(crate) const COUNTED_MEAN: f64 = f64::NAN;
+
 /// Returns whether the record's codes are its dosages exactly, and are small enough.
 pub(super) fn can_read(record: &DenseRecord) -> bool {
     !record.has_fractions() && record.denominator <= MAX_DENOMINATOR
+}
+
+/// Returns whether a variant has a dense record that [can be read](can_read).
+pub(crate) fn has_whole_codes(chunk: &Chunk, variant: VariantIndex) -> bool {
+    DenseRecord::of(chunk, variant).is_some_and(|record| can_read(&record))
 }
 
 /// For each scan, the rows that it wants and their records' numbers.
@@ -56,7 +67,9 @@ impl<'a> LinearReads<'a> {
     /// Returns the rows that can be read while a `group` of the `counts` is surveyed.
     pub(super) fn beside(&self, counts: &[CountTask], group: &Group) -> Readers {
         let of_scan = |rows: &Vec<(Row, usize)>| {
-            let Some(FirstReadColumns::Linear(scan)) = counts[rows[0].0.request].scan else {
+            let first = &counts[rows[0].0.request];
+            let (Some(FirstReadColumns::Linear(scan)), true) = (first.scan, first.counts_all)
+            else {
                 return None;
             };
             let mut found = Vec::new();
@@ -81,8 +94,15 @@ impl<'a> LinearReads<'a> {
         readers.iter().map(|rows| self.tasks[rows[0].0.request].scan).collect()
     }
 
-    /// Fills in the rows of the `readers`, whose scans have these `sums` with the `records`.
-    pub(super) fn fill(&mut self, sums: &LinearSums, records: &[DenseRecord], readers: &Readers) {
+    /// Fills in the rows of the `readers`, whose scans have these `sums` with the `records`. A row that asks for
+    /// [`COUNTED_MEAN`] takes that of a reader and a record from `counted`.
+    pub(super) fn fill(
+        &mut self,
+        sums: &LinearSums,
+        records: &[DenseRecord],
+        readers: &Readers,
+        counted: impl Fn(&LinearColumns, usize) -> Option<f64>,
+    ) {
         let ([called, uncalled], [of_called, of_uncalled, products]) =
             (&sums.planes, &mut <[Vec<f64>; 3]>::default());
         for (reader, rows) in readers.iter().enumerate() {
@@ -105,8 +125,11 @@ impl<'a> LinearReads<'a> {
                         stride: called.lanes,
                         squares: joined_squares(squares, task.scan.factor_totals[1]),
                     };
+                    let asked = task.points[row].mean;
+                    let mean =
+                        asked.is_nan().then(|| counted(task.scan, lane)).flatten().unwrap_or(asked);
                     let to = expansions.row_mut(places.len());
-                    sums.expand(task.scan, &records[lane], (task.points[row].mean, products), to);
+                    sums.expand(task.scan, &records[lane], (mean, products), to);
                     places.push(row);
                 }
                 reply.parts.push(self.packer.pack_first(&expansions, task.own_columns, &places));
@@ -123,7 +146,7 @@ impl<'a> LinearReads<'a> {
             let purpose = Purpose { linear: &self.scans(&readers), ..Purpose::default() };
             let samples = self.tasks[0].chunk.sample_count() as usize;
             let survey = Survey::of::<V>(&records, samples, purpose, buffers)?;
-            self.fill(survey.linear.as_ref()?, &records, &readers);
+            self.fill(survey.linear.as_ref()?, &records, &readers, |_, _| None);
             survey.finish(buffers);
         }
         Some(self.replies)

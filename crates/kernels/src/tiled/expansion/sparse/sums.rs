@@ -9,6 +9,7 @@
 
 use bytemuck::{Zeroable, cast, cast_slice, cast_slice_mut};
 use cofit_genotypes::MISSING;
+use cofit_regression::linalg::lanes::inlined;
 
 use crate::simd::{Gather, HALF_LINE_WORDS, MAX_LANES, SimdVector, reals};
 use crate::tiled::decoder::CarrierList;
@@ -49,8 +50,8 @@ pub(super) struct CarrierColumns<V> {
     sums: Accumulators<V>,
     /// The memory of [`Projection::products`].
     products: Vec<f64>,
-    /// A linear scan's carriers, each with its g.
-    terms: Vec<(usize, f64)>,
+    /// A linear scan's g, for each carrier.
+    genotypes: Vec<f64>,
 }
 
 /// The rows that the next tile will gather. They are prefetched a few at a time.
@@ -78,8 +79,17 @@ impl<'a> RowsAhead<'a> {
 impl<V: SimdVector<Real = f32>> CarrierColumns<V> {
     pub(super) fn new() -> Self {
         let spare = Box::new([[V::zeroed(); TILE_VECTORS]; 2]);
-        let (shared, own, values, products, terms) = Default::default();
-        Self { shared, own, values, fill: 0.0, spare, sums: Accumulators::new(0), products, terms }
+        let (shared, own, values, products, genotypes) = Default::default();
+        Self {
+            shared,
+            own,
+            values,
+            fill: 0.0,
+            spare,
+            sums: Accumulators::new(0),
+            products,
+            genotypes,
+        }
     }
 
     /// Gathers what the scans have in common with the one that has these `rows`.
@@ -130,23 +140,51 @@ impl<V: SimdVector<Real = f32>> CarrierColumns<V> {
     ) -> Projection<'_> {
         self.refill(genotype, list);
         let (rows, (own, shared)) = (genotype.rows, genotype.rows.matrices::<f64>());
-        let (end, mut totals) = (rows.end_of_sources(), [0.0; 3]);
-        self.terms.clear();
-        self.terms.extend(list.indices.iter().zip(&self.values).map(|(&sample, &value)| {
-            let row = own.row::<f64>(sample as usize);
-            let is_analysed = f64::from(row[LEVERAGE] != 0.0);
-            let g = value * if rows.male_share.is_some() { row[end] } else { is_analysed };
-            totals = [totals[0] + g * g, totals[1] + g * row[NULL_FIT], totals[2] + g];
-            (sample as usize, g)
-        }));
-        let [squares, score, sum] = totals;
-        self.products.clear();
-        self.products.resize(rows.columns(), 0.0);
-        self.products[0] = sum;
-        let (first, later) = self.products[1..].split_at_mut(rows.sources.own);
-        own.add_rows(&self.terms, OWN_SOURCES, first);
-        shared.inspect(|shared| shared.add_rows(&self.terms, 0, later));
-        Projection { squares, score, products: &self.products }
+        let (end, mut squares, mut sum) = (rows.end_of_sources(), 0.0, 0.0);
+        let (values, products) = (&self.values[..list.indices.len()], &mut self.products);
+        self.genotypes.resize(values.len(), 0.0);
+        let genotypes = &mut self.genotypes[..values.len()];
+        products.clear();
+        V::enabled(
+            #[inline(always)]
+            || {
+                products.extend(own.weighted_sum::<V::Wide>(
+                    &list.indices,
+                    0,
+                    #[inline(always)]
+                    |carrier, row| {
+                        let is_analysed = f64::from(row[LEVERAGE] != 0.0);
+                        let g = values[carrier] * rows.male_share.map_or(is_analysed, |_| row[end]);
+                        (genotypes[carrier], squares, sum) = (g, squares + g * g, sum + g);
+                        g
+                    },
+                ));
+                let add = inlined(
+                    #[inline(always)]
+                    |matrix: &RowMatrix, first: usize, products: &mut Vec<f64>| {
+                        let genotype = |carrier, _: &[f64]| genotypes[carrier];
+                        products.extend(matrix.weighted_sum::<V::Wide>(
+                            &list.indices,
+                            first,
+                            genotype,
+                        ));
+                    },
+                );
+                (HALF..end).step_by(HALF).for_each(
+                    #[inline(always)]
+                    |first| add(own, first, products),
+                );
+                products.truncate(end);
+                for first in (0..rows.shared_sources()).step_by(HALF) {
+                    add(shared.expect("there are shared sources"), first, products);
+                }
+            },
+        );
+        // The constant's product takes the place before the first source.
+        products[OWN_SOURCES - 1] = sum;
+        let (score, products) =
+            (products[NULL_FIT], &products[OWN_SOURCES - 1..][..rows.columns()]);
+        Projection { squares, score, products }
     }
 
     /// Makes the second pass of the `last` logistic scan, and the first pass of any `genotype`. The scan after
