@@ -3,13 +3,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use cofit_kernels::EarlyRead;
 use cofit_regression::Task;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::messages::PinnedChunk;
-use super::read_ahead::MAX_DISORDER_CHUNKS;
+
+/// While the budget is used up, a read is dropped after this long. It may never be asked for, as when all its
+/// variants were withheld.
+const MAX_WAIT: Duration = Duration::from_secs(60);
 
 /// The memory of all scans' early reads, and its limit.
 #[derive(Default)]
@@ -20,7 +25,7 @@ pub(crate) struct EarlyReadBudget {
 
 /// The early reads of one design.
 pub(crate) struct EarlyReads {
-    reads: Mutex<BTreeMap<PinnedChunk, CountedRead>>,
+    reads: Mutex<BTreeMap<PinnedChunk, (CountedRead, Instant)>>,
     budget: Arc<EarlyReadBudget>,
 }
 
@@ -38,27 +43,26 @@ impl EarlyReads {
         Self { reads: Mutex::default(), budget }
     }
 
-    /// Returns whether there is room for a read of `chunk`. It first drops those that are too far from that chunk
-    /// to be asked for, as when all their variants were withheld.
-    pub(crate) fn make_room(&self, chunk: PinnedChunk) -> bool {
-        let is_near =
-            |other: &PinnedChunk| other.number.abs_diff(chunk.number) <= MAX_DISORDER_CHUNKS;
-        let mut reads = self.reads.lock();
-        if !reads.keys().next().into_iter().chain(reads.keys().next_back()).all(is_near) {
-            reads.retain(|other, _| is_near(other));
+    /// Returns whether there is room for another read, after dropping old ones if there is not.
+    pub(crate) fn make_room(&self) -> bool {
+        let has_room =
+            || self.budget.used_bytes.load(Relaxed) < self.budget.max_bytes.load(Relaxed);
+        if !has_room() {
+            let now = Instant::now();
+            self.reads.lock().retain(|_, (_, made)| now < *made + MAX_WAIT);
         }
-        self.budget.used_bytes.load(Relaxed) < self.budget.max_bytes.load(Relaxed)
+        has_room()
     }
 
     pub(crate) fn keep(&self, chunk: PinnedChunk, read: EarlyRead) {
         self.budget.used_bytes.fetch_add(read.size_bytes(), Relaxed);
-        self.reads.lock().insert(chunk, CountedRead(read, self.budget.clone()));
+        self.reads.lock().insert(chunk, (CountedRead(read, self.budget.clone()), Instant::now()));
     }
 
     /// Removes the read that answers part of `task`, if there is one, and returns it with the task's rest.
     pub(crate) fn take(&self, chunk: PinnedChunk, task: &Task) -> Option<(CountedRead, Task)> {
         let mut reads = self.reads.lock();
-        let rest = reads.get(&chunk)?.0.rest_of(task)?;
-        Some((reads.remove(&chunk)?, rest))
+        let rest = reads.get(&chunk)?.0.0.rest_of(task)?;
+        Some((reads.remove(&chunk)?.0, rest))
     }
 }

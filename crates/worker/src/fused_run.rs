@@ -106,7 +106,8 @@ fn answer_all(
     let (mut tasks, mut run, mut outputs) = (tasks.peekable(), Vec::new(), Vec::new());
     while let Some((chunk, fit, queued)) = tasks.next() {
         let (design, retention) = queued.asked.design.prepared();
-        let is_early = queued.asked.design.early_reads.make_room(fit.chunk);
+        let is_early = matches!(queued.rest().work(), Work::Count { .. })
+            && queued.asked.design.early_reads.make_room();
         run.push((chunk, design, is_early, (fit.chunk, queued)));
         if matches!(retention, Retention::Kept) && tasks.peek().is_some() {
             continue;

@@ -24,7 +24,6 @@ use cofit_regression::{DosageCounts, Partials, SampleGroup, Task, Work};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-pub(crate) use self::position::MAX_DISORDER_CHUNKS;
 use self::position::Position;
 use self::spill::{SpillFile, Spilled};
 use self::turns::{Attempt, Turns};
@@ -232,7 +231,7 @@ impl ReadAhead {
     ) -> std::io::Result<()> {
         let Partials::Counts(counts) = counts else { return Ok(()) };
         let counts = (counted_up_to(task.work()), task.variants().into(), counts);
-        let read = if attempt.is_wanted() && design.early_reads.make_room(*chunk) {
+        let read = if attempt.is_wanted() && design.early_reads.make_room() {
             first_read.into_iter().for_each(|read| design.early_reads.keep(*chunk, read));
             ChunkRead::Awaited(counts)
         } else {

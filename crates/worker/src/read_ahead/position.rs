@@ -4,7 +4,7 @@ use std::ops::Range;
 
 /// Counts arrive at most this many chunks out of order. Derived: the coordinator's window has at most
 /// 1,024 batches. A longer step back means that the scan has wrapped around, or has started again.
-pub(crate) const MAX_DISORDER_CHUNKS: u32 = 4096;
+const MAX_DISORDER_CHUNKS: u32 = 4096;
 
 /// How far a scan has come, in chunk numbers.
 pub(super) struct Position {
