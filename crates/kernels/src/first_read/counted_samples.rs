@@ -13,6 +13,7 @@ use cofit_regression::{Ancestry, CarrierLimit, DosageCounts, DosageRegression};
 use super::columns::{BLOCK, Columns, Dither, Format, Precision, block_dot};
 use super::members::Members;
 use super::sample_list::{LIST_COLUMNS, SampleList};
+use super::sparse_counts::STRETCH;
 use crate::small_matrix::SmallMatrix;
 
 /// The digits of a basis that has conditioning variants. Derived: those may explain all of a variant, and
@@ -27,8 +28,6 @@ pub(crate) struct CountedSamples {
     pub(super) members: Arc<Members>,
     pub(super) count: u32,
     pub(super) indicator: Columns,
-    /// The indicator in bits, of which the cache holds many scans'.
-    pub(super) bits: Vec<u64>,
     /// The members who are left out if the set `subtracts`, and otherwise its own samples. They have the
     /// members' columns if the set shares those.
     pub(super) list: SampleList,
@@ -44,6 +43,9 @@ pub(super) struct SetColumns {
     pub digits: usize,
     /// The number of the members' columns that follow those.
     pub shared: usize,
+    /// For each sample in the store, a last bit that says whether it is in the set. The other bits may hold
+    /// [a float32](Self::marks_first). Sparse records then need one fetch for both.
+    pub marked: Vec<u32>,
     /// The sum of each column over the set.
     totals: Vec<f64>,
     /// Turns products with the columns into those with the regression's basis, unless they are that basis.
@@ -74,7 +76,6 @@ impl CountedSamples {
     ) -> Self {
         let (chosen, members) = (regression.included(), Members::shared(ancestry));
         let count = chosen.iter().filter(|&&is_chosen| is_chosen).count();
-        let word = |flags: &[bool]| flags.iter().rfold(0, |word, &is| word << 1 | u64::from(is));
         let can_share = ends_in_ancestry
             && ancestry.halved.is_none()
             && ancestry.columns.len() <= LIST_COLUMNS
@@ -88,14 +89,17 @@ impl CountedSamples {
             |sample| members.flags[sample] && chosen[sample] != subtracts,
             (columns.shared > 0).then_some(&members.columns),
         );
-        let (indicator, bits) = (Columns::indicator(chosen), chosen.chunks(64).map(word).collect());
-        Self { members, count: count as u32, indicator, bits, list, subtracts, columns, regression }
+        let indicator = Columns::indicator(chosen);
+        Self { members, count: count as u32, indicator, list, subtracts, columns, regression }
     }
 
     /// Returns the memory that the set takes, with its share of the members'.
     pub(crate) fn memory_bytes(&self) -> usize {
         let columns = self.indicator.blocks.len() + self.columns.own.blocks.len();
-        columns + self.list.memory_bytes() + self.members.memory_bytes()
+        columns
+            + size_of_val(&self.columns.marked[..])
+            + self.list.memory_bytes()
+            + self.members.memory_bytes()
     }
 
     /// Returns a record's calls, dosage and variation, given the codes `origin` of its `sums` and `one` of a
@@ -127,6 +131,11 @@ impl CountedSamples {
 }
 
 impl SetColumns {
+    /// Returns whether [`marked`](Self::marked) has the first own column, for which float32 is then enough.
+    pub(super) fn marks_first(&self) -> bool {
+        self.digits == 1
+    }
+
     /// Rounds the basis of `regression`, or else only its site covariates before the columns of the `members`.
     fn new(regression: &DosageRegression, members: Option<&Members>) -> Self {
         let (chosen, count) = (regression.included(), regression.columns());
@@ -134,6 +143,8 @@ impl SetColumns {
         let digits = if regression.is_conditioned() { CONDITIONED_DIGITS } else { 1 };
         let formats = (0..(count - shared) * digits).map(|_| Format::Values(Precision::Word));
         let (mut own, mut totals) = (Columns::zeros(formats, chosen.len()), vec![0.0; count]);
+        let mut marked = Vec::from_iter(chosen.iter().map(|&is| u32::from(is)));
+        marked.resize(chosen.len().next_multiple_of(STRETCH), 0);
         let (weights, mut squared_errors) = (regression.basis_weights(), 0.0);
         // The dither is fixed, so that the same data always give the same verdicts.
         let dither = &mut Dither::new(&Digest::default(), "basis");
@@ -163,6 +174,10 @@ impl SetColumns {
                         );
                     }
                 }
+                if column == 0 && shared < count && digits == 1 {
+                    let marked = marked[block * BLOCK..].iter_mut().zip(rounded);
+                    marked.for_each(|(bits, value)| *bits |= (value as f32).to_bits() & !1);
+                }
                 totals[column] += total(&rounded);
                 errors[column] = std::array::from_fn(|i| rounded[i] - exact[i]);
             }
@@ -173,6 +188,6 @@ impl SetColumns {
         }
         let to_basis =
             (shared > 0).then(|| SmallMatrix::from_fn([count; 2], |i, j| weights[i][1 + j]));
-        Self { own, digits, shared, totals, to_basis, max_error: squared_errors.sqrt() }
+        Self { own, digits, shared, marked, totals, to_basis, max_error: squared_errors.sqrt() }
     }
 }

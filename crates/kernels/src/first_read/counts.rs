@@ -48,7 +48,15 @@ pub(super) fn count<V: Register>(
     for group in &groups {
         count_dense::<V>(tasks, group, (&mut replies, linear), buffers)?;
     }
-    dispatch(V::LEVEL, SparseCounting { tasks, records: &sparse, replies: &mut replies })?;
+    dispatch(
+        V::LEVEL,
+        SparseCounting {
+            tasks,
+            records: &sparse,
+            replies: &mut replies,
+            buffers: &mut buffers.sparse,
+        },
+    )?;
     for (task, reply) in tasks.iter().zip(&mut replies) {
         for counts in reply {
             counts.away_from_zero = counts.away_from_zero.min(task.enough);

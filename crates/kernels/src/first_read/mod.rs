@@ -40,6 +40,7 @@ pub(crate) use self::counted_samples::CountedSamples;
 pub(crate) use self::counts::CountTask;
 pub(crate) use self::linear::{COUNTED_MEAN, has_whole_codes};
 use self::records::DecodedSpan;
+use self::sparse_counts::SparseBuffers;
 pub(crate) use self::task::{FirstReadColumns, FirstReadTask, FirstReads, FirstReply, Preparation};
 use crate::simd::register::{Aligned, Register};
 
@@ -53,6 +54,7 @@ pub(crate) struct Buffers {
     /// The buffers of finished products.
     spare: Vec<Aligned>,
     pub packer: cofit_regression::Packer,
+    sparse: SparseBuffers,
 }
 
 /// Splits `variants` into *sweeps*, whose planes are cut together and then multiplied by all columns.

@@ -63,7 +63,7 @@ fn read<V: Register>(
     group: &Group,
     fits: &[DosageFit],
     replies: &mut [FirstReply],
-    Buffers { span, pairs, planes: buffer, spare, packer }: &mut Buffers,
+    Buffers { span, pairs, planes: buffer, spare, packer, .. }: &mut Buffers,
 ) -> Option<Vec<usize>> {
     let scans = Vec::from_iter(group.readers.iter().map(|rows| tasks[rows[0].0.request].scan));
     let (ancestry, mut records) = (&*scans[0].ancestry, group.records.clone());

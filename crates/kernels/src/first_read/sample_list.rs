@@ -132,17 +132,34 @@ impl<'a> ListSums<'a> {
 
     /// Adds one block.
     pub(super) fn add<V: Register>(&mut self, planes: &Planes<V>) {
-        if planes.registers.is_empty() || self.list.steps(planes.block).is_empty() {
-        } else if self.panels.is_empty() {
-            self.add_panel::<V, MOMENTS, 0>(0, planes);
-        } else {
-            self.add_panel::<V, MOMENTS, LIST_COLUMNS>(0, planes);
-            (1..self.panels.len()).for_each(|it| self.add_panel::<V, 0, LIST_COLUMNS>(it, planes));
+        if self.list.steps(planes.block).is_empty() {
+            return;
+        }
+        let mut rest = planes.registers.clone();
+        while !rest.is_empty() {
+            let planes = &planes.only(rest.clone());
+            if rest.len() >= 2 && V::SUMS >= 2 * (MOMENTS + LIST_COLUMNS) {
+                self.add_strip::<V, 2>(planes);
+                rest.start += 2;
+            } else {
+                self.add_strip::<V, 1>(planes);
+                rest.start += 1;
+            }
         }
     }
 
-    /// Adds `M` moments and `C` columns, which are each all or none.
-    fn add_panel<V: Register, const M: usize, const C: usize>(
+    /// Adds the first `K` registers of variants.
+    fn add_strip<V: Register, const K: usize>(&mut self, planes: &Planes<V>) {
+        if self.panels.is_empty() {
+            return self.add_panel::<V, K, MOMENTS, 0>(0, planes);
+        }
+        self.add_panel::<V, K, MOMENTS, LIST_COLUMNS>(0, planes);
+        (1..self.panels.len()).for_each(|it| self.add_panel::<V, K, 0, LIST_COLUMNS>(it, planes));
+    }
+
+    /// Adds their `M` moments and `C` columns, which are each all or none.
+    #[inline(always)]
+    fn add_panel<V: Register, const K: usize, const M: usize, const C: usize>(
         &mut self,
         panel: usize,
         planes: &Planes<V>,
@@ -153,40 +170,52 @@ impl<'a> ListSums<'a> {
             Some(it) => (&it.words[steps], &it.units[planes.block]),
             None => (&[[[0; 2]; LIST_COLUMNS]; BLOCK / 2][..places.len()], &[0.0; LIST_COLUMNS]),
         };
-        let (offset, all_sums) = (self.plane.offset, self.sums.view_mut::<V>().as_chunks_mut().0);
+        // With room for any byte, the places need no check.
+        let strip: [&[V; 1 << u8::BITS]; K] = from_fn(|k| {
+            let plane = &planes.buffers[k * planes.stride + self.plane.offset..];
+            plane.first_chunk().expect("other planes follow")
+        });
+        let sums = self.sums.view_mut::<V>().as_chunks_mut().0;
+        let sums = &mut sums[planes.registers.start * count..][..K * count];
         V::enabled(
             #[inline(always)]
             || {
                 prefetch_line(places.as_ptr_range().end, 64);
                 prefetch_line(units, 2 * size_of_val(units));
                 let [ones, byte, low_bits] = [0x0001_0001, 0x0100_0100, 0x00ff_00ff].map(V::splat);
-                for (number, register) in planes.registers.clone().enumerate() {
-                    // With room for any byte, the places need no check.
-                    let plane = &planes.buffers[number * planes.stride + offset..][..1 << u8::BITS];
-                    let (mut moments, mut products) = ([V::zeroed(); MOMENTS], [V::zeroed(); C]);
-                    for (&[even, odd], values) in places.iter().zip(words) {
-                        let pair = plane[usize::from(even)].blend_words(plane[usize::from(odd)]);
+                let (mut moments, mut products) =
+                    ([[V::zeroed(); MOMENTS]; K], [[V::zeroed(); C]; K]);
+                for (&[even, odd], values) in places.iter().zip(words) {
+                    let mut pairs = [V::zeroed(); K];
+                    for k in 0..K {
+                        let pair =
+                            strip[k][usize::from(even)].blend_words(strip[k][usize::from(odd)]);
                         if M > 0 {
                             // A block's squares would overflow, so one factor is split into bytes.
-                            moments[0] = moments[0].dot_words(pair, ones);
-                            moments[1] = moments[1].dot_words(pair, pair.mul_high_i16(byte));
-                            moments[2] = moments[2].dot_words(pair, pair.and(low_bits));
+                            moments[k][0] = moments[k][0].dot_words(pair, ones);
+                            moments[k][1] = moments[k][1].dot_words(pair, pair.mul_high_i16(byte));
+                            moments[k][2] = moments[k][2].dot_words(pair, pair.and(low_bits));
                         }
-                        if C > 0 {
-                            prefetch_line(values, size_of_val(words));
-                        }
-                        for column in 0..C {
-                            let value = V::splat(bytemuck::cast(values[column]));
-                            products[column] = products[column].dot_words(pair, value);
+                        pairs[k] = pair;
+                    }
+                    if C > 0 {
+                        prefetch_line(values, size_of_val(words));
+                    }
+                    for column in 0..C {
+                        let value = V::splat(bytemuck::cast(values[column]));
+                        for k in 0..K {
+                            products[k][column] = products[k][column].dot_words(pairs[k], value);
                         }
                     }
-                    let sums: &mut [[V; 2]] = &mut all_sums[register * count..][..count];
+                }
+                for k in 0..K {
+                    let sums = &mut sums[k * count..];
                     for moment in 0..M {
-                        add_to(&mut sums[moment], moments[moment], 1.0);
+                        add_to(&mut sums[moment], moments[k][moment], 1.0);
                     }
                     let sums = &mut sums[MOMENTS + panel * LIST_COLUMNS..][..C];
                     for column in 0..C {
-                        add_to(&mut sums[column], products[column], units[column]);
+                        add_to(&mut sums[column], products[k][column], units[column]);
                     }
                 }
             },

@@ -1,33 +1,36 @@
 //! Counts sparse records, whose samples all have one code except for the few that are listed.
 //!
-//! What each listed sample adds to a sum is gathered once for all scans. Each scan then adds up those of its
-//! own samples, eight at a time and in the same order on every processor.
+//! The records go through the samples together, a *stretch* at a time. What each listed sample adds to a sum is
+//! gathered once for all scans. Each scan then adds up those of its own samples, a vector at a time and in the
+//! same order on every processor.
 
 use std::array::from_fn;
+use std::ops::Range;
 
-use bytemuck::cast;
+use bytemuck::{Pod, Zeroable, cast};
 use cofit_genotypes::{Dosages, MISSING};
 use cofit_regression::DosageCounts;
 
+use super::columns::Columns;
 use super::counted_samples::{CountedSamples, SetSums};
 use super::counts::CountTask;
 use super::group::SparseRecord;
 use super::members::Members;
 use super::sample_list::LIST_COLUMNS;
-use crate::simd::{SimdVector, Vectorised, prefetch};
+use crate::simd::{MAX_LANES, SimdVector, Vectorised, prefetch};
 
-/// All records take this many samples in turn, so that all scans' columns for those stay in the L2 cache.
-const STRETCH: u32 = 8192;
-/// The most listed samples whose terms are gathered together. Those then fit in the L1 cache.
-const TILE: usize = 256;
-/// The number of lanes in a float64 vector.
-const LANES: usize = 8;
-/// The number of terms that need no column: a change, its square, and the changes in both counts of carriers.
-const COUNTS: usize = 4;
-/// The number of terms, with the products with the members' columns.
-const TERMS: usize = COUNTS + LIST_COLUMNS;
+/// The number of samples in a stretch. Tuned: with fewer, each record's sums are added up too often.
+pub(super) const STRETCH: usize = 8192;
+/// The number of terms in float32: the changes in both counts of carriers, and the products with the members'
+/// columns. A stretch is too short for those counts to be rounded.
+const SHORT_TERMS: usize = 2 + LIST_COLUMNS;
+/// The number of all terms. Before the short ones come the change in the code, and its square.
+const TERMS: usize = 2 + SHORT_TERMS;
 /// The most entries that are decoded before they are counted, which limits the memory.
 const MAX_ENTRIES: usize = 1 << 19;
+/// The most entries of a stretch whose terms are gathered together, unless one record has more. They then fit
+/// in the L2 cache.
+const MAX_GATHERED: usize = STRETCH / 2;
 
 /// The work of counting some sparse records into their rows of the replies. It gives `None` if one does not
 /// decode.
@@ -35,40 +38,55 @@ pub(super) struct SparseCounting<'a> {
     pub tasks: &'a [CountTask<'a>],
     pub records: &'a [SparseRecord<'a>],
     pub replies: &'a mut [Vec<DosageCounts>],
+    pub buffers: &'a mut SparseBuffers,
+}
+
+/// One thread's working memory, for the gathered entries.
+#[derive(Default)]
+pub(super) struct SparseBuffers(Vec<Entries>);
+
+/// A vector of one record's listed samples in a stretch. A last one is padded with zeros.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+struct Entries {
+    /// Each one's code less the base, or 1 if it lacks a call.
+    changes: [f64; MAX_LANES],
+    /// The same in float32.
+    short_changes: [f32; MAX_LANES],
+    short_terms: [[f32; MAX_LANES]; SHORT_TERMS],
+    /// Each one's index in the store.
+    samples: [u32; MAX_LANES],
 }
 
 impl Vectorised for SparseCounting<'_> {
     type Output = Option<()>;
 
     fn run<V: SimdVector<Real = f32>>(self) -> Option<()> {
-        let Self { tasks, records, replies } = self;
-        let (mut records, mut tile) = (records.iter().peekable(), Box::new(Tile::new()));
-        while let Some(samples) = records.peek().map(|record| record.chunk.sample_count()) {
+        let Self { tasks, records, replies, buffers } = self;
+        let set = |record: &SparseRecord, row: usize| tasks[record.rows[row].request].samples;
+        let mut records = records.iter().peekable();
+        while let Some(members) = records.peek().map(|record| &set(record, 0).members) {
             let (mut decoded, mut entries) = (Vec::new(), 0);
-            while let Some(record) = records.next_if(|_| entries < MAX_ENTRIES) {
-                let sets = record.rows.iter().map(|row| tasks[row.request].samples).collect();
-                let listed = ListedRecord::decode(record, sets)?;
+            let is_alike = |record: &SparseRecord| set(record, 0).members.key == members.key;
+            while let Some(record) = records.next_if(|it| entries < MAX_ENTRIES && is_alike(it)) {
+                let listed = ListedRecord::decode(record)?;
                 entries += listed.parts[0].samples.len() + listed.parts[1].samples.len();
-                decoded.push((record, listed));
+                decoded.push(listed);
             }
-            for end in (0..samples).step_by(STRETCH as usize).map(|it| it.saturating_add(STRETCH)) {
-                decoded
-                    .iter_mut()
-                    .for_each(|(_, listed)| listed.add_until::<V::Wide>(end, &mut tile));
+            let mut scans = ScanSums::zeros(tasks, &decoded);
+            for first in (0..members.flags.len()).step_by(STRETCH) {
+                crate::pause::pause_point();
+                add_stretch::<V>((first, members), &mut decoded, &mut scans, buffers);
             }
-            for (record, listed) in decoded {
-                for (row, counts) in record.rows.iter().zip(listed.counts()) {
-                    replies[row.request][row.row] = counts;
-                }
-            }
+            scans.iter().for_each(|scan| scan.write(&decoded, replies));
         }
         Some(())
     }
 }
 
-/// A sparse record, with its running sums over some sets that have the same members.
+/// A decoded sparse record.
 struct ListedRecord<'a> {
-    sets: Vec<&'a CountedSamples>,
+    record: &'a SparseRecord<'a>,
     /// The code of a sample that is not listed, which is NaN if nobody has a dosage.
     base: f64,
     /// The code of a dosage of 1.
@@ -83,18 +101,14 @@ struct Part {
     samples: Vec<u32>,
     /// Each one's code less the base, or 1 if it lacks a call.
     changes: Vec<f64>,
-    /// The number of samples that have been added.
+    /// The number of samples that have been gathered.
     done: usize,
-    /// For each set in turn, the sums of the [`TERMS`] and the products with its own columns.
-    sums: Vec<f64>,
-}
-
-fn sums_of(set: &CountedSamples) -> usize {
-    TERMS + set.columns.own.count()
+    /// Where the last ones are among the gathered entries.
+    gathered: Range<usize>,
 }
 
 impl<'a> ListedRecord<'a> {
-    fn decode(record: &SparseRecord, sets: Vec<&'a CountedSamples>) -> Option<Self> {
+    fn decode(record: &'a SparseRecord<'a>) -> Option<Self> {
         let (chunk, variant) = (record.chunk, record.variant);
         let value = |code: u16| if code == MISSING { f64::NAN } else { code.into() };
         crate::pause::pause_point();
@@ -117,49 +131,170 @@ impl<'a> ListedRecord<'a> {
             changes.retain(|code| !code.is_nan());
         }
         changes.iter_mut().for_each(|code| *code -= base);
-        let mut parts = [Part { samples, changes, ..Part::default() }, missing];
-        let sums = sets.iter().map(|set| sums_of(set)).sum();
-        parts.iter_mut().for_each(|part| part.sums.resize(sums, 0.0));
-        Some(Self { sets, base, one, parts })
+        Some(Self {
+            record,
+            base,
+            one,
+            parts: [Part { samples, changes, ..Part::default() }, missing],
+        })
     }
 
-    /// Adds the listed samples before `end` that have not been added yet.
-    fn add_until<D: SimdVector<Real = f64>>(&mut self, end: u32, tile: &mut Tile) {
-        let members = self.sets.iter().find(|set| set.columns.shared > 0).map(|set| &*set.members);
-        for Part { samples, changes, done, sums } in &mut self.parts {
+    /// Appends the listed samples of the stretch from `first` on to `all`, with these `rows` of columns.
+    #[inline(always)]
+    fn gather(&mut self, first: usize, rows: &[[f32; LIST_COLUMNS]], all: &mut Vec<Entries>) {
+        let (base, one, at_base) = (self.base, self.one, carries(self.base, self.one));
+        for Part { samples, changes, done, gathered } in &mut self.parts {
             let start = *done;
-            *done += samples[start..].partition_point(|&sample| sample < end);
-            let tiles = samples[start..*done].chunks(TILE).zip(changes[start..*done].chunks(TILE));
-            for (listed, changes) in tiles {
-                D::enabled(
-                    #[inline(always)]
-                    || {
-                        tile.gather((listed, changes), [self.base, self.one], members);
-                        let mut rest = &mut sums[..];
-                        for set in &self.sets {
-                            let sums =
-                                rest.split_off_mut(..sums_of(set)).expect("each set has sums");
-                            tile.add::<D>(listed, set, sums);
-                        }
-                    },
-                );
+            *done += samples[start..].partition_point(|&it| (it as usize) < first + STRETCH);
+            *gathered = all.len()..all.len() + (*done - start).div_ceil(MAX_LANES);
+            all.resize(gathered.end, Entries::zeroed());
+            let listed = samples[start..*done]
+                .chunks(MAX_LANES)
+                .zip(changes[start..*done].chunks(MAX_LANES));
+            for (entries, (listed, changes)) in all[gathered.clone()].iter_mut().zip(listed) {
+                entries.changes[..changes.len()].copy_from_slice(changes);
+                for (lane, &sample) in listed.iter().enumerate().take(MAX_LANES) {
+                    entries.samples[lane] = sample;
+                    let row = rows.get(sample as usize).into_iter().flatten();
+                    entries.short_terms[2..]
+                        .iter_mut()
+                        .zip(row)
+                        .for_each(|(to, &it)| to[lane] = it);
+                }
+                for lane in 0..MAX_LANES {
+                    let [from_zero, from_two] = carries(base + entries.changes[lane], one);
+                    entries.short_changes[lane] = entries.changes[lane] as f32;
+                    entries.short_terms[0][lane] = from_zero - at_base[0];
+                    entries.short_terms[1][lane] = from_two - at_base[1];
+                }
+                for terms in &mut entries.short_terms[2..] {
+                    terms.iter_mut().zip(&entries.short_changes).for_each(|(it, by)| *it *= by);
+                }
             }
-            // The next stretch's rows arrive while the other records take this one.
-            for &sample in samples[*done..].iter().take(TILE) {
-                members.inspect(|members| prefetch(&members.rows, sample as usize));
+            // The next stretch's rows arrive while the scans take this one.
+            for &sample in
+                samples[*done..].iter().take(*done - start).take_while(|_| !rows.is_empty())
+            {
+                prefetch(rows, sample as usize);
             }
         }
     }
+}
 
-    /// Returns the counts over each set, once all samples have been added.
-    fn counts(&self) -> impl Iterator<Item = DosageCounts> {
-        let (mut sums, mut first, at_base) = (SetSums::default(), 0, carries(self.base, self.one));
-        self.sets.iter().map(move |set| {
-            let [called, missing] =
-                self.parts.each_ref().map(|it| &it.sums[first..][..sums_of(set)]);
-            first += sums_of(set);
-            if self.base.is_nan() {
-                return DosageCounts::default();
+/// Returns whether a code is a dosage of at least 0.5, and whether it is one of at most 1.5.
+#[inline(always)]
+fn carries(code: f64, one: f64) -> [f32; 2] {
+    [code >= 0.5 * one, code <= 1.5 * one].map(f32::from)
+}
+
+/// Adds the stretch from the sample `first` on to all scans' sums.
+fn add_stretch<V: SimdVector<Real = f32>>(
+    (first, members): (usize, &Members),
+    records: &mut [ListedRecord],
+    scans: &mut [ScanSums],
+    SparseBuffers(entries): &mut SparseBuffers,
+) {
+    let shares = scans.iter().any(|scan| scan.set.columns.shared > 0);
+    let (rows, mut next) = (if shares { &members.rows[..] } else { &[] }, 0);
+    while next < records.len() {
+        let start = next;
+        entries.clear();
+        V::enabled(
+            #[inline(always)]
+            || {
+                while next < records.len() && entries.len() * MAX_LANES < MAX_GATHERED {
+                    records[next].gather(first, rows, entries);
+                    next += 1;
+                }
+            },
+        );
+        for number in 0..if entries.is_empty() { 0 } else { scans.len() } {
+            let upcoming = scans.get(number + 1).map_or(&[][..], |it| &it.set.columns.marked);
+            scans[number].add::<V>((first, start..next), (records, entries), upcoming);
+        }
+    }
+}
+
+/// One task's running sums.
+struct ScanSums<'a> {
+    set: &'a CountedSamples,
+    request: usize,
+    /// The task's rows in the order of their records, each with its record's number.
+    rows: Vec<(usize, usize)>,
+    /// For each of those and each part of its record, the [`TERMS`] and the products with the set's own columns.
+    sums: Vec<f64>,
+}
+
+impl<'a> ScanSums<'a> {
+    /// Returns zeros for each task that asks about any of the `records`.
+    fn zeros(tasks: &[CountTask<'a>], records: &[ListedRecord]) -> Vec<Self> {
+        let new = |(request, task): (usize, &CountTask<'a>)| Self {
+            set: task.samples,
+            request,
+            rows: Vec::new(),
+            sums: Vec::new(),
+        };
+        let mut scans = Vec::from_iter(tasks.iter().enumerate().map(new));
+        for (number, listed) in records.iter().enumerate() {
+            listed.record.rows.iter().for_each(|it| scans[it.request].rows.push((it.row, number)));
+        }
+        scans.retain(|scan| !scan.rows.is_empty());
+        scans.iter_mut().for_each(|it| it.sums = vec![0.0; it.rows.len() * 2 * it.width()]);
+        scans
+    }
+
+    fn width(&self) -> usize {
+        TERMS + self.set.columns.own.count()
+    }
+
+    /// Adds the stretch from `first` on, of the records with these `numbers`. It prefetches their
+    /// entries in the `upcoming` scan's [`marked`](super::counted_samples::SetColumns::marked).
+    fn add<V: SimdVector<Real = f32>>(
+        &mut self,
+        (first, numbers): (usize, Range<usize>),
+        (records, entries): (&[ListedRecord], &[Entries]),
+        upcoming: &[u32],
+    ) {
+        let (set, width) = (self.set, self.width());
+        let [start, end] =
+            [numbers.start, numbers.end].map(|at| self.rows.partition_point(|it| it.1 < at));
+        let (rows, sums) = (&self.rows[start..end], &mut self.sums[2 * start * width..]);
+        let parts = || {
+            rows.iter()
+                .flat_map(|row| &records[row.1].parts)
+                .map(|it| &entries[it.gathered.clone()])
+        };
+        let marked = set.columns.marked[first..].first_chunk().expect("it is padded");
+        let own = &set.columns.own;
+        V::enabled(
+            #[inline(always)]
+            || {
+                for (entries, sums) in parts().zip(sums.chunks_exact_mut(width)) {
+                    if entries.is_empty() {
+                        continue;
+                    }
+                    match set.columns.shared {
+                        0 => add_terms::<V, 2>(entries, (marked, upcoming), sums),
+                        _ => add_terms::<V, SHORT_TERMS>(entries, (marked, upcoming), sums),
+                    }
+                }
+                for column in usize::from(set.columns.marks_first())..own.count() {
+                    for (entries, sums) in parts().zip(sums.chunks_exact_mut(width)) {
+                        sums[TERMS + column] += product::<V>(entries, own, column);
+                    }
+                }
+            },
+        );
+    }
+
+    /// Writes the task's counts, once all samples have been added.
+    fn write(&self, records: &[ListedRecord], replies: &mut [Vec<DosageCounts>]) {
+        let (set, mut sums) = (self.set, SetSums::default());
+        for (&(row, number), both) in self.rows.iter().zip(self.sums.chunks(2 * self.width())) {
+            let (ListedRecord { base, one, .. }, (called, missing)) =
+                (&records[number], both.split_at(self.width()));
+            if base.is_nan() {
+                continue;
             }
             (sums.missing, sums.total, sums.squares) = (missing[0], called[0], called[1]);
             for (from, to) in [(called, &mut sums.products), (missing, &mut sums.of_missing)] {
@@ -167,107 +302,63 @@ impl<'a> ListedRecord<'a> {
                 to.extend(
                     from[TERMS..].chunks(set.columns.digits).map(|it| it.iter().sum::<f64>()),
                 );
-                to.extend(&from[COUNTS..][..set.columns.shared]);
+                to.extend(&from[TERMS - LIST_COLUMNS..][..set.columns.shared]);
             }
-            let counts = set.counts([self.base, self.one], &mut sums);
-            let [away_from_zero, away_from_two] =
-                from_fn(|i| (called[2 + i] + at_base[i] * f64::from(counts.called)) as u32);
-            DosageCounts { away_from_zero, away_from_two, ..counts }
-        })
+            let (counts, at_base) = (set.counts([*base, *one], &mut sums), carries(*base, *one));
+            let [away_from_zero, away_from_two] = from_fn(|i| {
+                (called[2 + i] + f64::from(at_base[i]) * f64::from(counts.called)) as u32
+            });
+            replies[self.request][row] = DosageCounts { away_from_zero, away_from_two, ..counts };
+        }
     }
 }
 
-/// Returns whether a code is a dosage of at least 0.5, and whether it is one of at most 1.5.
+/// Returns the product of the entries' changes with one of some `columns` of words.
 #[inline(always)]
-fn carries(code: f64, one: f64) -> [f64; 2] {
-    [code >= 0.5 * one, code <= 1.5 * one].map(f64::from)
+fn product<V: SimdVector>(all: &[Entries], columns: &Columns, column: usize) -> f64 {
+    let (mut sum, mut values) = (V::Wide::zeroed(), [0.0; MAX_LANES]);
+    for entries in all {
+        columns.gather(column, &entries.samples, &mut values);
+        let [changes, values]: [[V::Wide; 2]; 2] = [cast(entries.changes), cast(values)];
+        sum = changes[0].mul_add(values[0], changes[1].mul_add(values[1], sum));
+    }
+    sum.total()
 }
 
-/// The terms of some listed samples.
-#[repr(C, align(64))]
-struct Tile {
-    terms: [[f64; TILE + LANES]; TERMS],
-    /// Each sample's bit in its word of a set's [`bits`](CountedSamples::bits), or zero beyond the last.
-    masks: [u64; TILE],
-    /// Those words of one set.
-    words: [u64; TILE],
-    /// The samples' values in one of that set's own columns.
-    own: [f64; TILE],
-}
-
-impl Tile {
-    fn new() -> Self {
-        Self { terms: [[0.0; _]; _], masks: [0; _], words: [0; _], own: [0.0; _] }
-    }
-
-    #[inline(always)]
-    fn gather(
-        &mut self,
-        (samples, changes): (&[u32], &[f64]),
-        [base, one]: [f64; 2],
-        members: Option<&Members>,
-    ) {
-        let (count, at_base) = (samples.len().min(TILE), carries(base, one));
-        for (i, (&sample, &change)) in samples[..count].iter().zip(changes).enumerate() {
-            let [from_zero, from_two] = carries(base + change, one);
-            (self.terms[0][i], self.terms[1][i]) = (change, change * change);
-            (self.terms[2][i], self.terms[3][i]) = (from_zero - at_base[0], from_two - at_base[1]);
-            self.masks[i] = 1 << (sample % 64);
+/// Adds the terms of those entries that are `marked` to `sums`, without all but `N` of the short ones. It also
+/// adds the product with the values in `marked`, to the sum of the set's first own column.
+#[inline(always)]
+fn add_terms<V: SimdVector<Real = f32>, const N: usize>(
+    all: &[Entries],
+    (marked, upcoming): (&[u32; STRETCH], &[u32]),
+    sums: &mut [f64],
+) {
+    let (mut long, mut short, mut product) =
+        ([V::Wide::zeroed(); 2], [V::zeroed(); N], V::zeroed());
+    for entries in all {
+        let values: [u32; MAX_LANES] = from_fn(|it| marked[entries.samples[it] as usize % STRETCH]);
+        product =
+            cast::<_, V>(entries.short_changes).mul_add(cast(values.map(|it| it & !1)), product);
+        for &sample in &entries.samples[..if upcoming.is_empty() { 0 } else { MAX_LANES }] {
+            prefetch(upcoming, sample as usize);
         }
-        self.masks[count..count.next_multiple_of(LANES)].fill(0);
-        let Some(members) = members else { return };
-        for (i, (&sample, &change)) in samples[..count].iter().zip(changes).enumerate() {
-            for (terms, value) in self.terms[COUNTS..].iter_mut().zip(members.rows[sample as usize])
-            {
-                terms[i] = change * f64::from(value);
-            }
+        let weights = values.map(|it| (it & 1) as i32);
+        let [changes, long_weights]: [[V::Wide; 2]; 2] =
+            [cast(entries.changes), cast(weights.map(f64::from))];
+        let [low, high] = [changes[0] * long_weights[0], changes[1] * long_weights[1]];
+        long = [long[0] + (low + high), low.mul_add(low, high.mul_add(high, long[1]))];
+        let weights: V = cast(weights.map(|it| it as f32));
+        for term in 0..N {
+            short[term] = weights.mul_add(cast(entries.short_terms[term]), short[term]);
         }
     }
-
-    /// Adds the terms of those of the gathered `samples` that are in `set` to its `sums`.
-    #[inline(always)]
-    fn add<D: SimdVector<Real = f64>>(
-        &mut self,
-        samples: &[u32],
-        set: &CountedSamples,
-        sums: &mut [f64],
-    ) {
-        for (word, &sample) in self.words.iter_mut().zip(samples) {
-            *word = set.bits[sample as usize / 64];
-        }
-        let steps = samples.len().min(TILE).div_ceil(LANES);
-        match set.columns.shared {
-            0 => self.add_terms::<D, COUNTS>(steps, sums),
-            _ => self.add_terms::<D, TERMS>(steps, sums),
-        }
-        for (column, sum) in sums[TERMS..].iter_mut().enumerate() {
-            self.own[LANES * (steps - 1)..][..LANES].fill(0.0);
-            set.columns.own.gather(column, samples, &mut self.own);
-            let mut product = D::zeroed();
-            for (&change, &value) in self.terms[0]
-                .as_chunks::<LANES>()
-                .0
-                .iter()
-                .zip(&self.own.as_chunks::<LANES>().0[..steps])
-            {
-                product = cast::<_, D>(change).mul_add(cast(value), product);
-            }
-            *sum += product.total();
-        }
+    for term in 0..2 {
+        sums[term] += long[term].total();
     }
-
-    #[inline(always)]
-    fn add_terms<D: SimdVector<Real = f64>, const N: usize>(&self, steps: usize, sums: &mut [f64]) {
-        let mut parts = [D::zeroed(); N];
-        for first in (0..steps.min(TILE / LANES)).map(|step| step * LANES) {
-            let is_in = |lane: usize| self.words[first + lane] & self.masks[first + lane] != 0;
-            let weights: D =
-                cast::<[f64; LANES], _>(from_fn(|lane| if is_in(lane) { 1.0 } else { 0.0 }));
-            for (part, terms) in parts.iter_mut().zip(&self.terms) {
-                *part = weights
-                    .mul_add(cast::<[f64; LANES], _>(from_fn(|it| terms[first + it])), *part);
-            }
-        }
-        sums.iter_mut().zip(&parts).for_each(|(sum, part)| *sum += part.total());
+    for term in 0..N {
+        sums[2 + term] += short[term].total();
+    }
+    if let Some(sum) = sums.get_mut(TERMS) {
+        *sum += product.total();
     }
 }
