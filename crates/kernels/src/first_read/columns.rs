@@ -150,12 +150,6 @@ impl Columns {
         }
     }
 
-    /// Returns one sample's value in a column of words.
-    pub(super) fn word(&self, column: usize, sample: usize) -> f64 {
-        let (words, step) = self.words((sample / BLOCK, column));
-        f64::from(words[sample % BLOCK]) * step
-    }
-
     /// Is like [`set`](Self::set), for one *digit* of an `exact` column. It rounds what the digits that are
     /// `done` have left over, and is added to those.
     #[inline(always)]

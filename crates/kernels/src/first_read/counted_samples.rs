@@ -1,18 +1,12 @@
 //! A set of samples over which variants are counted, and the columns that measure their variation there.
-//!
-//! The sums over a set are those over all the ancestry's [`Members`], less those over the members whom it
-//! leaves out. A set of under half of them is summed directly. Which it is depends on the set alone, and so do
-//! its counts.
-
-use std::sync::Arc;
 
 use cofit_core::Digest;
 use cofit_regression::linalg::{add_scaled, dot, total};
 use cofit_regression::{Ancestry, CarrierLimit, DosageCounts, DosageRegression};
 
 use super::columns::{BLOCK, Columns, Dither, Format, Precision, block_dot};
-use super::members::Members;
-use super::sample_list::{LIST_COLUMNS, SampleList};
+use super::members::{Members, Subset};
+use super::sample_list::LIST_COLUMNS;
 use super::sparse_counts::STRETCH;
 use crate::small_matrix::SmallMatrix;
 
@@ -25,13 +19,9 @@ const MAX_SHARED_ERROR: f64 = 0.1;
 
 /// A set of samples that can be counted over.
 pub(crate) struct CountedSamples {
-    pub(super) members: Arc<Members>,
-    pub(super) count: u32,
+    /// Its list has the members' columns, if the set shares those.
+    pub(super) subset: Subset,
     pub(super) indicator: Columns,
-    /// The members who are left out if the set `subtracts`, and otherwise its own samples. They have the
-    /// members' columns if the set shares those.
-    pub(super) list: SampleList,
-    pub(super) subtracts: bool,
     pub(super) columns: SetColumns,
     regression: DosageRegression,
 }
@@ -75,7 +65,6 @@ impl CountedSamples {
         ends_in_ancestry: bool,
     ) -> Self {
         let (chosen, members) = (regression.included(), Members::shared(ancestry));
-        let count = chosen.iter().filter(|&&is_chosen| is_chosen).count();
         let can_share = ends_in_ancestry
             && ancestry.halved.is_none()
             && ancestry.columns.len() <= LIST_COLUMNS
@@ -83,30 +72,22 @@ impl CountedSamples {
         let shared = can_share.then(|| SetColumns::new(&regression, Some(&members)));
         let shared = shared.filter(|it| it.max_error <= MAX_SHARED_ERROR);
         let columns = shared.unwrap_or_else(|| SetColumns::new(&regression, None));
-        let subtracts = 2 * count >= members.count;
-        let list = SampleList::new(
-            chosen.len(),
-            |sample| members.flags[sample] && chosen[sample] != subtracts,
-            (columns.shared > 0).then_some(&members.columns),
-        );
-        let indicator = Columns::indicator(chosen);
-        Self { members, count: count as u32, indicator, list, subtracts, columns, regression }
+        let subset =
+            Subset::new(members.clone(), chosen, (columns.shared > 0).then_some(&members.columns));
+        Self { subset, indicator: Columns::indicator(chosen), columns, regression }
     }
 
     /// Returns the memory that the set takes, with its share of the members'.
     pub(crate) fn memory_bytes(&self) -> usize {
         let columns = self.indicator.blocks.len() + self.columns.own.blocks.len();
-        columns
-            + size_of_val(&self.columns.marked[..])
-            + self.list.memory_bytes()
-            + self.members.memory_bytes()
+        columns + size_of_val(&self.columns.marked[..]) + self.subset.memory_bytes()
     }
 
     /// Returns a record's calls, dosage and variation, given the codes `origin` of its `sums` and `one` of a
     /// dosage of 1. Its counted carriers are as many as the variation proves that the [`CarrierLimit`] allows.
     pub(super) fn counts(&self, [origin, one]: [f64; 2], sums: &mut SetSums) -> DosageCounts {
         let SetSums { missing, total, squares, ref mut products, ref mut of_missing } = *sums;
-        let called = f64::from(self.count) - missing;
+        let called = self.subset.count as f64 - missing;
         let (mean, unit) = (total / called.max(1.0), one.recip());
         for ((product, all), lacking) in
             products.iter_mut().zip(&self.columns.totals).zip(&*of_missing)

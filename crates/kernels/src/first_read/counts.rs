@@ -38,7 +38,7 @@ pub(super) fn count<V: Register>(
 ) -> Option<Vec<Vec<DosageCounts>>> {
     let requests = Vec::from_iter(tasks.iter().map(|task| Request {
         chunk: task.chunk,
-        key: task.samples.members.key,
+        key: task.samples.subset.members.key,
         scan: std::ptr::from_ref(task.samples).addr(),
         variants: task.variants.iter().copied().enumerate().collect(),
     }));
@@ -86,7 +86,8 @@ fn count_dense<V: Register>(
         ancestry.filter(|it| group.records.iter().any(|one| it.recall(one.checksum).is_none()));
     let beside = linear.beside(tasks, group);
     let purpose = Purpose { sets, enough, ancestry, linear: &linear.scans(&beside) };
-    let survey = Survey::of::<V>(&group.records, sets[0].members.flags.len(), purpose, buffers)?;
+    let survey =
+        Survey::of::<V>(&group.records, sets[0].subset.members.flags.len(), purpose, buffers)?;
     for (record, fit) in group.records.iter().zip(survey.fits()) {
         ancestry?.remember(record.checksum, fit);
     }
@@ -108,7 +109,7 @@ fn count_dense<V: Register>(
         };
         readers().enumerate().filter(|it| is_scan(it.1)).find_map(|it| means[it.0 * lanes + lane])
     };
-    survey.linear.as_ref().inspect(|sums| linear.fill(sums, &group.records, &beside, counted));
+    linear.fill(&survey, &beside, counted);
     survey.finish(buffers);
     Some(())
 }

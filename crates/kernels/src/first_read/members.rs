@@ -4,6 +4,7 @@
 //! They also give each scan's counts, once the members whom that scan leaves out are subtracted.
 
 use std::array::from_fn;
+use std::ops::Sub;
 use std::sync::{Arc, Mutex, Weak};
 
 use cofit_core::Digest;
@@ -66,5 +67,41 @@ impl Members {
     pub(super) fn memory_bytes(self: &Arc<Self>) -> usize {
         let columns = self.columns.blocks.len() + size_of_val(&self.rows[..]);
         (self.flags.len() + columns + self.list.memory_bytes()) / Arc::strong_count(self)
+    }
+}
+
+/// Some of the members, whose sums are those over all of them less those over the others. Under half of them are
+/// summed directly. Which it is depends on the subset alone, and so do its sums.
+pub(super) struct Subset {
+    pub members: Arc<Members>,
+    pub count: usize,
+    pub subtracts: bool,
+    /// The other members if it `subtracts`, and otherwise its own.
+    pub list: SampleList,
+}
+
+impl Subset {
+    /// Lists what the sums of some `columns` over the `chosen` members need.
+    pub(super) fn new<'a>(
+        members: Arc<Members>,
+        chosen: &[bool],
+        columns: impl IntoIterator<Item = &'a Columns>,
+    ) -> Self {
+        let count = chosen.iter().filter(|&&is_chosen| is_chosen).count();
+        let subtracts = 2 * count >= members.count;
+        let is_listed = |sample: usize| members.flags[sample] && chosen[sample] != subtracts;
+        let list = SampleList::new(chosen.len(), is_listed, columns);
+        Self { members, count, subtracts, list }
+    }
+
+    /// Returns a sum over the subset, given that over its list and a way to get that over all members.
+    #[inline(always)]
+    pub(super) fn sum<T: Sub<Output = T>>(&self, listed: T, all: impl FnOnce() -> T) -> T {
+        if self.subtracts { all() - listed } else { listed }
+    }
+
+    /// Returns the memory that it takes, with its share of the members'.
+    pub(super) fn memory_bytes(&self) -> usize {
+        self.list.memory_bytes() + self.members.memory_bytes()
     }
 }

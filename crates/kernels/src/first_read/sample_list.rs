@@ -81,6 +81,16 @@ impl SampleList {
         ListedColumns { words, units }
     }
 
+    /// Returns the sum of the listed samples' values in one block of a column, and that of their sizes. Each
+    /// panel has [`LIST_COLUMNS`] numbers.
+    pub(super) fn totals(&self, block: usize, column: usize) -> [f64; 2] {
+        let (panel, column) = (&self.panels[column / LIST_COLUMNS], column % LIST_COLUMNS);
+        let words =
+            || panel.words[self.steps(block)].iter().flat_map(|it| it[column]).map(i32::from);
+        [words().sum(), words().map(i32::abs).sum()]
+            .map(|sum: i32| f64::from(sum) * panel.units[block][column])
+    }
+
     pub(super) fn memory_bytes(&self) -> usize {
         let of_panel = |it: &ListedColumns| size_of_val(&it.words[..]) + size_of_val(&it.units[..]);
         size_of_val(&self.places[..]) + self.panels.iter().map(of_panel).sum::<usize>()

@@ -65,9 +65,9 @@ impl Vectorised for SparseCounting<'_> {
         let Self { tasks, records, replies, buffers } = self;
         let set = |record: &SparseRecord, row: usize| tasks[record.rows[row].request].samples;
         let mut records = records.iter().peekable();
-        while let Some(members) = records.peek().map(|record| &set(record, 0).members) {
+        while let Some(members) = records.peek().map(|record| &set(record, 0).subset.members) {
             let (mut decoded, mut entries) = (Vec::new(), 0);
-            let is_alike = |record: &SparseRecord| set(record, 0).members.key == members.key;
+            let is_alike = |record: &SparseRecord| set(record, 0).subset.members.key == members.key;
             while let Some(record) = records.next_if(|it| entries < MAX_ENTRIES && is_alike(it)) {
                 let listed = ListedRecord::decode(record)?;
                 entries += listed.parts[0].samples.len() + listed.parts[1].samples.len();

@@ -14,7 +14,7 @@ use super::linear::{LinearColumns, LinearSums};
 use super::members::Members;
 use super::product::{MAX_SHORT_WORD, PlaneSlot, Planes, Product};
 use super::records::{DenseRecord, SPAN};
-use super::sample_list::ListSums;
+use super::sample_list::{LaneSums, ListSums};
 use super::words::{CARRIES, CENTRED, FRACTIONS, PLANE_REGISTERS, UNCALLED, Wanted, WordCutter};
 use super::{Buffers, sweeps};
 use crate::simd::register::{Aligned, Register};
@@ -35,7 +35,7 @@ pub(super) struct Purpose<'a> {
 /// The sums of some records. A pair has those of [`CENTRED`] and of [`UNCALLED`].
 pub(super) struct Survey<'a> {
     purpose: Purpose<'a>,
-    records: &'a [DenseRecord<'a>],
+    pub records: &'a [DenseRecord<'a>],
     /// The sums over all members, if anything needs them.
     everybody: Option<[ListSums<'a>; 2]>,
     /// The sums over each set's list.
@@ -69,13 +69,11 @@ impl<'a> Survey<'a> {
                 let records = &mut records[lanes];
                 span.decode::<V>(records, end - start)?;
                 let fractions = records.iter().any(DenseRecord::has_fractions);
-                let (fractions, squares) =
-                    (fractions && !purpose.sets.is_empty(), survey.linear.is_some());
+                let fractions = fractions && !purpose.sets.is_empty();
                 for block in start / BLOCK..end.div_ceil(BLOCK) {
                     let buffers = buffer.view_mut().chunks_exact_mut(PLANE_REGISTERS);
                     for (register, buffer) in sweep.clone().zip(buffers) {
-                        let wanted =
-                            Wanted { carries: searched.contains(&register), fractions, squares };
+                        let wanted = Wanted { carries: searched.contains(&register), fractions };
                         cutters[register].cut(
                             (span, register - sweep.start, block),
                             wanted,
@@ -105,13 +103,15 @@ impl<'a> Survey<'a> {
         let has_short_words = records.iter().all(|record| record.denominator <= MAX_SHORT_WORD);
         let (slots, lanes) =
             ([PlaneSlot { has_short_words, ..CENTRED }, UNCALLED], registers * V::LANES);
-        let subtracting = || sets.iter().filter(|set| set.subtracts);
-        let members: Option<&Members> =
-            ancestry.map(|it| &*it.members).or(subtracting().next().map(|set| &*set.members));
-        let has_columns = ancestry.is_some() || subtracting().any(|set| set.columns.shared > 0);
+        let subsets =
+            sets.iter().map(|set| &set.subset).chain(linear.iter().map(|it| &it.analysed));
+        let mut subtracted = subsets.filter(|subset| subset.subtracts).map(|it| &*it.members);
+        let members: Option<&Members> = ancestry.map(|it| &*it.members).or(subtracted.next());
+        let has_columns = ancestry.is_some()
+            || sets.iter().any(|set| set.subset.subtracts && set.columns.shared > 0);
         let mut over = |list| slots.map(|slot| ListSums::new::<V>(list, slot, registers, spare));
         let everybody = members.map(|it| over((&it.list, has_columns)));
-        let listed = sets.iter().map(|set| over((&set.list, true))).collect();
+        let listed = sets.iter().map(|set| over((&set.subset.list, true))).collect();
 
         let mut product = |planes: &[PlaneSlot], columns: fn(&CountedSamples) -> &Columns| {
             let (mut product, mut firsts) = (Product::new(lanes), Vec::new());
@@ -131,7 +131,7 @@ impl<'a> Survey<'a> {
             first_own,
             carries: product(&CARRIES, |set| &set.indicator).0,
             fractions: product(&FRACTIONS, |set| &set.indicator).0,
-            linear: (!linear.is_empty()).then(|| LinearSums::new(linear, lanes, spare)),
+            linear: (!linear.is_empty()).then(|| LinearSums::new::<V>(linear, registers, spare)),
         }
     }
 
@@ -167,26 +167,24 @@ impl<'a> Survey<'a> {
     pub(super) fn counts(&self, number: usize, lane: usize, sums: &mut SetSums) -> DosageCounts {
         let (set, sets) = (self.purpose.sets[number], self.purpose.sets.len());
         let (digits, first) = (set.columns.digits, self.first_own[number]);
-        let everybody = self.everybody.as_ref().filter(|_| set.subtracts);
         let [(total, squares), (uncalled, _)] =
             [(0, 1.0, &mut sums.products), (1, -1.0, &mut sums.of_missing)].map(
                 |(plane, sign, to)| {
-                    let (listed, all) = (
-                        self.listed[number][plane].of(lane),
-                        everybody.map(|it| it[plane].of(lane)),
-                    );
+                    let (listed, all) =
+                        (self.listed[number][plane].of(lane), || self.of_members(plane, lane));
                     let own = |first: usize| {
                         (first..first + digits).map(|it| self.own[plane].sums(it)[lane])
                     };
                     let own_columns = (first..first + set.columns.own.count()).step_by(digits);
                     to.clear();
                     to.extend(own_columns.map(|first| sign * own(first).sum::<f64>()));
-                    to.extend((0..set.columns.shared).map(|column| {
-                        let listed = listed.product(column);
-                        sign * all.map_or(listed, |all| all.product(column) - listed)
-                    }));
-                    let moments = (listed.total(), listed.squares());
-                    all.map_or(moments, |all| (all.total() - moments.0, all.squares() - moments.1))
+                    let product =
+                        |column| set.subset.sum(listed.product(column), || all().product(column));
+                    to.extend((0..set.columns.shared).map(|column| sign * product(column)));
+                    (
+                        set.subset.sum(listed.total(), || all().total()),
+                        set.subset.sum(listed.squares(), || all().squares()),
+                    )
                 },
             );
         (sums.missing, sums.total, sums.squares) = (-uncalled, total, squares as f64);
@@ -198,11 +196,16 @@ impl<'a> Survey<'a> {
         DosageCounts { away_from_zero, away_from_two, dosage, ..counts }
     }
 
+    /// Returns one record's sums over all members, of the first or the second of a pair of planes.
+    pub(super) fn of_members(&self, plane: usize, lane: usize) -> LaneSums<'_> {
+        self.everybody.as_ref().expect("the survey's purpose needs them")[plane].of(lane)
+    }
+
     /// Returns each record's regression, or nothing if the survey had no ancestry.
     pub(super) fn fits(&self) -> impl Iterator<Item = DosageFit> {
         let fit = |(lane, record)| {
             let ancestry = self.purpose.ancestry?;
-            let [centred, uncalled] = self.everybody.as_ref()?.each_ref().map(|it| it.of(lane));
+            let [centred, uncalled] = [0, 1].map(|plane| self.of_members(plane, lane));
             let sums = |column| [centred.product(column), -uncalled.product(column)];
             let regressors = (0..ancestry.columns()).map(sums);
             Some(ancestry.fit(record, [centred.total(), -uncalled.total()], regressors))

@@ -16,21 +16,17 @@ const fn slot(number: usize, precision: Precision) -> PlaneSlot {
 pub(super) const CENTRED: PlaneSlot = slot(0, Precision::Word);
 /// Is -1 for a missing dosage, and otherwise 0.
 pub(super) const UNCALLED: PlaneSlot = slot(1, Precision::Word);
-/// The upper word of a centred code's square, and the lower word less [`LOW_WORD_OFFSET`].
-pub(super) const SQUARES: [PlaneSlot; 2] = [slot(2, Precision::Word), slot(3, Precision::Word)];
-const LOW_WORD_OFFSET: u32 = 1 << 15;
 /// Are -1 for a dosage of at least 0.5, and for one of at most 1.5.
-pub(super) const CARRIES: [PlaneSlot; 2] = [slot(4, Precision::Word), slot(5, Precision::Word)];
+pub(super) const CARRIES: [PlaneSlot; 2] = [slot(2, Precision::Word), slot(3, Precision::Word)];
 /// What a float dosage has beyond its code, in two parts.
 pub(super) const FRACTIONS: [PlaneSlot; 2] =
-    [slot(6, Precision::Double), slot(8, Precision::Double)];
+    [slot(4, Precision::Double), slot(6, Precision::Double)];
 /// The number of registers that hold all planes of one register of variants.
 pub(super) const PLANE_REGISTERS: usize = FRACTIONS[1].offset + BLOCK + 1;
 
 /// Says which planes to cut besides [`CENTRED`] and [`UNCALLED`].
 #[derive(Clone, Copy)]
 pub(super) struct Wanted {
-    pub squares: bool,
     pub carries: bool,
     pub fractions: bool,
 }
@@ -94,12 +90,6 @@ impl<V: Register> WordCutter<V> {
                     }
                 }
                 buffer[CENTRED.offset + NOBODY] = V::zeroed();
-                let offset = V::splat(LOW_WORD_OFFSET << 16 | LOW_WORD_OFFSET);
-                for step in 0..if wanted.squares { BLOCK / 2 } else { 0 } {
-                    let code = buffer[CENTRED.offset + step];
-                    buffer[SQUARES[0].offset + step] = code.mul_high_i16(code);
-                    buffer[SQUARES[1].offset + step] = code.mul_low_i16(code).sub_i16(offset);
-                }
                 if wanted.fractions {
                     span.fractions(register, block, &mut buffer[FRACTIONS[0].offset..]);
                     span.remainders(register, block, &mut buffer[FRACTIONS[1].offset..]);
@@ -107,9 +97,4 @@ impl<V: Register> WordCutter<V> {
             },
         );
     }
-}
-
-/// Returns a column's product with the squared codes, given those with [`SQUARES`] and its own `total`.
-pub(super) fn joined_squares([high, low]: [f64; 2], total: f64) -> i64 {
-    ((high as i64) << 16) + (low + f64::from(LOW_WORD_OFFSET) * total) as i64
 }

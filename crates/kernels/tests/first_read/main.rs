@@ -207,6 +207,43 @@ fn that_holds_too_where_a_rare_variants_large_dosages_are_set_aside() {
     assert!(check_site(&site, &designs).0 > 10_000);
 }
 
+#[test]
+fn that_holds_too_for_linear_scans_that_leave_many_out() {
+    let rng = &mut Rng::with_seed(10);
+    let (site, mut designs) = (hard_site(0.08, rng).0, Vec::new());
+    for (share, halves_males) in
+        [0.1, 0.48, 0.53].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        // Who is left out follows the first component, so that neither side's sums are small.
+        let is_analysed =
+            |(&is, component): (&bool, &f64)| is && rng.f64() < share + 0.3 * (component - 0.25);
+        let analysed = site.members.iter().zip(&site.components[0]).map(is_analysed).collect();
+        let kind =
+            ScanKind { log_odds: None, components: 3, has_other_covariates: true, halves_males };
+        designs.push(site.design_among(kind, analysed, rng));
+    }
+    let (chunk, mut checked) = (&site.chunks()[0], 0);
+    for design in &designs {
+        let (basis, task) = (SiteBasis::new(design), first_read(variants_of(chunk)));
+        let all =
+            answer(chunk, &PreparedDesign::new(design.clone()), &task).expansions(&task).unwrap();
+        for row in (0..all.rows()).filter(|&row| all.row(row).0.phi_sd[1] > 0.0) {
+            let (expansion, vectors) = all.row(row);
+            let mut h = genotype(design, &site.variants[row], mean_of(row as u32));
+            let floor = 1e-13 * dot(&h, &h);
+            vectors.tangent.iter().zip(&basis.columns).for_each(|(&b, z)| add_scaled(&mut h, b, z));
+            for (z, slope) in basis.columns.iter().zip(vectors.gamma[1]) {
+                let allowed = 6.0 * expansion.gamma_sd[1][1] + expansion.gamma_slack[1];
+                assert!((slope + dot(z, &h)).abs() <= allowed + floor, "row {row}");
+            }
+            let allowed = 6.0 * expansion.phi_sd[2] + expansion.phi_slack[2];
+            assert!((expansion.phi[2] + 0.5 * dot(&h, &h)).abs() <= allowed + floor, "row {row}");
+            checked += 1;
+        }
+    }
+    assert!(checked > 400, "{checked}");
+}
+
 /// Checks every row that the planes serve. Returns the number of rounding errors that it has seen, and of the
 /// rows that were read without slopes.
 fn check_site(site: &Site, designs: &[Design]) -> (usize, usize) {

@@ -9,7 +9,9 @@ use cofit_regression::{BasisSummary, Design, SiteBasis};
 use super::MAX_DENOMINATOR;
 use super::shared::SharedColumns;
 use crate::first_read::columns::{BLOCK, Columns, Dither, Format, Precision, block_dot, sizes};
+use crate::first_read::members::{Members, Subset};
 use crate::first_read::places::Places;
+use crate::first_read::sample_list::SampleList;
 use crate::simd::register::Register;
 use crate::tiled::DesignRows;
 
@@ -28,6 +30,10 @@ const MIN_UNIT_SE: f64 = 2e-3;
 pub(crate) struct LinearColumns {
     /// The key of the ancestry, which the scans of one read have in common.
     pub(super) key: Digest,
+    /// The analysed samples, with the `shared` digits.
+    pub(in crate::first_read) analysed: Subset,
+    /// Those of them whose dosages are halved.
+    pub(super) males: Option<SampleList>,
     pub(super) columns: Columns,
     /// The residuals, and then the sources of `rows` that are neither constant nor `shared`. Each is
     /// multiplied by the factors.
@@ -39,9 +45,7 @@ pub(crate) struct LinearColumns {
     /// The smallest factor of an analysed sample. A *factor* is what a dosage is multiplied by: 1, or ½ for a
     /// male on X, or 0 for somebody who is not analysed.
     pub(super) factor_unit: f64,
-    /// The columns that hold each sample's factor in that unit, and its square. They may be the same.
-    pub(super) factor_columns: [usize; 2],
-    /// The sums of those columns.
+    /// The sums of the samples' factors in that unit, and of their squares.
     pub(super) factor_totals: [f64; 2],
     pub(super) summary: BasisSummary,
 }
@@ -85,10 +89,18 @@ impl LinearColumns {
         rows: Arc<DesignRows>,
     ) -> Self {
         let [score_digits, source_digits] = digits(design);
-        let shared = Some(design).filter(|_| rows.shared_sources() > 0);
-        let shared = shared.and_then(|design| SharedColumns::new::<V>(design, source_digits));
-        let factor_columns = [0, design.males.is_some().into()];
-        let mut end = factor_columns[1] + 1;
+        let shares = rows.shared_sources() > 0 && design.males.is_none();
+        let (shared, analysed) =
+            shares.then(|| SharedColumns::new::<V>(design, source_digits)).unzip();
+        let analysed = analysed.unwrap_or_else(|| {
+            Subset::new(Members::shared(&design.ancestry), &design.analysed, [])
+        });
+        let is_halved =
+            |sample: usize| design.ancestry.halved.as_ref().is_some_and(|all| all[sample]);
+        let is_male = |sample: usize| design.analysed[sample] && is_halved(sample);
+        let males =
+            design.males.as_ref().map(|_| SampleList::new(design.analysed.len(), is_male, []));
+        let mut end = 0;
         let count = rows.columns() - shared.as_ref().map_or(0, |it| it.rounded.len());
         let mut rounded = Vec::from_iter((0..count).map(|number| {
             let start = end;
@@ -113,7 +125,6 @@ impl LinearColumns {
                     places.spread(&all_factors, &mut factors);
                     let whole = factors.map(|factor| (factor / factor_unit) as i16);
                     for (power, whole) in [whole, whole.map(|it| it * it)].iter().enumerate() {
-                        columns.store((block, factor_columns[power]), whole, 1.0);
                         factor_totals[power] += f64::from(whole.iter().sum::<i16>());
                     }
                     let centred = factors.map(|it| if it > 0.0 { it - mean_factor } else { 0.0 });
@@ -155,14 +166,19 @@ impl LinearColumns {
             shared,
             rows,
             factor_unit,
-            factor_columns,
+            analysed,
+            males,
             factor_totals,
             summary: basis.summary.clone(),
         }
     }
 
     pub(in crate::first_read) fn memory_bytes(&self) -> usize {
-        self.columns.blocks.len() + self.shared.as_ref().map_or(0, SharedColumns::memory_bytes)
+        let lists =
+            self.analysed.memory_bytes() + self.males.as_ref().map_or(0, SampleList::memory_bytes);
+        lists
+            + self.columns.blocks.len()
+            + self.shared.as_ref().map_or(0, SharedColumns::memory_bytes)
     }
 }
 

@@ -25,8 +25,6 @@ pub(super) struct RowSums<'a> {
     pub called: &'a [f64],
     /// Each column's negated sum over the samples without a call.
     pub uncalled: &'a [f64],
-    /// The distance between two columns' entries.
-    pub stride: usize,
     /// The product of the squared factors with the squares of those codes.
     pub squares: i64,
 }
@@ -106,6 +104,6 @@ impl RowSums<'_> {
 
     /// Returns a column's product with the called codes, and its sum over the other samples.
     fn of(&self, column: usize) -> [f64; 2] {
-        [self.called[column * self.stride], -self.uncalled[column * self.stride]]
+        [self.called[column], -self.uncalled[column]]
     }
 }

@@ -1,8 +1,6 @@
 //! Multiplies the ancestry columns once for all linear scans that have them.
 //!
-//! A linear scan has no weights. So its product with such a column is that over all the ancestry's members,
-//! less that over the few whom the scan leaves out. A scan does this even when it is alone, so that its sums
-//! do not depend on its company.
+//! A linear scan has no weights. So its product with such a column is a sum over a [`Subset`] of the members.
 
 use std::array::from_fn;
 use std::sync::{Arc, Mutex, Weak};
@@ -13,14 +11,9 @@ use cofit_regression::{Ancestry, Design};
 use super::MAX_DENOMINATOR;
 use super::columns::{MAX_DIGITS, RoundedColumn};
 use crate::first_read::columns::{BLOCK, Columns, Dither, Format, Precision};
-use crate::first_read::product::{PlaneSlot, Planes};
-use crate::simd::register::{Aligned, Register};
-
-/// A scan shares only if it leaves out at most one member in this many. Derived: subtracting those then costs
-/// at most a quarter of the columns' product.
-const MIN_MEMBERS_PER_LEFT_OUT: usize = 8;
-/// The number of columns whose sums over the people left out stay in registers together.
-const WIDTH: usize = 4;
+use crate::first_read::members::{Members, Subset};
+use crate::first_read::sample_list::LIST_COLUMNS;
+use crate::simd::register::Register;
 
 /// An ancestry's columns, rounded to the most digits that any scan needs.
 pub(super) struct AncestryDigits {
@@ -70,86 +63,35 @@ pub(super) struct SharedColumns {
     pub digits: usize,
     /// Each column, over the analysed samples.
     pub rounded: Vec<RoundedColumn>,
-    /// The places in their blocks of the members who are left out.
-    places: Vec<u8>,
-    /// Where each block starts in `places`, and where the last one ends.
-    starts: Vec<usize>,
-    /// For each few columns, the rounded values of those members.
-    values: Vec<Vec<[f64; WIDTH]>>,
 }
 
 impl SharedColumns {
-    /// Returns `None` if the scan halves some dosages, or leaves out too many members.
-    pub(super) fn new<V: Register>(design: &Design, digits: usize) -> Option<Self> {
-        let (members, analysed) = (&design.ancestry.members, &design.analysed);
-        let left_out = Vec::from_iter((0..members.len()).filter(|&i| members[i] && !analysed[i]));
-        let member_count = left_out.len() + design.outcome.len();
-        if design.males.is_some() || left_out.len() * MIN_MEMBERS_PER_LEFT_OUT > member_count {
-            return None;
-        }
+    /// Returns the columns of a scan that halves no dosage, and its analysed samples with their digits.
+    pub(super) fn new<V: Register>(design: &Design, digits: usize) -> (Self, Subset) {
         let all = AncestryDigits::shared::<V>(&design.ancestry);
-        let mut rounded = Vec::from_iter(all.rounded.iter().map(|it| it[digits - 1].clone()));
-        let mut values = vec![vec![[0.0; WIDTH]; left_out.len()]; rounded.len().div_ceil(WIDTH)];
-        for (row, &sample) in left_out.iter().enumerate() {
-            for (number, column) in rounded.iter_mut().enumerate() {
-                let value = all.digits[..digits].iter().map(|it| it.word(number, sample)).sum();
-                values[number / WIDTH][row][number % WIDTH] = value;
-                column.add(-value, value.abs());
+        let analysed =
+            Subset::new(Members::shared(&design.ancestry), &design.analysed, &all.digits[..digits]);
+        let of_column = |(column, of_members): (usize, &[RoundedColumn; MAX_DIGITS])| {
+            let (of_members, mut listed) = (&of_members[digits - 1], RoundedColumn::default());
+            let width = all.rounded.len().next_multiple_of(LIST_COLUMNS);
+            for block in 0..design.analysed.len().div_ceil(BLOCK) {
+                let of_digit = |digit: usize| analysed.list.totals(block, digit * width + column);
+                let add = |sums: [f64; 2], more: [f64; 2]| [sums[0] + more[0], sums[1] + more[1]];
+                let [sum, size] = (0..digits).rev().map(of_digit).fold([0.0; 2], add);
+                listed.add(sum, size);
             }
-        }
-        let start = |block| left_out.partition_point(|&sample| sample < block * BLOCK);
-        let starts = (0..=members.len().div_ceil(BLOCK)).map(start).collect();
-        let places = left_out.iter().map(|sample| (sample % BLOCK) as u8).collect();
-        Some(Self { all, digits, rounded, places, starts, values })
+            RoundedColumn {
+                total: analysed.sum(listed.total, || of_members.total),
+                slack: listed.slack + if analysed.subtracts { of_members.slack } else { 0.0 },
+                ..of_members.clone()
+            }
+        };
+        let rounded = all.rounded.iter().enumerate().map(of_column).collect();
+        (Self { all, digits, rounded }, analysed)
     }
 
-    /// Returns zeros for [`add_left_out`](Self::add_left_out), for this many records and their padding.
-    pub(super) fn zeros(&self, lanes: usize) -> Aligned {
-        Aligned::zeros::<f64>(self.values.len() * WIDTH * lanes)
-    }
-
-    /// Adds one block's products of a plane of words with the members who are left out. The `sums` are by
-    /// column and record.
-    pub(super) fn add_left_out<V: Register>(
-        &self,
-        (plane, planes): (PlaneSlot, &Planes<V>),
-        lanes: usize,
-        sums: &mut Aligned,
-    ) {
-        let rows = self.starts[planes.block]..self.starts[planes.block + 1];
-        let (sums, stride) = (sums.view_mut::<V>().as_chunks_mut::<2>().0, lanes / V::LANES);
-        V::enabled(
-            #[inline(always)]
-            || {
-                for (values, sums) in self.values.iter().zip(sums.chunks_mut(WIDTH * stride)) {
-                    let (places, values) = (&self.places[rows.clone()], &values[rows.clone()]);
-                    for (number, register) in planes.registers.clone().enumerate() {
-                        let words = &planes.buffers[number * planes.stride + plane.offset..];
-                        let (words, mut parts) = (&words[..BLOCK / 2], [[V::zeroed(); 2]; WIDTH]);
-                        for (column, part) in parts.iter_mut().enumerate() {
-                            *part = sums[column * stride + register];
-                        }
-                        for (&place, values) in places.iter().zip(values) {
-                            let chosen = V::splat(1 << (16 * (place % 2)));
-                            let word = V::zeroed().dot_words(words[usize::from(place / 2)], chosen);
-                            let [low, high] = word.i32_to_f64();
-                            for (part, &value) in parts.iter_mut().zip(values) {
-                                let value = V::splat_f64(value);
-                                *part = [low.fma_f64(value, part[0]), high.fma_f64(value, part[1])];
-                            }
-                        }
-                        for (column, &part) in parts.iter().enumerate() {
-                            sums[column * stride + register] = part;
-                        }
-                    }
-                }
-            },
-        );
-    }
-
-    /// Returns the memory that the scan takes, with its share of the digits.
+    /// Returns the scan's share of the digits' memory.
     pub(super) fn memory_bytes(&self) -> usize {
-        let all = MAX_DIGITS * self.all.digits[0].blocks.len() / Arc::strong_count(&self.all);
-        all + self.places.len() * (1 + self.values.len() * size_of::<[f64; WIDTH]>())
+        MAX_DIGITS * self.all.digits[0].blocks.len() / Arc::strong_count(&self.all)
     }
 }

@@ -45,9 +45,7 @@ pub(crate) trait Register: Pod {
 
     fn add_i32(self, other: Self) -> Self;
     fn sub_i16(self, other: Self) -> Self;
-    /// Returns the lower half of each 16-bit lane's product.
-    fn mul_low_i16(self, other: Self) -> Self;
-    /// Returns the upper half.
+    /// Returns the upper half of each 16-bit lane's product.
     fn mul_high_i16(self, other: Self) -> Self;
     /// Sets all bits of each 16-bit lane that equals the other's.
     fn equals_i16(self, other: Self) -> Self;

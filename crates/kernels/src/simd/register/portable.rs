@@ -60,7 +60,6 @@ impl Register for Portable {
         blend_words: [u32; 4], |a, b| a & 0xffff | b & 0xffff_0000;
         add_i32: [i32; 4], |a, b| a.wrapping_add(b);
         sub_i16: [i16; 8], |a, b| a.wrapping_sub(b);
-        mul_low_i16: [i16; 8], |a, b| a.wrapping_mul(b);
         mul_high_i16: [i16; 8], |a, b| ((i32::from(a) * i32::from(b)) >> 16) as i16;
         equals_i16: [i16; 8], |a, b| -i16::from(a == b);
         exceeds_i16: [i16; 8], |a, b| -i16::from(a > b);

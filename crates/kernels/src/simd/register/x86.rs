@@ -161,7 +161,6 @@ impl Register for Vnni {
         clear_in(other) _mm512_andnot_si512;
         add_i32(other) _mm512_add_epi32;
         sub_i16(other) _mm512_sub_epi16;
-        mul_low_i16(other) _mm512_mullo_epi16;
         mul_high_i16(other) _mm512_mulhi_epi16;
         high_words() _mm512_srli_epi32::<16>;
         add_f32(other) _mm512_add_ps;
@@ -293,7 +292,6 @@ impl Register for Avx2 {
         blend_words(other) _mm256_blend_epi16::<0xaa>;
         add_i32(other) _mm256_add_epi32;
         sub_i16(other) _mm256_sub_epi16;
-        mul_low_i16(other) _mm256_mullo_epi16;
         mul_high_i16(other) _mm256_mulhi_epi16;
         equals_i16(other) _mm256_cmpeq_epi16;
         exceeds_i16(other) _mm256_cmpgt_epi16;
