@@ -41,3 +41,23 @@ These are µs a row at the largest site, in the replay on a busy Emerald Rapids.
 
 All kernels of the first line went from 0.60 to 0.48 ns a dosage. Preparing its designs took 6.9 s for 8.9, and they take 875 MB for 960.
 No row changed its status. The slopes have a new dither, so 14,242 of 34,560 rows moved, by at most 5.7e-8.
+
+## Two further steps
+
+**Sparse records go through the samples together,** 8,192 at a time. A scan's mask and its first own column share one word for each sample, and the shared columns' terms are in float32. The next scan's words are prefetched.
+The loop over the scans fell from 178 to 106 ms in the week's profile, beside 500 for an unchanged product. It takes 25 MB more.
+
+| tried | ms | why |
+|---|---|---|
+| a bit for the mask, and the own column from its blocks | 178 | Half of it was the second fetch. |
+| a table of float64, built for each stretch and scan | about 125 | A stretch has too few listed people to repay the table. |
+| the stored word, without prefetching for the next scan | 161 | A third waited for memory, and a choice between two numbers had become a branch. |
+
+**A linear scan takes its sums over the same kind of list.** Its calls, codes and squares need no columns, so the two planes of squares are gone. It now shares the ancestry's digits however many people it leaves out, where the limit had been an eighth.
+The allowance for float64 is added up by blocks, as the sums now are. A test checks Γ and φ against exact sums for scans of a tenth and of about half, chosen by their first component.
+
+| counts and first reads, µs a row, both steps together and sharing one core | before | after |
+|---|---|---|
+| the week on `borealis` | 70.3 | 68.1 |
+| the hard week | 78.0 | 73.2 |
+| a lone quantitative scan | 172, 179, 192 | 150, 156, 167 |

@@ -348,8 +348,8 @@ fn add_terms<V: SimdVector<Real = f32>, const N: usize>(
         let [low, high] = [changes[0] * long_weights[0], changes[1] * long_weights[1]];
         long = [long[0] + (low + high), low.mul_add(low, high.mul_add(high, long[1]))];
         let weights: V = cast(weights.map(|it| it as f32));
-        for term in 0..N {
-            short[term] = weights.mul_add(cast(entries.short_terms[term]), short[term]);
+        for (sum, &terms) in short.iter_mut().zip(&entries.short_terms) {
+            *sum = weights.mul_add(cast(terms), *sum);
         }
     }
     for term in 0..2 {

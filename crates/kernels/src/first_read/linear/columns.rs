@@ -33,7 +33,7 @@ pub(crate) struct LinearColumns {
     /// The analysed samples, with the `shared` digits.
     pub(in crate::first_read) analysed: Subset,
     /// Those of them whose dosages are halved.
-    pub(super) males: Option<SampleList>,
+    pub(super) males: Option<Box<SampleList>>,
     pub(super) columns: Columns,
     /// The residuals, and then the sources of `rows` that are neither constant nor `shared`. Each is
     /// multiplied by the factors.
@@ -98,8 +98,10 @@ impl LinearColumns {
         let is_halved =
             |sample: usize| design.ancestry.halved.as_ref().is_some_and(|all| all[sample]);
         let is_male = |sample: usize| design.analysed[sample] && is_halved(sample);
-        let males =
-            design.males.as_ref().map(|_| SampleList::new(design.analysed.len(), is_male, []));
+        let males = design
+            .males
+            .as_ref()
+            .map(|_| SampleList::new(design.analysed.len(), is_male, []).into());
         let mut end = 0;
         let count = rows.columns() - shared.as_ref().map_or(0, |it| it.rounded.len());
         let mut rounded = Vec::from_iter((0..count).map(|number| {
@@ -174,8 +176,8 @@ impl LinearColumns {
     }
 
     pub(in crate::first_read) fn memory_bytes(&self) -> usize {
-        let lists =
-            self.analysed.memory_bytes() + self.males.as_ref().map_or(0, SampleList::memory_bytes);
+        let lists = self.analysed.memory_bytes()
+            + self.males.as_deref().map_or(0, SampleList::memory_bytes);
         lists
             + self.columns.blocks.len()
             + self.shared.as_ref().map_or(0, SharedColumns::memory_bytes)

@@ -36,8 +36,9 @@ impl<'a> LinearSums<'a> {
         // A record that has longer words is not read, so its sums do not matter.
         let planes = [PlaneSlot { has_short_words: true, ..CENTRED }, UNCALLED].map(|plane| {
             let mut over = |list| ListSums::new::<V>((list, true), plane, registers, spare);
-            let lists =
-                scans.iter().map(|it| (over(&it.analysed.list), it.males.as_ref().map(&mut over)));
+            let lists = scans
+                .iter()
+                .map(|it| (over(&it.analysed.list), it.males.as_deref().map(&mut over)));
             let (lists, mut product) = (lists.collect(), Product::new(registers * V::LANES));
             let digits = finest.into_iter().flat_map(|it| &it.all.digits[..it.digits]);
             let sets = scans.iter().map(|scan| &scan.columns).chain(digits);
