@@ -11,11 +11,10 @@ Counts of rows are exact. A change's gain is mostly read from the profile, as it
 | ns a dosage at `1ea75600`, the quietest turn | counts | first reads | second reads | Newton-Raphson | common traits' dense rows read again | rare traits' |
 |---|---|---|---|---|---|---|
 | `borealis`, own PCs | 0.03 | 0.25 | 0.04 | 0.01 | 0.02% | 18% |
-| `borealis`, shared | 0.03 | 0.26 | 0.33 | 0.01 | 30% | 93% |
 | `diverse`, own PCs | 0.06 | 0.33 | 0.51 | 0.03 | 20% | 58% |
-| `diverse`, shared | 0.05 | 0.32 | 0.83 | 0.02 | 59% | all |
 
 In the first line the product took half, and its inner loop 85% of that. So only fewer multiplications could help it.
+The table also had lines for shared PCs, with 0.33 and 0.83 ns of second reads, but [those came from a bug in the replay](#why-rows-are-read-again).
 
 ## What each change gained by itself
 
@@ -27,7 +26,7 @@ These are shares of that first line.
 | linear scans multiply the ancestry columns once, and subtract the people whom each leaves out | 2% | Six scans take 230 byte products for 366, and 38 MB less. |
 | Σ w h² in float32, 32 terms at a time | 2% | Each block scales its weights differently, so that hard calls without covariates do not all round alike. |
 | no traces of Σ w'h zz' | 1% | With own PCs they spared about 0.5% or less of the large site's rows. |
-| a plane of max(h² − 1, 0) instead, for all but the coarsest recipe | 10% of rare traits' second reads | With shared PCs, the two changes together spare 5% of common traits' reads on `borealis`, and **add 4% on `diverse`.** |
+| a plane of max(h² − 1, 0) instead, for all but the coarsest recipe | 10% of rare traits' second reads | Its effect with shared PCs was measured in the faulty replay, and is not known. |
 | people without a call are added every 16,384 samples, after a loop that only loads their rows | 3% | |
 | sparse records are counted from bits | 1% | |
 | a record's next bytes are prefetched four records ahead | 2% | The decoder's own prefetches had been evicted by the product. |
@@ -82,17 +81,20 @@ rounded the same way on a carrier's large one. The score and the information are
 
 [A patch](../experiments/fewer-products/bound-inputs.patch) logged the largest site's verdict at the aim with one input of the bound changed. These are percentages of three common traits' dense rows, without those that every site reads for their large `BETA`.
 
-| | `borealis`, own | shared | `diverse`, own | shared |
-|---|---|---|---|---|
-| as it was | 0.0 | 43 | 13 | 63 |
-| without the norm of Σ w'h zz' | 0.0 | 10 | 13 | 35 |
-| without any rounding | 0.0 | 42 | 2 | 53 |
-| with Σ w'h²z from one person in two | 3.9 | 54 | 22 | 73 |
+| own PCs | `borealis` | `diverse` |
+|---|---|---|
+| as it was | 0.0 | 13 |
+| without the norm of Σ w'h zz' | 0.0 | 13 |
+| without any rounding | 0.0 | 2 |
+| with Σ w'h²z from one person in two | 3.9 | 22 |
 
-**The two columns for shared PCs are wrong.** `cofit synth` writes every second site's phenotypes in another order than its genotypes, and the replay read them by position. Those sites then had no ancestry structure, which spoiled the pooled slopes.
-A later program that aligned them by id read 0.1% of these rows again on `borealis`, and about 20% on `diverse` with either kind of PCs. The replay itself was not run again. What we had concluded follows.
+On `diverse`, rare variants have dense records, and the planes were too coarse for them.
 
-With shared PCs, the pooled slopes are far from the site's own, and that gap meets a matrix whose norm is only bounded. On `diverse`, rare variants have dense records, and the planes are too coarse for them.
+**A wrong finding.** This table once had 43% and 63% for shared PCs, of which the norm of Σ w'h zz' seemed to cause most. We concluded that the pooled slopes are far from the site's own, and planned to sum that matrix for the leading components.
+But `cofit synth` writes every second site's phenotypes in another order than its genotypes, and this replay read them by position. Those seven sites then had no ancestry structure, which spoiled the pooled slopes. The plan is dropped.
+Aligned by id, the largest site read 0.1% of common traits' dense rows again on `borealis` and 23% of rare traits', and about 20% of common traits' on `diverse`, with either kind of PCs.
+
+The timings of real clusters above are not affected. The largest site itself was aligned, and with own PCs its slopes do not depend on the others'. `crates/kernels/examples/replay` aligns all sites.
 
 ## Not kept
 
@@ -101,7 +103,6 @@ With shared PCs, the pooled slopes are far from the site's own, and that gap mee
 | counts as everybody's less those left out, and zeroing a reply just before it is filled ([the patch](../experiments/fewer-products/set-sums.patch)) | 0.27 ns with and without, and no gain at 4,500 people |
 | sweeps of four registers, so that the sums fit the L2 cache | 0.320 against 0.316 |
 | Σ w'h zz' from a secret eighth of the people | by estimate, six deviations are still a third to a half of today's bound |
-| that matrix for the leading three components | by estimate 14% with shared PCs, for a third part in every term of the bound; but that estimate rests on the misaligned replay, so there is nothing to gain |
 | a rare variant's carriers added exactly, as missing calls are, and finer planes for the rest | by estimate 10% on `diverse` with own PCs |
 | words for the score; one decoding for linear and logistic scans | by estimate 3% each, and our other estimates were up to twice the real gain |
 

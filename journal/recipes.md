@@ -21,6 +21,9 @@ The table has the largest site's dense rows that were read again, in percent, wi
 | that sum on one person in 8, drawn in secret | 9.6 | +0.7 | +12 | +0.7 | +0.2 | common traits, or shared PCs |
 
 The last four rows' first three columns were measured on top of the two before them. The fifth power always has a byte now. A common trait with own PCs takes 52 products, and a rare one 73.
+**The column for shared PCs is wrong,** because this program [misaligned seven sites](fewer-products.md#why-rows-are-read-again). We tried the choice that rested on it again, with six common traits and shared PCs in the aligned replay.
+Bytes for Σwhz raised the largest site's rows that are read again from 4.8% to 5.0% on `borealis`, from 13% to 15% on `diverse`, and from 16% to 20% with hard traits. They saved about 13 µs a row and cost up to 8, in single noisy runs. The next two sites lost more on `diverse`, so shared PCs keep their words.
+
 The draw is bounded by Hoeffding's lemma, as a dither is, so the verdict needed no change.
 
 **The recipe follows the scan and the site, not the variant.** The rows that fail are those of small variance, so a choice for each variant would spare `diverse` its extra reads, which cancel about all that the bytes save there.
