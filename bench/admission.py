@@ -1,92 +1,116 @@
-#!/usr/bin/env python3
-"""Times the admission and null fits of thirty scans, with a delay on every link.
+"""Measures the CPU time that the largest site spends on admitting a data freeze's traits.
 
-    bench/admission.py --policy strict --people 620000 --round-trip-ms 80
+    python bench/admission.py [--traits 2500] [--people 207000] [--data FOLDER] [--cofit PROGRAM]
 
-The clock runs from the last submission until no scan is queued. The sites share this machine, so
-the gateways' processor time is printed too.
+The largest site has the given number of people, which is a third of 620,000. Its work hardly depends on the other
+sites, so there are only four, of 12,000 each. A third of the traits are a register's rare endpoints, and a fifth are
+quantitative. The traits are submitted as studies of 250, and each study is cancelled before its scans are planned.
 """
 
 import argparse
 import json
-import os
 import re
 import sys
 import tempfile
-import time
 from collections import Counter
-from datetime import datetime
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+import numpy as np
+import pandas as pd
+import pgenlib
+from meter import cpu_seconds
 
-from e2e.cluster import audit_files, synth  # noqa: E402
-from e2e.cohorts import COVARIATES  # noqa: E402
-from faults.rig import Rig  # noqa: E402
+sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
+from e2e.cluster import COFIT, Cluster, audit_files, until
 
-SCANS = 30
-
-
-def processor_seconds(pid):
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-
-def audit_lines(gateway):
-    logs = audit_files(gateway["state_dir"])
-    return [line for log in logs for line in log.read_text().splitlines()]
+OTHER_SITES = [12_000] * 4
+STUDY_SCANS = 250
+VARIANTS = 1024
+PCS = [f"PC{number}" for number in range(1, 11)]
+TIMEOUT_S = 3600
 
 
-def time_of_last_check(gateway):
-    lines = [line for line in audit_lines(gateway) if "\tchecks of " in line]
-    return datetime.fromisoformat(lines[-1].split("\t")[0]).timestamp()
+def trait_cells(number: int, people: int, random: np.random.Generator) -> np.ndarray:
+    """Returns one site's cells of a trait, as a row of bytes for each person. Zero bytes are padding."""
+    kind = np.random.default_rng(number)
+    share, missing = kind.random(), 0.005 * 60 ** kind.random()
+    if share < 1 / 3:
+        values, missing = random.random(people) < kind.uniform(0.002, 0.01), 0
+    elif share < 0.8:
+        values = random.random(people) < kind.uniform(0.05, 0.5)
+        missing *= kind.random() < 0.5
+    else:
+        values = random.normal(500, 90, people).clip(100, 999)
+    texts = np.array([f"\t{it}" for it in [*range(1000), "NA"]], "S4")
+    chosen = np.where(random.random(people) < missing, 1000, values.astype(int))
+    return texts[chosen].view(np.uint8).reshape(people, 4)
 
 
-def rounds_of_last(gateway, kind):
-    """Returns the number of rounds in the last job whose description starts with `kind`."""
-    text = "\n".join(audit_lines(gateway))
-    job = re.findall(rf"#(\d+) in epoch #\d+ is {kind}", text)[-1]
-    return len(re.findall(rf"#{job} sent round", text.rpartition(f"#{job} in epoch")[2]))
+def write_site(folder: Path, people: int, traits: int, random: np.random.Generator) -> None:
+    folder.mkdir(parents=True)
+    ids = [f"p{person}" for person in range(people)]
+    table = pd.DataFrame(random.normal(0, 0.01, (people, len(PCS))).round(5), ids, PCS)
+    table["age"], table["sex"] = random.integers(30, 80, people), random.integers(1, 3, people)
+    table.to_csv(folder / "covariates.tsv", sep="\t", index_label="IID")
+    cells = np.empty((people, traits, 4), np.uint8)
+    for number in range(traits):
+        cells[:, number] = trait_cells(number, people, random)
+    with (folder / "phenotypes.tsv").open("wb") as file:
+        file.write("\t".join(["IID", *(f"t{it}" for it in range(traits))]).encode() + b"\n")
+        for name, row in zip(ids, cells):
+            file.write(name.encode() + row.tobytes().replace(b"\0", b"") + b"\n")
+    (folder / "genotypes.psam").write_text("\n".join(["#IID", *ids, ""]))
+    lines = (f"1\t{1000 * (it + 1)}\tv{it}\tA\tG\n" for it in range(VARIANTS))
+    (folder / "genotypes.pvar").write_text("#CHROM\tPOS\tID\tREF\tALT\n" + "".join(lines))
+    path = bytes(folder / "genotypes.pgen")
+    with pgenlib.PgenWriter(path, people, VARIANTS, nonref_flags=False) as writer:
+        for frequency in np.geomspace(0.002, 0.5, VARIANTS):
+            writer.append_biallelic(random.binomial(2, frequency, people).astype(np.int8))
 
 
-def measure(rig, traits, round_trip_s):
-    cluster, gateways = rig.cluster, rig.cluster.nodes(role="gateway")
-    before = [processor_seconds(node["pid"]) for node in gateways]
-    model = ("--covar", ",".join(COVARIATES), "--site-intercepts")
-    done = cluster.run("scan", "submit", "--pheno", ",".join(traits), *model, "--json")
-    # Only the sites' work is timed, so the delay starts once the analyst has submitted.
-    ids, start, rig.network.round_trip_s = json.loads(done.stdout)["ids"], time.time(), round_trip_s
-    while True:
-        scans = json.loads(cluster.run("scan", "list", "--json").stdout)["scans"]
-        states = Counter(scan["state"] for scan in scans if scan["id"] in ids)
-        if not states["queued"]:
-            break
-    seconds, rig.network.round_trip_s = time.time() - start, 0
-    used = [processor_seconds(node["pid"]) - at for node, at in zip(gateways, before)]
-    cluster.run("scan", "wait", *ids, check=False)
-    print(f"{time_of_last_check(gateways[0]) - start:.1f} s for the checks,", end=" ")
-    print(f"{seconds:.1f} s in all; busiest gateway {max(used):.1f} core-seconds; {dict(states)}")
-    for kind in ("the admission", "the null fit"):
-        print(f"  {kind}: {rounds_of_last(gateways[0], kind)} rounds")
+def admit(cluster: Cluster, traits: range) -> Counter[str]:
+    """Submits a study, and cancels it once the sites have decided on all of it. Returns their rulings."""
+    name, plan = f"from{traits.start}", cluster.state / "plan.csv"
+    plan.write_text("name,pheno\n" + "".join(f"t{it},t{it}\n" for it in traits))
+    model = ["--covar", "age,sex", "--site-covar", "PC1-PC10", "--json"]
+    submitted = cluster.run("study", "submit", plan, "--name", name, *model)
+    ids = set(json.loads(submitted.stdout)["scans"].values())
+    state_dir = cluster.node(name="site1-gateway")["state_dir"]
+
+    def rulings() -> Counter[str] | None:
+        log = "".join(path.read_text() for path in audit_files(state_dir))
+        latest = dict(re.findall(r"checks of (\w+): (admitted|held|refused|failed)", log))
+        return Counter(latest[it] for it in ids) if ids <= latest.keys() else None
+
+    found = until(rulings, "the admissions", TIMEOUT_S, interval_s=0.5)
+    cluster.run("study", "cancel", name)
+    return found
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("--policy", default="standard", choices=["standard", "strict"])
-    parser.add_argument("--people", type=int, default=620_000)
-    parser.add_argument("--sites", type=int, default=14)
-    parser.add_argument("--round-trip-ms", type=float, default=80)
-    parser.add_argument("--repeats", type=int, default=2, help="later ones repeat the same scans")
-    options = parser.parse_args()
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--traits", type=int, default=2500)
+    parser.add_argument("--people", type=int, default=207_000)
+    parser.add_argument("--data", type=Path, help="where to keep the data between runs")
+    parser.add_argument("--cofit", type=Path, default=COFIT)
+    options, random = parser.parse_args(), np.random.default_rng(1)
     with tempfile.TemporaryDirectory() as scratch:
-        sizes = {"sites": options.sites, "people": options.people, "variants": 8}
-        data = synth(Path(scratch, "data"), preset="borealis", **sizes)
-        header = next(data.glob("sites/*/phenotypes.tsv")).open().readline().split()
-        traits = [name for name in header[1:] if name not in [*COVARIATES, "PC10", "bmi"]][:SCANS]
-        settings = {"policy": options.policy, "register": ",".join(COVARIATES), "old_disks": False}
-        with Rig(data, scratch, **settings) as rig:
-            for _ in range(options.repeats):
-                measure(rig, traits, options.round_trip_ms / 1000)
+        data = options.data or Path(scratch, "data")
+        for number, people in enumerate([] if data.exists() else [options.people, *OTHER_SITES]):
+            write_site(data / "sites" / f"site{number}", people, options.traits, random)
+        settings = (Path(scratch, "state"), {}, options.cofit, TIMEOUT_S)
+        with Cluster(data, *settings, register="age,sex,PC1-PC10", workers=1) as cluster:
+            (cluster.state / "pause-points" / "plan").mkdir(parents=True)
+            gateway = cluster.node(name="site0-gateway")["pid"]
+            print(f"The largest site's gateway is process {gateway}.", flush=True)
+            start, rulings = cpu_seconds(gateway), Counter[str]()
+            for first in range(0, options.traits, STUDY_SCANS):
+                rulings += admit(cluster, range(first, min(first + STUDY_SCANS, options.traits)))
+                print(
+                    f"{dict(rulings)}: {cpu_seconds(gateway) - start:.0f} CPU seconds", flush=True
+                )
 
 
 if __name__ == "__main__":

@@ -32,7 +32,18 @@ The two new holds are the men's and the women's scans of a trait that four sites
 The worst error of 25 rows against the pooled fit was 7.5e-8.
 
 **A fresh seed misses the targets.** One run of `8cac45b6` on seed 90417, with the subtraction check, withheld 24.7, 10.2 and 1.0%. It held 28 scans in the plan's order and 31 in reverse, and 1.9% of the rows changed with the order, in 14 scans.
-The rule `earlier_scan` withheld 10,171 rows in one order and 8,072 in the other. Whether the seed or the subtraction check's sets of holders cause that was not traced, and 0.4.0 was not run on this seed.
+The rule `earlier_scan` withheld 10,171 rows in one order and 8,072 in the other. 0.4.0 was not run on this seed.
+
+**The cause is scans that differ in just over ten people.** Under ten, the pair is approved and loses no row. From ten to about thirty, the sites that lack a variant take the count below ten. Four scans have 96% of those rows.
+
+| scan | differs from | rows |
+|---|---|---|
+| height | BMI, in 17 people at seven sites | 1,763 |
+| diabetes adjusted for BMI | diabetes, in exactly ten cases | 3,018 |
+| two diseases in the African stratum | by our reading, a sum of five scans with and without BMI, which leaves the people of the small ancestries who lack it. The rows that passed are as many as one East Asian site holds | 2,513 each |
+
+Many of these rows have too few carriers anyway. The rest are what the rule asks for, and whichever scan comes last loses them, so no exemption can make them independent of the order. The seed decides whether such pairs arise.
+Holding such a scan for an approval, in place of withholding over some share of its rows, would meet the targets for rows at the price of four more holds. It was not built, since an approver would then lift a rule that nobody can lift today.
 
 ## Comparing scans
 

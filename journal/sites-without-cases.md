@@ -47,6 +47,18 @@ The same trait with and without a batch is [still held](bugs/separation-holds-sc
 
 `Plan` keeps its format, which no release has yet stored. That of `HistoryUpdate` is raised, since 0.4.0 admitted scans without their second set.
 
+## What an attack found
+
+A second model attacked the first version on the real programs.
+
+| attack | outcome |
+|---|---|
+| With `--case-freq`, the score less the cases' alleles is the sites' counts times their case rates. One scan gave a caseless site's count within 16 of 700, and exactly where the other sites had equal rates | Fixed. If one or two sites have people without weight, they must consent to `--case-freq`, and to a scan of the trait's cases or controls, in either order |
+| One weightless control, in a stratum. The two sets of one scan were not compared, and the plan opens a conditioning variant's total over those with weight | Fixed. Our belief that such a total is never known was wrong, so every set is now compared with every other for its people. Only the rule for sites is waived |
+| With several groups, a group's only carrier has no weight (by reading) | Fixed. Each group's carrying sites are counted again among everybody in `N` |
+
+`BETA` and `SE` of a model without covariates give a table of hard calls by status, so a site's count still follows where the other sites' case rates are equal. That is in the definition of `N`, and the threat model says so.
+
 ## What it costs
 
 A site that has weightless people decodes each published variant once more. Other sites do no further work, unless the row is projected.

@@ -93,6 +93,38 @@ The first Cox and `--polygenic` attempts showed nothing: one was never held, and
 Not tried: edits after the last consent, a new freeze in between, and a revocation in the middle of `study approve`. From the source, Python's
 `Study.scans()` and `loci()` also count as a listing, although they show no hold.
 
+## One round for a paper
+
+`bench/paper` still took eight rounds of approval and consent, for three reasons. A held scan was not tested further, so each approval revealed the next check. Held scans were not compared with each other, so each
+admission gave the next one a new difference. And seven scans went through all of that, only for the null fit to refuse them.
+
+| change | what it does |
+|---|---|
+| Refuse early | A covariate that varies at one or two sites, and the shared covariates of a stratum at one or two sites, need only counts of sites |
+| A listing | After a job's decisions, a second pass takes a study's held scans through every check, against all admitted scans and each other. The approved job has the same setting, so it finds nothing new, and asks every site at once |
+| One commit | `study approve` sent one approval at a time, and each started a job with whichever had arrived |
+| Waiting in order | Only the later scan of a pair lists their difference, so it waits for the earlier one |
+
+These are single runs on seed 90417. With the first three, and waiting only for listed scans, the plan's order took 1 round of 11 steps, against 8 of 42. The reverse order took 2 of 12, against 8 of 55.
+
+**What the listing opens.** Later checks were kept from held scans because their rounded totals could be subtracted from an earlier scan's. But two dry runs that differ in one person each pass, since neither enters the history, and open the same totals.
+So a listing shows nothing that was not already within reach. A column with an outlier is still not weighed, and a scan that fails the size check is still not compared.
+
+**Wrong guesses.**
+
+- We first listed deferred scans as if they were held. Seven scans were then held only for their difference from another held one, which left 28 holds. A deferred scan now gets its own decision first, and the coordinator has the study listed again once all are decided.
+- We refused every scan with covariates that fails the size check. Three tests showed that approvals do allow a scan with four people at each site. The refusal now needs a site of 100 people.
+- A panel of 24 assays took two rounds. A scan that needed no consent overtook an earlier one, which then failed the distance check against it. That check names no scan, so such a scan now waits for all before it.
+
+Judging every scan against all earlier ones, held or not, would need only one pass. It lost because a sound scan would then wait for an approval of another.
+
+**The next study.** A consent was to one exact set of people, and each trait has its own gaps, so every later trait of an ancestry at four sites was held again. A consent now covers the same stratum and filters, at as many sites, with over half of the same people.
+A standing consent to any stratum had been rejected, since three regions then gave the tenth site's scores.
+
+**Outages.** A study's scans resume when a site that was not ready is ready again. A site that hangs while connected never shows that it has recovered, and resuming would only repeat the timeout. A scan outside a study still waits for `scan resume`.
+
+**Not built.** A dry run does not forecast the withheld rows. A rerun after new data takes one round without a rebuild, but a rebuild and new holds are still separate consents.
+
 ## Loci of a study that is not complete
 
 `study export` writes the complete scans and then fails. A function cannot both return a table and raise, so `Study.loci()` returns the complete

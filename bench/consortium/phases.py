@@ -89,11 +89,15 @@ def phases(bundle: str, logs: list[str]) -> None:
 
     reading_ends = reached("worker", REQUESTS, None)
     table = {
-        "gateways have built the models": reached("gateway", "models_built_total", len(week("own"))),
+        "gateways have built the models": reached(
+            "gateway", "models_built_total", len(week("own"))
+        ),
         "workers have answered 20 requests": reached("worker", REQUESTS, 20),
         "workers have answered their last": reading_ends,
     } | ({"scans are complete": waits} if waits else {})
-    print("| phase, in seconds from submission | half | 90% | all | the last |\n" + "|---" * 5 + "|")
+    print(
+        "| phase, in seconds from submission | half | 90% | all | the last |\n" + "|---" * 5 + "|"
+    )
     for name, times in table.items():
         print(f"| {name} | {spread(times)}")
 

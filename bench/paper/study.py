@@ -59,7 +59,7 @@ def run(data: Path, folder: Path, plan: list[Scan], program: Path, **options: ob
         outcome, before = Outcome(first_holds=holds(statuses)), None
         while holds(statuses) not in ({}, before) and outcome.rounds < MAX_ROUNDS:
             before = holds(statuses)
-            outcome.steps += approve(cluster, [statuses[name] for name in before])
+            outcome.steps += approve(cluster)
             wait(cluster)
             outcome.steps += consent(cluster)
             outcome.rounds += 1
@@ -85,17 +85,11 @@ def holds(statuses: dict[str, Status]) -> dict[str, str]:
     return {name: it["reason"] for name, it in statuses.items() if it["state"] == "held"}
 
 
-def approve(cluster: Cluster, held: list[Status]) -> Counter[str]:
-    """Approves the study, and then each of the `held` scans that needs an approval of its own."""
-    reason = ("--reason", "agreed")
-    done = cluster.as_approver("study", "approve", STUDY, *reason, "--json", check=False)
-    approved = json.loads(done.stdout or "{}").get("approved", [])
-    # The approver does what each status tells them to.
-    alone = [it["id"] for it in held if it["id"] not in approved and "scan approve" in it["reason"]]
-    for scan in alone:
-        cluster.as_approver("scan", "status", scan, check=False)
-        cluster.as_approver("scan", "approve", scan, *reason, check=False)
-    return Counter({"study approvals": int(bool(approved)), "single approvals": len(alone)})
+def approve(cluster: Cluster) -> Counter[str]:
+    """Approves every hold of the study that the approver has been shown."""
+    command = ("study", "approve", STUDY, "--reason", "agreed", "--few-people", "--json")
+    done = cluster.as_approver(*command, check=False)
+    return Counter({"study approvals": int(bool(json.loads(done.stdout)["approved"]))})
 
 
 def consent(cluster: Cluster) -> Counter[str]:

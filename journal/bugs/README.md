@@ -59,7 +59,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
-- [A trait is disguised in a sum of two](trait-disguised-in-sum.md)
 - [Two conditioned rows can show one person's genotype at the conditioning variant](two-conditioned-rows.md)
 - [Linked variants that are reversed together vouch for each other](variants-reversed-together.md)
 - [A coordinator that withholds the last freeze can obtain a site's sums at its reversed variants](withheld-freeze-shows-reversed-part.md)
@@ -851,6 +850,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A tiny mean dosage lost digits, and moved huge estimates](tiny-mean-loses-digits.md)
 - [A `P` below 1e-308 misleads some readers of the text export](tiny-p-breaks-readers.md)
 - [A text copy of a Parquet export did not verify if a `P` was under 1e-300](tiny-p-in-a-copy.md)
+- [A trait is disguised in a sum of two](trait-disguised-in-sum.md)
 - [A trait that varies at one site is published](trait-varies-at-one-site.md)
 - [`cofit traits` hangs on one site's hung file system](traits-hangs.md)
 - [`cofit traits` always fails for a site with a wide phenotype file](traits-of-wide-file.md)

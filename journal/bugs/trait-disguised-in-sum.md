@@ -1,6 +1,6 @@
 # A trait is disguised in a sum of two
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An attack on [the rules for rows](../rules-for-rows.md).
 
@@ -8,14 +8,7 @@
 
 **Cause.** Traits are correlated in pairs, and `y` has a correlation of 0.3 with the sum. A site that lacks one of two unrelated traits is not asked, since the scans usually show only its allele counts.
 
-**Fix.** None is built. The sites could correlate each trait with what the other traits of the same people leave of an earlier one.
+**Fix.** The subtraction check already finds the sum, at the sites that have all three traits. It passed it, since what is left belongs to many people at three sites. Each site now names the traits of a close fit,
+and the new scan is compared with each of them on the sample of variants, as if they correlated. That takes further rounds only if a trait is a sum of two or more. A sum with over a fifth of its variation from noise is still not compared.
 
-**Test.** `test_a_sum_of_two_traits_does_not_disguise_one` in `tests/known_issues/test_differences.py`.
-
-## Known issue: One site's data, rank 25
-
-**Where three sites lack two traits whose sum or difference is a third, three scans give one site's scores,** at the variants that only it carries among the three.
-
-**Meanwhile.** Do not scan a trait, its part and the rest of it if some sites have only one of them.
-
-**Shown by.** `test_a_sum_of_two_traits_does_not_disguise_one`
+**Test.** `test_a_sum_of_two_traits_does_not_disguise_one` in `tests/disclosure/test_differences.py`.

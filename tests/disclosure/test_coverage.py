@@ -179,7 +179,7 @@ def test_the_approval_of_a_refused_covariate_does_not_release_it_as_the_trait(cl
 
     edit(cluster, SITES[1:], clear)
     cluster.confirm_columns(["--pheno", "y1", "--model", "linear", "--site-intercepts"])
-    first = is_held(cluster, "pair check", "y0", "--covar", "y1", "--site-intercepts")
+    first = is_held(cluster, "pair check", "y0", "--covar", "y1")
     cluster.approve(first)
     assert cluster.outcome(first)["state"] == "refused"
     is_held(cluster, "pair check", "y1", "--model", "linear", "--site-intercepts")

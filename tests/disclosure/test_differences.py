@@ -12,6 +12,7 @@ import pytest
 from e2e.cluster import NO_ADMISSION, Cluster, ConfirmingCluster, until
 from e2e.settings import amend
 from known_issues.study import Study, snps, variant_id
+from known_issues.test_differences import draw as draw_specific
 
 VARIANTS = snps(240)
 SPECIFIC, LACKED = slice(0, 80), slice(80, 100)
@@ -152,6 +153,19 @@ def test_a_large_site_is_not_asked_about_values_that_are_missing_at_random(tmp_p
     with Cluster(study.write(), tmp_path / "state") as cluster:
         rows(cluster, "y")
         rows(cluster, "y", "--covar", "bmi")
+
+
+@pytest.mark.parametrize("order", ["y w total", "w total y", "total y w", "y w noisy"])
+def test_a_sum_of_two_traits_does_not_disguise_one(tmp_path, order):
+    """Only site a carries some variants, of the three sites that lack `w`."""
+    study, _ = draw_specific(tmp_path)
+    table = study.table
+    table["w"] = np.where(study.at("aef"), np.nan, study.normal())
+    table["total"] = table.y + 3 * table.w
+    table["noisy"] = table.total + 0.2 * study.normal()
+    with Cluster(study.write(), tmp_path / "state") as cluster:
+        states = [outcome(cluster, trait)["state"] for trait in order.split()]
+    assert states == ["complete", "complete", "held"]
 
 
 def test_the_order_of_the_two_scans_does_not_matter(cluster):

@@ -80,7 +80,7 @@ def assert_withheld(found, *variants):
         ("filled", "the trait filled varies almost only at one or two sites"),
         ("lopsided", "who is analysed is almost only people of one or two sites"),
         ("at_three", "who is analysed is at fewer sites than a privacy group has"),
-        ("rare_at_four", "who is analysed is at fewer sites than a privacy group has"),
+        ("rare_at_four", "who has weight in the fit is at fewer sites than a privacy group has"),
     ],
 )
 def test_a_trait_that_few_sites_supply_runs_only_with_their_consent(cluster, trait, reason):

@@ -46,8 +46,11 @@ def cluster(study):
         yield up
 
 
-def scan(study, cluster, model):
+def scan(study, cluster, model, hold=None):
     scan_id = cluster.submit(*model.arguments())
+    if hold:
+        assert hold in cluster.outcome(scan_id)["reason"]
+        cluster.approve(scan_id)
     status = cluster.outcome(scan_id)
     assert status["state"] == "complete", status["reason"]
     assert status["people"] == len(study.home) and status["cases"] == study.table[model.pheno].sum()
@@ -70,8 +73,28 @@ def test_rare_endpoints_are_not_held_and_have_the_same_frequencies(study, cluste
 
 def test_the_frequencies_of_cases_and_controls_add_up_to_that_of_everybody(study, cluster):
     model = Model("with_options", site_intercepts=True, needs_voters=True, case_freq=True)
-    rows, is_case = scan(study, cluster, model), study.table.with_options == 1
+    # With the score, the cases' alleles give those of site c, which has no case.
+    rows = scan(study, cluster, model, hold="The sites concerned are c.")
+    is_case = study.table.with_options == 1
     for variant in VARIANTS[:-1:3]:
         row, dosages = rows.loc[variant_id(variant)], study.dosages[variant]
         assert row.ALT_FREQ_CASES == pytest.approx(dosages[is_case].mean() / 2, abs=5e-3)
         assert row.ALT_FREQ_CONTROLS == pytest.approx(dosages[~is_case].mean() / 2, abs=5e-4)
+
+
+def test_a_group_whose_only_carriers_have_no_weight_withholds_the_row(tmp_path):
+    study = Study(tmp_path, snps(2), sites=10, people=400)
+    table, row = study.table, study.table.index
+    table["half"] = row % 2
+    table["ill"] = ((study.random.random(len(row)) < 0.2) & ~study.at("a")) * 1
+    with_groups = {"groups": "2"}
+    with Cluster(study.write(), tmp_path / "trial", **with_groups) as cluster:
+        (group,) = [it for it in cluster.status()["groups"] if "a" in it]
+    # Everybody's carriers are at all sites, but the stratum's at no other site of a's group.
+    first, _ = study.dosages
+    study.dosages[first][study.at("".join(group)) & ~study.at("a") & (table.half == 1)] = 0
+    with Cluster(study.write(), tmp_path / "state", **with_groups) as cluster:
+        rows = read_results(
+            cluster.scan("--pheno", "ill", "--stratum", "half=1", "--site-intercepts")
+        )
+    assert [it["STATUS"] for it in rows] == ["WITHHELD", "OK"]

@@ -161,17 +161,19 @@ def test_an_approval_and_a_consent_cover_only_the_data_that_were_shown(cluster):
 
 
 def test_a_repeated_approval_does_not_sign_a_further_check_unseen(cluster):
-    def add_outlier(table):
-        table.loc[3, "y1"] = 1e6
-
-    edit(cluster, "a", add_outlier)
+    """A listing cannot show a difference from a scan that comes after it."""
     scan_id = submit(cluster, "name pheno\nfirst y1\n")["scans"]["first"]
     assert outcome(cluster) == {"first": "held"}
+    for site in "abcdef":
+        is_kept = lambda table, site=site: 1 * ((table.index >= 40) | (site not in "ab"))  # noqa: E731
+        edit(cluster, site, lambda table, is_kept=is_kept: table.insert(1, "kept", is_kept(table)))
+    other = cluster.submit("--pheno", "y1", "--keep-if", "kept=1", "--covar", "age")
+    assert cluster.outcome(other)["state"] == "complete"
     approve(cluster)
-    consent(cluster, "e", "--study", "plan")
     for _ in range(2):
         status = cluster.outcome(scan_id)
-        assert status["state"] == "held" and "outlier check" in status["reason"]
+        assert status["state"] == "held" and f"from scan {other}" in status["reason"]
+        assert "The earlier approval covers only" in status["reason"]
         approve(cluster)
     assert outcome(cluster) == {"first": "held"}
 
@@ -270,7 +272,8 @@ def test_a_studys_approval_skips_a_distance_of_three_people(cluster):
     with pytest.raises(Failed, match="could expose under ten people: well"):
         approve(cluster)
     assert outcome(cluster) == {"all": "complete", "well": "held"}
-    cluster.approve(scans["well"])
+    assert "could expose under ten people" in cluster.as_approver("study", "status", "plan").stdout
+    cluster.as_approver("study", "approve", "plan", "--reason", "minute 13", "--few-people")
     assert outcome(cluster) == {"all": "complete", "well": "complete"}
 
 

@@ -16,6 +16,7 @@ FREQUENCIES = {"ALT_FREQ_CASES": 1, "ALT_FREQ_CONTROLS": 0}
 DECLARATIONS = 'sex = "phenotypes.tsv"\nhaploid_ds = "0-2"\n'
 # Who lacks each variant, in turn.
 PATTERNS = ["nobody", "a's cases", "all sites' cases", "b", "b and a's cases", "most of c", "a few"]
+PATTERNS.append("mostly at a")
 
 
 def pattern_of(variant):
@@ -46,6 +47,7 @@ def study(tmp_path_factory):
             "b and a's cases": study.at("b") | study.at("a") & case,
             "most of c": study.at("c") & (np.arange(size) % 1000 > 3),
             "a few": np.arange(size) < 5,
+            "mostly at a": np.arange(size) % 1000 < np.where(study.at("a"), 300, 20),
         }[pattern_of(variant)]
         if pattern_of(variant) == "most of c":
             dosages[study.at("c")] = 2 * (usual < 0.5)

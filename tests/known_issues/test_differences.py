@@ -4,7 +4,6 @@ import numpy as np
 
 from .marker import known_issue, require
 from .study import Study, snps, variant_id
-from .support import estimates
 from .test_disclosure import STANDARD, allele_counts
 
 VARIANTS = snps(60)
@@ -53,23 +52,3 @@ def test_four_scans_do_not_leave_one_person_among_the_carrying_sites(start, tmp_
     )
     found = sum(each) - neither - everyone
     require(not shows(study, found, 30), "four rows leave one person's genotype")
-
-
-@known_issue("traits are correlated in pairs, and a site that lacks a trait is not asked")
-def test_a_sum_of_two_traits_does_not_disguise_one(start, tmp_path):
-    study, _ = draw(tmp_path)
-    table, here = study.table, study.at("a")
-    table["w"] = np.where(study.at("aef"), np.nan, study.normal())
-    table["total"] = table.y + 3 * table.w
-    cluster = start(study.write(), STANDARD)
-
-    def scores(trait):
-        rows = {row["ID"]: row for row in estimates(cluster, "--pheno", trait, "--site-intercepts")}
-        rows = [rows.get(variant_id(it), {"BETA": "nan", "SE": "nan"}) for it in SPECIFIC]
-        return table[trait].var() * np.array(
-            [float(it["BETA"]) / float(it["SE"]) ** 2 for it in rows]
-        )
-
-    found = scores("y") + 3 * scores("w") - scores("total")
-    own = [study.dosages[it][here] @ (table.y[here] - table.y[here].mean()) for it in SPECIFIC]
-    require(not np.corrcoef(found, own)[0, 1] > 0.9, "three scans give site a's own scores")

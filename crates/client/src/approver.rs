@@ -88,8 +88,8 @@ impl Analyst {
     }
 
     /// Approves these holds of a study's scans, and returns the cause of each as the sites signed it.
-    /// Every hold is verified before the first approval is sent. One that lists a difference of a few
-    /// people must be approved by itself, so it is skipped and gives `None`.
+    /// All are verified first, and then recorded in one commit. One that lists a difference of a few
+    /// people is skipped and gives `None`, unless the approver `names_few_people`.
     ///
     /// # Errors
     ///
@@ -100,6 +100,7 @@ impl Analyst {
         study: &str,
         holds: &[(ScanId, Digest)],
         reason: &str,
+        names_few_people: bool,
     ) -> Result<Vec<Option<String>>, Error> {
         let (mut updates, mut first) = (BTreeMap::new(), None);
         let (mut approvals, mut causes, mut rows) = (Vec::new(), Vec::new(), BTreeSet::new());
@@ -122,16 +123,12 @@ impl Analyst {
             let SignedHold { cause, checked } = held
                 .remove(&request.digest())
                 .ok_or_else(|| untrusted("the sites did not sign this hold"))?;
-            let is_routine = checked.findings.0.open.iter().all(|it| it.few_people != Some(true));
-            causes.push(is_routine.then_some(cause));
-            approvals.extend(is_routine.then(|| Request::Approve(id.clone(), approval)));
+            let is_covered = names_few_people
+                || checked.findings.0.open.iter().all(|it| it.few_people != Some(true));
+            causes.push(is_covered.then_some(cause));
+            approvals.extend(is_covered.then(|| (id.clone(), approval)));
         }
-        if approvals.is_empty() {
-            approvals.push(Request::Confirm);
-        }
-        for approval in approvals {
-            self.ask_for_done(approval).await?;
-        }
+        self.ask_for_done(Request::ApproveScans(approvals)).await?;
         Ok(causes)
     }
 

@@ -79,6 +79,7 @@ fn is_small(request: &Request) -> bool {
         | Request::Snapshot(_)
         | Request::Submit(_)
         | Request::ControlNumber(_)
+        | Request::ControlNumbers(_)
         | Request::ScanControl(_)
         | Request::WithKey(_)
         | Request::Study(_)
@@ -95,6 +96,8 @@ fn is_small(request: &Request) -> bool {
         | Request::Traits(_)
         | Request::Rebuild(_)
         | Request::Approve(..)
+        | Request::ApproveScans(_)
+        | Request::ControlScans(_)
         | Request::Confirm
         | Request::AcceptLoss(..)
         | Request::Batches { .. }

@@ -70,6 +70,7 @@ pub(crate) async fn ask_with_charter(
         | Reply::WithKey(None)
         | Reply::UsedKeys(_)
         | Reply::LacksRows(_)
+        | Reply::ControlNumbers(_)
         | Reply::ControlNumber(_) => false,
     };
     if is_charter_needed {

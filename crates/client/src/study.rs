@@ -1,8 +1,9 @@
-//! Fetches the status of a study.
+//! Fetches the status of a study, and changes all of its scans at once.
 
-use cofit_protocol::analyst::{Request, ScanStatus};
+use cofit_protocol::analyst::{Reply, Request, ScanControl, ScanStatus};
+use cofit_protocol::{ControlRequest, ScanId, Signed};
 
-use crate::{Analyst, Error, ask};
+use crate::{Analyst, CoordinatorApi, Error, MAX_CONTROL_ATTEMPTS, ask, untrusted};
 
 impl Analyst {
     /// Returns the status of each submitted scan of a study, or else of its latest dry run, in their
@@ -22,6 +23,33 @@ impl Analyst {
     /// Fails if no coordinator answers.
     pub async fn progress_of_study(&mut self, name: &str) -> Result<Vec<ScanStatus>, Error> {
         Ok(ask!(self, Request::StudyProgress(name.into()), List))
+    }
+
+    /// Does what [`Self::control`] does for each of the `scans`, in one commit.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Self::control`] would for any of them, and then changes none.
+    pub async fn control_all(
+        &mut self,
+        scans: &[ScanId],
+        control: ScanControl,
+    ) -> Result<(), Error> {
+        let mut numbers = ask!(self, Request::ControlNumbers(scans.into()), ControlNumbers);
+        for _ in 0..MAX_CONTROL_ATTEMPTS {
+            if numbers.len() != scans.len() {
+                return Err(untrusted("the reply does not match the request"));
+            }
+            let requests = scans.iter().cloned().zip(numbers).map(|(scan, number)| {
+                Signed::new(ControlRequest { scan, number, control }, &self.identity)
+            });
+            match self.ask(Request::ControlScans(requests.collect())).await? {
+                Reply::Done => return Ok(()),
+                Reply::ControlNumbers(next) => numbers = next,
+                _ => return Err(untrusted("the reply does not match the request")),
+            }
+        }
+        Err(Error::Unavailable("other commands keep changing these scans; try again".into()))
     }
 
     /// Returns the [scans of a study](Self::scans_of_study) that has them all.

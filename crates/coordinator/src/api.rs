@@ -64,8 +64,14 @@ pub(crate) async fn answer(
         coordinator.view.catch_up().await.map_err(request_error)?;
         // What has just been read may revoke the key.
         coordinator.charter().analyst_with_key(handler.key).ok_or_else(|| rejected(UNKNOWN_KEY))?;
-        let is_checked_against_scans =
-            matches!(request, Request::Submit(_) | Request::ScanControl(_) | Request::Approve(..));
+        let is_checked_against_scans = matches!(
+            request,
+            Request::Submit(_)
+                | Request::ScanControl(_)
+                | Request::Approve(..)
+                | Request::ControlScans(_)
+                | Request::ApproveScans(_)
+        );
         match handler.serve(request).await {
             Err(RequestError::Rejected(reason)) if is_checked_against_scans => {
                 Err(coordinator.confirm_rejection(reason).await)
@@ -182,7 +188,19 @@ impl RequestHandler<'_> {
             }
             Request::Approve(id, approval) => {
                 crate::pause::point("approval", &id).await;
-                self.coordinator.approve(self.scan(&id)?, approval).await?
+                self.coordinator.approve(vec![(self.scan(&id)?, approval)]).await?
+            }
+            Request::ControlNumbers(ids) => {
+                let number = |id| Ok(self.scan(id)?.controls.next_number());
+                Reply::ControlNumbers(ids.iter().map(number).collect::<Result<_, RequestError>>()?)
+            }
+            Request::ControlScans(all) => {
+                let all = all.into_iter().map(|it| Ok((self.scan(&it.body.scan)?, it)));
+                self.coordinator.control_all(all.collect::<Result<_, RequestError>>()?).await?
+            }
+            Request::ApproveScans(all) => {
+                let all = all.into_iter().map(|(id, approval)| Ok((self.scan(&id)?, approval)));
+                self.coordinator.approve(all.collect::<Result<_, RequestError>>()?).await?
             }
             Request::Rebuild(request) => self.coordinator.rebuild(request).await?,
             Request::Status(id) | Request::Progress(id) => {
@@ -260,6 +278,8 @@ impl RequestHandler<'_> {
             Request::Traits(signed) => self.check_signature(signed),
             Request::ScanControl(signed) => self.check_signature(signed),
             Request::Approve(_, signed) => self.check_signature(signed),
+            Request::ControlScans(all) => all.iter().try_for_each(|it| self.check_signature(it)),
+            Request::ApproveScans(all) => all.iter().try_for_each(|it| self.check_signature(&it.1)),
             Request::Rebuild(signed) => self.check_signature(signed),
             Request::AcceptLoss(signed) => self.check_signature(signed),
             Request::Overview
@@ -268,6 +288,7 @@ impl RequestHandler<'_> {
             | Request::List
             | Request::KnownScans
             | Request::ControlNumber(_)
+            | Request::ControlNumbers(_)
             | Request::Snapshot(_)
             | Request::Batches { .. }
             | Request::Document(_)

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cofit_core::Digest;
-use cofit_protocol::analyst::{Reply, Response, ScanControl, ScanState};
+use cofit_protocol::analyst::{Reply, RequestError, Response, ScanControl, ScanState};
 use cofit_protocol::site::ToSite;
 use cofit_protocol::{CharterChain, ControlRequest, DetachedSignature, ScanId, Signed};
 use cofit_transport::Sender;
@@ -62,15 +62,7 @@ impl Coordinator {
             if !scan.needs_recording(&request, &self.charter()).map_err(rejected)? {
                 return self.confirm_request().await.map(|()| Reply::Done);
             }
-            use ScanState::{Held, Incomplete, Queued, Running};
-            let is_open = matches!(scan.state(), Queued | Running | Held | Incomplete);
-            if !(is_open && matches!(control, ScanControl::Cancel)) {
-                self.check_room()?;
-            }
-            self.record_charter().await.map_err(request_error)?;
-            let key = format!("control/{}/{number}", scan.id);
-            let entry = LedgerEvent::SignedControl(Box::new(request.clone())).entry(Some(key));
-            self.record_request(vec![entry]).await?;
+            self.record_controls(&[(&scan, &request)]).await?;
             scan = view.scan(&scan.id).unwrap_or(scan);
         }
         if !scan.controls.has(&request) {
@@ -91,6 +83,53 @@ impl Coordinator {
             self.site_connections.broadcast(&ToSite::ScanEnded(scan.request.digest()));
         }
         confirmed.and(revoked).map(|()| Reply::Done)
+    }
+
+    /// Carries out requests for several scans, and records them in one commit. The reply has each scan's next
+    /// number if any request's has been taken.
+    pub(crate) async fn control_all(
+        &self,
+        all: Vec<(RegisteredScan, Signed<ControlRequest>)>,
+    ) -> Response {
+        let is_next = |(scan, request): &&(RegisteredScan, Signed<ControlRequest>)| {
+            request.body.number == scan.controls.next_number()
+        };
+        let mut new = Vec::new();
+        for (scan, request) in all.iter().filter(is_next) {
+            let is_needed = scan.needs_recording(request, &self.charter()).map_err(rejected)?;
+            new.extend(is_needed.then_some((scan, request)));
+        }
+        if !new.is_empty() {
+            self.record_controls(&new).await?;
+        }
+        let (mut numbers, mut is_done) = (Vec::new(), true);
+        for (scan, request) in all {
+            let scan = self.view.scan(&scan.id).unwrap_or(scan);
+            numbers.push(scan.controls.next_number());
+            is_done &= matches!(self.control(scan, request).await?, Reply::Done);
+        }
+        Ok(if is_done { Reply::Done } else { Reply::ControlNumbers(numbers) })
+    }
+
+    /// Appends requests that have their scans' next numbers. A full ledger still takes the cancel of an open scan.
+    async fn record_controls(
+        &self,
+        all: &[(&RegisteredScan, &Signed<ControlRequest>)],
+    ) -> Result<(), RequestError> {
+        use ScanState::{Held, Incomplete, Queued, Running};
+        let frees_room = |(scan, request): &(&RegisteredScan, &Signed<ControlRequest>)| {
+            matches!(scan.state(), Queued | Running | Held | Incomplete)
+                && matches!(request.body.control, ScanControl::Cancel)
+        };
+        if !all.iter().all(frees_room) {
+            self.check_room()?;
+        }
+        self.record_charter().await.map_err(request_error)?;
+        let entries = all.iter().map(|&(scan, request)| {
+            let key = format!("control/{}/{}", scan.id, request.body.number);
+            LedgerEvent::SignedControl(Box::new(request.clone())).entry(Some(key))
+        });
+        self.record_request(entries.collect()).await.map(drop)
     }
 
     /// Shows one site the latest cancel or resume of every scan that could still run, once on each

@@ -80,6 +80,8 @@ pub(crate) enum LedgerEvent {
     HandOver { edition: u32, is_done: bool },
     /// A site set signed its plan for a scan, under this definition of the fit.
     Planned(ScanPlanned, FitDefinition),
+    /// These scans go on, since their sites are back. Each has the sequence number of the end that this undoes.
+    SitesReturned(Vec<(ScanId, u64)>),
 }
 
 /// What an event says about a plan.
@@ -665,6 +667,11 @@ impl ScanRegistry {
                 scan.ended = sequence;
                 scan.terminate(terminal_status)
             }),
+            LedgerEvent::SitesReturned(scans) => {
+                for (scan, end) in scans {
+                    self.update(&scan, |scan| scan.resume_after_absence(sequence, end));
+                }
+            }
             LedgerEvent::Controlled(scan, control) => {
                 self.update(&scan, |scan| scan.apply_unsigned_control(sequence, control))
             }

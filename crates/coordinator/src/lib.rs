@@ -60,6 +60,7 @@ mod relays;
 mod replication;
 mod request_key;
 mod request_limits;
+mod returning_sites;
 mod scan;
 mod site_charters;
 mod site_records;
@@ -225,6 +226,7 @@ impl Coordinator {
         tasks.spawn(self.leases.clone().renew_regularly());
         tasks.spawn(excerpts::preload(self.clone()));
         tasks.spawn(admission::check_earlier_holds(self.clone()));
+        tasks.spawn(returning_sites::resume_studies(self.clone()));
         tasks.spawn(keepers::run(self.clone()));
         tasks.spawn(refill::run(self.clone()));
         tasks.spawn(refill::scrub_regularly(self.clone()));

@@ -122,7 +122,11 @@ impl Coordinator {
             // These have a few short steps after their commit, such as telling the sites.
             let must_finish = matches!(
                 request,
-                Request::ScanControl(_) | Request::Approve(..) | Request::AcceptLoss(..)
+                Request::ScanControl(_)
+                    | Request::Approve(..)
+                    | Request::ControlScans(_)
+                    | Request::ApproveScans(_)
+                    | Request::AcceptLoss(..)
             );
             tokio::select! {
                 biased;

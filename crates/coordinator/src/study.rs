@@ -10,7 +10,10 @@ use cofit_protocol::{ScanRequest, StudyRow};
 use crate::ledger_view::{RegisteredScan, ScanRegistry};
 
 impl ScanRegistry {
-    fn naming_study(&self, name: &str) -> impl Iterator<Item = (StudyRow, &RegisteredScan)> {
+    pub(crate) fn naming_study(
+        &self,
+        name: &str,
+    ) -> impl Iterator<Item = (StudyRow, &RegisteredScan)> {
         let rows = self.scans.values().filter_map(|scan| Some((scan.request.body.study()?, scan)));
         rows.filter(move |(place, _)| place.name == name)
     }

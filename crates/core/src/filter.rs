@@ -29,6 +29,8 @@ pub enum Condition {
     Above(f64),
     /// The value is at least this number.
     AtLeast(f64),
+    /// The value is a number, and not missing.
+    Present,
 }
 
 /// Removes the double quotes around a label, as is done for the cells of a phenotype file.
@@ -73,6 +75,7 @@ impl fmt::Display for Filter {
             Condition::AtMost(number) => ("<=", number),
             Condition::Above(number) => (">", number),
             Condition::AtLeast(number) => (">=", number),
+            Condition::Present => ("!=", &"NA"),
         };
         write!(f, "{}{operator}{value}", self.column)
     }

@@ -203,7 +203,9 @@ fn could_name_people(
     table: &PhenotypeTable,
     samples: &[String],
 ) -> Result<bool, TableError> {
-    if matches!(filter.condition, Condition::Equal(_) | Condition::NotEqual(_)) {
+    if filter.condition == Condition::Present {
+        return Ok(false);
+    } else if matches!(filter.condition, Condition::Equal(_) | Condition::NotEqual(_)) {
         return Ok(label_counts(table, samples, &filter.column)?.len() > MAX_LEVELS);
     }
     let mut numbers = table.numbers(&[&filter.column], samples)?.remove(0);

@@ -83,6 +83,7 @@ pub(crate) fn meets(
     match filter.condition {
         Condition::Equal(ref label) => by_label(label, true),
         Condition::NotEqual(ref label) => by_label(label, false),
+        Condition::Present => by_number(&|x| !x.is_nan()),
         Condition::Below(bound) => by_number(&|x| x < bound && !are_tied(x, bound)),
         Condition::AtMost(bound) => by_number(&|x| x < bound || are_tied(x, bound)),
         Condition::Above(bound) => by_number(&|x| x > bound && !are_tied(x, bound)),

@@ -99,6 +99,12 @@ pub enum Request {
     Progress(ScanId),
     /// Polls a study in the same way.
     StudyProgress(String),
+    /// Asks for the number that each scan's next change must have.
+    ControlNumbers(Vec<ScanId>),
+    /// Changes several scans in one commit, as [`Self::ScanControl`] does one.
+    ControlScans(Vec<Signed<ControlRequest>>),
+    /// Approves several scans in one commit, so that the sites check them together.
+    ApproveScans(Vec<(ScanId, Signed<Approval>)>),
 }
 
 /// A change to a scan that was already submitted.
@@ -160,6 +166,8 @@ pub enum Reply {
     UsedKeys(Vec<String>),
     /// The result of [`Request::LacksRows`].
     LacksRows(bool),
+    /// The number that each scan's next change must have.
+    ControlNumbers(Vec<u64>),
 }
 
 /// The reason why a coordinator did not carry out a request, with a message for the analyst.
@@ -193,6 +201,8 @@ impl Request {
             | Self::Approve(..)
             | Self::Rebuild(_)
             | Self::Confirm
+            | Self::ControlScans(_)
+            | Self::ApproveScans(_)
             | Self::AcceptLoss(..) => true,
             // A part of a list is stored, but nothing uses it until a freeze names it.
             Self::PutListPart(_)
@@ -202,6 +212,7 @@ impl Request {
             | Self::List
             | Self::KnownScans
             | Self::ControlNumber(_)
+            | Self::ControlNumbers(_)
             | Self::Snapshot(_)
             | Self::Batches { .. }
             | Self::Document(_)

@@ -19,6 +19,8 @@ use cofit_client::{Analyst, Error};
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanControl, ScanState, ScanStatus};
 
+pub(crate) use self::model::{GenomeBuild, segments};
+pub(crate) use self::submit::parse_timeout;
 pub(crate) use follow::follow;
 pub(crate) use list_file::ListFile;
 pub(crate) use model::expand_ranges;

@@ -149,7 +149,7 @@ enum MaleCoding {
 
 /// The values of `--build`.
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum GenomeBuild {
+pub(crate) enum GenomeBuild {
     #[value(alias = "GRCh37", alias = "hg19")]
     B37,
     #[value(alias = "GRCh38", alias = "hg38")]
@@ -255,11 +255,8 @@ impl ModelArgs {
             let found = analyst.find_variants(freeze, query).await?;
             analysis.conditioning =
                 self.condition.iter().map(|name| find(&found, name)).collect::<Result<_>>()?;
-            analysis.segments = self.segments(&found.list, self.build.filter(|_| halves));
-            let is_used = |v| {
-                variants.contains(v) || analysis.conditioning.iter().any(|one| one.variant == v)
-            };
-            analysis.segments.retain(|segment| segment.variants.clone().any(is_used));
+            analysis.segments =
+                segments(&found.list, (&analysis, variants), self.build.filter(|_| halves));
         }
         let has_hemizygous = analysis.segments.iter().any(|segment| segment.hemizygous);
         ensure!(
@@ -286,37 +283,43 @@ impl ModelArgs {
             _ => Vec::new(),
         }
     }
+}
 
-    /// Returns the runs of variants that need their own treatment: each chromosome if there are
-    /// offsets, and the hemizygous part of X in the build `halved_on`.
-    fn segments(&self, list: &VariantList, halved_on: Option<GenomeBuild>) -> Vec<Segment> {
-        let mut segments = Vec::new();
-        for (name, all) in list.chromosomes() {
-            let (chromosome, build) = match chromosome_key(&name) {
-                ChromosomeKey::Autosome(number @ 1..=22) => (number as u8, None),
-                ChromosomeKey::X => (23, halved_on),
-                _ => continue,
-            };
-            let first_from = |position| list.partition_point(&all, |at| at < position);
-            let middle = build
-                .map(GenomeBuild::hemizygous)
-                .map_or(all.end..all.end, |p| first_from(p.start)..first_from(p.end));
-            let parts = [
-                (all.start..middle.start, false),
-                (middle.clone(), true),
-                (middle.end..all.end, false),
-            ];
-            let special = parts
-                .into_iter()
-                .filter(|(_, hemizygous)| *hemizygous || self.offsets.is_some() || self.polygenic);
-            segments.extend(special.map(|(variants, hemizygous)| Segment {
-                variants,
-                chromosome,
-                hemizygous,
-            }));
-        }
-        segments
+/// Returns the runs of variants that need their own treatment in an `analysis` of these `variants`: each chromosome
+/// if there are offsets, and the hemizygous part of X in the build `halved_on`.
+pub(crate) fn segments(
+    list: &VariantList,
+    (analysis, variants): (&Analysis, &Selection),
+    halved_on: Option<GenomeBuild>,
+) -> Vec<Segment> {
+    let mut segments = Vec::new();
+    for (name, all) in list.chromosomes() {
+        let (chromosome, build) = match chromosome_key(&name) {
+            ChromosomeKey::Autosome(number @ 1..=22) => (number as u8, None),
+            ChromosomeKey::X => (23, halved_on),
+            _ => continue,
+        };
+        let first_from = |position| list.partition_point(&all, |at| at < position);
+        let middle = build
+            .map(GenomeBuild::hemizygous)
+            .map_or(all.end..all.end, |p| first_from(p.start)..first_from(p.end));
+        let parts = [
+            (all.start..middle.start, false),
+            (middle.clone(), true),
+            (middle.end..all.end, false),
+        ];
+        let special =
+            parts.into_iter().filter(|(_, hemizygous)| *hemizygous || analysis.has_offsets());
+        segments.extend(special.map(|(variants, hemizygous)| Segment {
+            variants,
+            chromosome,
+            hemizygous,
+        }));
     }
+    let is_used =
+        |v| variants.contains(v) || analysis.conditioning.iter().any(|one| one.variant == v);
+    segments.retain(|segment| segment.variants.clone().any(is_used));
+    segments
 }
 
 /// Finds the one variant with this ID or `CHR:POS:REF:ALT`.

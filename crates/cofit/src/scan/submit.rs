@@ -74,7 +74,7 @@ enum SiteLossArg {
 }
 
 /// Parses a duration such as `6h`. A number without a unit is in seconds.
-fn parse_timeout(text: &str) -> Result<Duration, String> {
+pub(crate) fn parse_timeout(text: &str) -> Result<Duration, String> {
     let seconds = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
     seconds.map_or_else(
         || humantime::parse_duration(text).map_err(|e| format!("{e}; try 90s or 6h")),

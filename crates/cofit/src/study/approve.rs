@@ -16,18 +16,16 @@ use crate::shown::{ShownHolds, holds};
 /// How long the command waits for the sites to ask for their consents. The value is a choice.
 const MAX_WAIT_FOR_VERDICTS: Duration = Duration::from_secs(120);
 
-/// Approves the holds that were last shown, and prints them.
+/// Approves the holds that were last shown, and prints them. Those about under ten people need `few_people`.
 pub(super) async fn run(
     analyst: &mut Analyst,
     study: &str,
     reason: &str,
+    few_people: bool,
     output: &Printer,
 ) -> Result<()> {
     let (scans, shown) = (analyst.study(study).await?, ShownHolds::to_analyst(analyst, study));
-    ensure!(
-        scans.iter().all(|scan| scan.variants > 0),
-        "study {study} has had only a dry run; its analyst must submit it first"
-    );
+    super::require_more_than_dry_run(study, &scans)?;
     // A hold stays in the status while its scan is checked again.
     let is_open = |scan: &&ScanStatus| scan.state == ScanState::Held || !scan.state.has_ended();
     let present = holds(scans.iter().filter(is_open));
@@ -36,7 +34,7 @@ pub(super) async fn run(
         .filter(|scan| present.contains_key(&scan.id.0))
         .partition(|scan| seen.contains_key(&scan.id.0));
     let named = signed.iter().map(|scan| (scan.id.clone(), seen[&scan.id.0]));
-    let causes = analyst.approve_study(study, &Vec::from_iter(named), reason).await?;
+    let causes = analyst.approve_study(study, &Vec::from_iter(named), reason, few_people).await?;
 
     let (mut text, mut approved, mut skipped) = (String::new(), Vec::new(), Vec::new());
     for (scan, cause) in signed.into_iter().zip(causes) {
@@ -77,8 +75,8 @@ pub(super) async fn run(
     );
     ensure!(
         skipped.is_empty(),
-        "these scans were not approved, since each could expose under ten people: {}; read each \
-         one's `cofit scan status ID`, and approve it by itself with `cofit scan approve ID`",
+        "these scans were not approved, since each could expose under ten people: {}; if that is \
+         acceptable, repeat this command with --few-people",
         skipped.join(", ")
     );
     Ok(())

@@ -3,6 +3,7 @@
 mod approve;
 mod file;
 mod options;
+mod rerun;
 mod status;
 mod submit;
 
@@ -12,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use cofit_client::{Analyst, require_whole_study};
 use cofit_protocol::StudyRow;
-use cofit_protocol::analyst::{ScanState, ScanStatus};
+use cofit_protocol::analyst::{ScanControl, ScanState, ScanStatus};
 use serde_json::{Map, json};
 
 use crate::config::AnalystProfile;
@@ -43,7 +44,16 @@ pub(crate) enum StudyCommand {
         /// Why the risk is acceptable. It goes into the results' provenance and every site's audit log
         #[arg(long, value_name = "TEXT")]
         reason: String,
+        /// Also release the holds that concern under ten people, which `study status` lists apart
+        #[arg(long)]
+        few_people: bool,
     },
+    /// Run the study's incomplete and cancelled scans again, and check its held ones again
+    Resume(StudyName),
+    /// Stop every scan of the study that has not finished. What they have published stays
+    Cancel(StudyName),
+    /// Submit the same scans on the present data, as a new study
+    Rerun(rerun::RerunArgs),
     /// Export every complete scan under its name. Exits 0 only if that is all of them
     Export {
         #[command(flatten)]
@@ -96,13 +106,46 @@ pub(crate) async fn run(
             ensure!(scans.iter().all(is_complete), "study {name} has {}", status::tally(&scans));
             Ok(())
         }
-        StudyCommand::Approve { study, reason } => {
-            approve::run(analyst, &study.name, &reason, output).await
+        StudyCommand::Approve { study, reason, few_people } => {
+            approve::run(analyst, &study.name, &reason, few_people, output).await
         }
+        StudyCommand::Resume(StudyName { name }) => {
+            show(&name, &control(analyst, &name, ScanControl::Resume).await?)
+        }
+        StudyCommand::Cancel(StudyName { name }) => {
+            show(&name, &control(analyst, &name, ScanControl::Cancel).await?)
+        }
+        StudyCommand::Rerun(args) => rerun::run(analyst, args, output).await,
         StudyCommand::Export { study, out, format } => {
             export_all(analyst, &study.name, &out, &format, output).await
         }
     }
+}
+
+/// Resumes or cancels every scan of a study that this applies to, and returns them all as they then are.
+async fn control(
+    analyst: &mut Analyst,
+    study: &str,
+    control: ScanControl,
+) -> Result<Vec<ScanStatus>> {
+    use ScanState::{Cancelled, Held, Incomplete, Queued, Running};
+    let scans = submitted(study, analyst.scans_of_study(study).await?)?;
+    require_more_than_dry_run(study, &scans)?;
+    // A status may lag, so a scan that seems to need no change gets the request too.
+    let is_open =
+        |it: &&ScanStatus| matches!(it.state, Queued | Running | Held | Incomplete | Cancelled);
+    let ids = Vec::from_iter(scans.iter().filter(is_open).map(|scan| scan.id.clone()));
+    analyst.control_all(&ids, control).await?;
+    Ok(analyst.scans_of_study(study).await?)
+}
+
+/// Fails if the `scans` of a study are dry runs.
+fn require_more_than_dry_run(study: &str, scans: &[ScanStatus]) -> Result<()> {
+    ensure!(
+        scans.iter().all(|scan| scan.variants > 0),
+        "study {study} has had only a dry run; its analyst must submit it first"
+    );
+    Ok(())
 }
 
 /// Returns the scans of a study that has any, although its submission may have been interrupted.

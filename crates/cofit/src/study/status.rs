@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use cofit_client::{Analyst, Error};
+use cofit_disclosure::checks::Hold;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -38,6 +39,25 @@ fn reason(scan: &ScanStatus) -> Option<String> {
     Some(scan.reason.as_ref()?.replace(&scan.id.0, "ID"))
 }
 
+/// The kinds of remark below a study's table, in their order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Remark {
+    Reason,
+    Notice,
+    FewPeople,
+}
+
+/// Returns whether a scan is listed apart. An approval goes by the signed findings, and not by this text.
+fn concerns_few_people(scan: &ScanStatus) -> bool {
+    scan.state == ScanState::Held
+        && scan.reason.as_ref().is_some_and(|it| it.contains(Hold::FEW_PEOPLE))
+}
+
+/// Replaces the ids of a study's scans in `text` by their `names`.
+fn with_names(text: &str, names: &BTreeMap<&str, &str>) -> String {
+    Vec::from_iter(text.split(' ').map(|word| *names.get(word).unwrap_or(&word))).join(" ")
+}
+
 /// Formats a table of the scans, followed by each reason and notice with the scans that it concerns.
 pub(super) fn describe(study: &str, scans: &[ScanStatus]) -> String {
     let header = ["NAME", "ID", "STATE", "PEOPLE", "PUBLISHED", "MODEL"].map(String::from);
@@ -48,20 +68,30 @@ pub(super) fn describe(study: &str, scans: &[ScanStatus]) -> String {
     };
     let mut text = table([header].into_iter().chain(scans.iter().map(row)));
     let mut remarks = BTreeMap::<_, Vec<_>>::new();
+    let names = BTreeMap::from_iter(scans.iter().map(|scan| (&*scan.id.0, name(scan))));
     for scan in scans {
-        let reason = reason(scan).into_iter().map(|reason| (false, state(scan), reason));
-        let notices = scan.notices.iter().map(|notice| (true, "notice".into(), notice.clone()));
-        reason.chain(notices).for_each(|it| remarks.entry(it).or_default().push(name(scan)));
+        let kind = if concerns_few_people(scan) { Remark::FewPeople } else { Remark::Reason };
+        let reason = reason(scan).map(|reason| (kind, state(scan), with_names(&reason, &names)));
+        let notices = scan.notices.iter().map(|it| (Remark::Notice, "notice".into(), it.clone()));
+        reason
+            .into_iter()
+            .chain(notices)
+            .for_each(|it| remarks.entry(it).or_default().push(name(scan)));
     }
-    for ((_, kind, remark), names) in remarks {
+    let mut previous = Remark::Reason;
+    for ((kind, label, remark), names) in remarks {
+        if std::mem::replace(&mut previous, kind) != kind && kind == Remark::FewPeople {
+            text += "\nEach of the following holds could expose under ten people.\n";
+        }
         let is_of_all = names.len() == scans.len() && names.len() > 1;
         let names = if is_of_all { "all scans".into() } else { names.join(", ") };
-        text += &format!("\n{names} ({kind}): {remark}\n");
+        text += &format!("\n{names} ({label}): {remark}\n");
     }
     if scans.iter().any(|scan| scan.state == ScanState::Held && scan.variants > 0) {
+        let flag = if scans.iter().any(concerns_few_people) { " --few-people" } else { "" };
         text += &format!(
             "\nFor all held scans at once, an approver runs `cofit study approve {study} --reason \
-             TEXT`, and each site that is then named runs `cofit history consent --config FILE \
+             TEXT{flag}`, and each site that is then named runs `cofit history consent --config FILE \
              --study {study}`.\n"
         );
     }

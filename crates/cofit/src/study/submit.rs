@@ -1,10 +1,11 @@
 //! `cofit study submit`, which submits a scan for each row of a study's file.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use cofit_client::{Analyst, require_whole_study};
-use cofit_core::Digest;
+use cofit_core::{Condition, Digest, Expression, Filter};
 use cofit_protocol::analyst::{ScanState, ScanStatus};
 use cofit_protocol::{ScanRequest, StudyRow};
 use serde_json::{Map, Value, json};
@@ -35,6 +36,9 @@ pub(crate) struct StudySubmitArgs {
     /// Ask for the sites' verdict on every scan, and run nothing
     #[arg(long)]
     dry_run: bool,
+    /// Analyse only the people who have every trait of the study, so that their gaps hold no scan
+    #[arg(long)]
+    same_people: bool,
     #[command(flatten)]
     options: ScanOptions,
 }
@@ -57,6 +61,42 @@ pub(super) async fn run(
         all.push(request);
         lifetimes.push(lifetime);
     }
+    if args.same_people {
+        keep_same_people(&mut all).context("--same-people")?;
+    }
+    if earlier.is_some() {
+        eprintln!(
+            "notice: study {study} is of an earlier freeze; `cofit study rerun` scans the present one"
+        );
+    }
+    submit(analyst, study, all, &lifetimes, output).await
+}
+
+/// Makes each of the `requests` leave out whoever lacks the trait of any of them.
+fn keep_same_people(requests: &mut [ScanRequest]) -> Result<()> {
+    let mut columns = BTreeSet::new();
+    for ScanRequest { analysis, .. } in &*requests {
+        let expression = Expression::parse(&analysis.phenotype);
+        let inputs = expression.map_or_else(|_| vec![&*analysis.phenotype], |it| it.columns());
+        columns.extend(inputs.into_iter().map(String::from));
+    }
+    for ScanRequest { analysis, .. } in requests {
+        let filters =
+            columns.iter().map(|it| Filter { column: it.clone(), condition: Condition::Present });
+        analysis.filters.extend(filters);
+        analysis.check_size().map_err(anyhow::Error::msg)?;
+    }
+    Ok(())
+}
+
+/// Submits `all` requests as `study`, each with its lifetime, and prints the result.
+pub(super) async fn submit(
+    analyst: &mut Analyst,
+    study: &str,
+    mut all: Vec<ScanRequest>,
+    lifetimes: &[Duration],
+    output: &Printer,
+) -> Result<()> {
     StudyRow::label(study, &mut all);
     let mut scans = Vec::new();
     while let Some(alike) = lifetimes[scans.len()..].chunk_by(|a, b| a == b).next() {
@@ -69,12 +109,7 @@ pub(super) async fn run(
         scans.extend(next.iter().map(|it| it.labels.name.clone().unwrap_or_default()).zip(ids));
     }
     let ids = Map::from_iter(scans.iter().map(|(name, id)| (name.clone(), Value::from(&*id.0))));
-    if earlier.is_some() {
-        eprintln!(
-            "notice: study {study} is of an earlier freeze; a new name scans the present one"
-        );
-    }
-    if !args.dry_run {
+    if !all.iter().any(|request| request.dry_run) {
         let rows = scans.into_iter().map(|(name, id)| [id.0, name]);
         return output.print(&table(rows), &json!({ "scans": ids }));
     }

@@ -22,7 +22,7 @@ use crate::scan::{RunError, StoredPlans};
 use crate::sites::{JobFailure, SharedJobContext, UploadedBytes};
 use crate::{Coordinator, lock};
 
-/// The most scans in one job other than a study's dry run, and the most bytes of their requests.
+/// The most scans in one job unless they are a study's, and the most bytes of their requests.
 const MAX_CANDIDATES: usize = 64;
 const MAX_CANDIDATE_BYTES: usize = 16 << 20;
 /// The most columns of one job's scans. The sites compare every pair of them.
@@ -264,7 +264,12 @@ impl Applicant<'_> {
         scans.retain(|scan| {
             (count, bytes) = (count + 1, bytes + scan.size_bytes);
             columns += checked_columns(scan);
-            let fits = count <= if own.is_some() { MAX_SUBMISSIONS } else { MAX_CANDIDATES }
+            let fits = count
+                <= if scan.request.body.study().is_some() {
+                    MAX_SUBMISSIONS
+                } else {
+                    MAX_CANDIDATES
+                }
                 && bytes < MAX_CANDIDATE_BYTES
                 && columns < MAX_CANDIDATE_COLUMNS;
             fits || scan.id == *self.scan
@@ -356,6 +361,9 @@ impl Applicant<'_> {
             {
                 refusal = Some(reason.clone());
             }
+        }
+        if view.registry.borrow().has_holds_to_list_again(&events) {
+            events.push(AdmissionEvent::Consented);
         }
         view.append(None, entries(&output, events)).await?;
         Ok(refusal)

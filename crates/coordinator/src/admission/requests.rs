@@ -1,5 +1,7 @@
 //! Serves the requests that release held scans: approvals, rebuilds and sites' consents.
 
+use std::collections::{BTreeMap, BTreeSet, btree_map};
+
 use cofit_core::{Digest, SiteSet};
 use cofit_ledger::Entry;
 use cofit_protocol::analyst::{Reply, RequestError, Response, ScanState};
@@ -19,41 +21,60 @@ use crate::scan::RunError;
 use crate::sites::{CertifiedOutput, UploadedBytes};
 
 impl Coordinator {
-    /// Records an approval, which moves every held scan back to the queue.
-    pub(crate) async fn approve(
-        &self,
-        scan: RegisteredScan,
-        approval: Signed<Approval>,
-    ) -> Response {
-        approval.approver_of(&scan.request, &self.charter()).map_err(rejected)?;
-        let (id, state) = (&scan.id, scan.state());
-        let hold = self.history_update(&approval.body.hold).await.map_err(request_failure)?;
-        let decision = hold
-            .verify_published(&self.charter())
-            .map_err(rejected)?
-            .into_decision(approval.body.scan);
-        if !decision.is_some_and(|d| matches!(d.ruling, Ruling::Held(..))) {
-            return Err(rejected(format!("the approval does not name a hold of scan {id}")));
-        }
-        if state.has_ended() && state != ScanState::Held && scan.admission.hold.is_some() {
-            return Err(rejected(format!("scan {id} is {state}, and not held")));
-        }
-        let is_recorded = |old: &Signed<Approval>| old.signature == approval.signature;
-        if scan.admission.hold.is_some() {
-            let is_repeated = scan.admission.approval.as_ref().is_some_and(is_recorded);
-            self.site_connections.broadcast(&ToSite::Approved(Box::new(approval.clone())));
-            let event = LedgerEvent::Admission(AdmissionEvent::Approved(scan.id, approval));
-            if !is_repeated || state == ScanState::Held {
-                self.record_request(vec![event.entry(None)]).await?;
+    /// Records approvals in one commit, which moves every held scan back to the queue. It records none unless
+    /// all are valid.
+    pub(crate) async fn approve(&self, all: Vec<(RegisteredScan, Signed<Approval>)>) -> Response {
+        let mut held_by_update = BTreeMap::new();
+        for (scan, approval) in &all {
+            approval.approver_of(&scan.request, &self.charter()).map_err(rejected)?;
+            let (id, state, hold) = (&scan.id, scan.state(), approval.body.hold);
+            let held = match held_by_update.entry(hold) {
+                btree_map::Entry::Occupied(known) => known.into_mut(),
+                btree_map::Entry::Vacant(place) => place.insert(self.held_by(&hold).await?),
+            };
+            if !held.contains(&approval.body.scan) {
+                return Err(rejected(format!("the approval does not name a hold of scan {id}")));
             }
-        } else if !scan.admission.signed_approvals.iter().any(is_recorded) {
-            // The scan was admitted meanwhile, but its approver is about to be told that this is on record.
-            let key = Digest::of("cofit late approval", &(approval.digest(), approval.signer));
-            let event = LedgerEvent::Admission(AdmissionEvent::ApprovedLate(scan.id, approval));
-            self.record_request(vec![event.entry(Some(format!("approval/{key}")))]).await?;
+            if state.has_ended() && state != ScanState::Held && scan.admission.hold.is_some() {
+                return Err(rejected(format!("scan {id} is {state}, and not held")));
+            }
+        }
+        let mut entries = Vec::new();
+        for (scan, approval) in all {
+            let is_recorded = |old: &Signed<Approval>| old.signature == approval.signature;
+            if scan.admission.hold.is_some() {
+                let is_repeated = scan.admission.approval.as_ref().is_some_and(is_recorded);
+                let is_needed = !is_repeated || scan.state() == ScanState::Held;
+                self.site_connections.broadcast(&ToSite::Approved(Box::new(approval.clone())));
+                let event = LedgerEvent::Admission(AdmissionEvent::Approved(scan.id, approval));
+                entries.extend(is_needed.then(|| event.entry(None)));
+            } else if !scan.admission.signed_approvals.iter().any(is_recorded) {
+                // The scan was admitted meanwhile, but its approver is about to be told that this is on record.
+                let key = Digest::of("cofit late approval", &(approval.digest(), approval.signer));
+                let event = LedgerEvent::Admission(AdmissionEvent::ApprovedLate(scan.id, approval));
+                entries.push(event.entry(Some(format!("approval/{key}"))));
+            }
+        }
+        if !entries.is_empty() {
+            self.record_request(entries).await?;
         }
         self.confirm_request().await?;
         Ok(Reply::Done)
+    }
+
+    /// Returns the digests of the requests that an update of the history holds for an approval.
+    async fn held_by(&self, update: &Digest) -> Result<BTreeSet<Digest>, RequestError> {
+        let update = self.history_update(update).await.map_err(request_failure)?;
+        let HistoryOutcome::Decided(decisions) =
+            update.verify_published(&self.charter()).map_err(rejected)?.outcome
+        else {
+            return Ok(BTreeSet::new());
+        };
+        Ok(decisions
+            .into_iter()
+            .filter(|it| matches!(it.ruling, Ruling::Held(..)))
+            .map(|it| it.scan)
+            .collect())
     }
 
     /// Has the approved scans that wait for a site's consent checked again.

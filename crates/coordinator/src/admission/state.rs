@@ -19,7 +19,8 @@ pub(crate) enum AdmissionEvent {
     Decided { scan: ScanId, sites: SiteSet, revision: u64, result: Decided },
     /// An approver released a held scan.
     Approved(ScanId, Signed<Approval>),
-    /// The held scans are checked again, because a site's operator consented to one, or after an upgrade.
+    /// The held scans are checked again, because a site's operator consented to one, after an upgrade, or
+    /// because a study that has some has been judged in several jobs.
     Consented,
     /// The sites rebuilt their histories.
     Rebuilt,
@@ -136,6 +137,29 @@ impl ScanRegistry {
                 approvals.map(|approval| format!("{approval} (for scan {})", other.id))
             });
         scan.admission.approvals.iter().cloned().chain(covering).collect()
+    }
+
+    /// Returns whether these `events` give the last of a study's scans its first decision, while earlier jobs have held
+    /// others. Those holds do not yet list their differences from the scans that came after them.
+    pub(super) fn has_holds_to_list_again(&self, events: &[AdmissionEvent]) -> bool {
+        let decided = BTreeSet::from_iter(events.iter().filter_map(|event| match event {
+            AdmissionEvent::Decided { scan, .. } => Some(scan),
+            _ => None,
+        }));
+        let is_new = |scan: &&RegisteredScan| {
+            scan.awaits_admission() && scan.admission.hold.is_none() && !scan.request.body.dry_run
+        };
+        let new = decided.iter().filter_map(|id| self.scans.get(id)).filter(is_new);
+        let studies = BTreeSet::from_iter(new.filter_map(|it| Some(it.request.body.study()?.name)));
+        studies.iter().any(|name| {
+            let others = Vec::from_iter(
+                self.naming_study(name)
+                    .map(|it| it.1)
+                    .filter(|scan| !scan.request.body.dry_run && !decided.contains(&scan.id)),
+            );
+            others.iter().any(|scan| scan.state() == ScanState::Held)
+                && !others.iter().any(|scan| scan.awaits_admission())
+        })
     }
 
     fn check_held_scans_again(&mut self, sequence: u64) {

@@ -117,6 +117,7 @@ impl ScanDriver {
                     Err(reason) => return Ok(Err(reason)),
                 }
             }
+            crate::pause::point("plan", scan).await;
             let earlier_plans = StoredPlans::read(&coordinator.view, scan).await?.binding;
             let job = Job::Plan { scan: self.context.id, admission, earlier_plans };
             let mut attempts = JobAttempts::new(sites, job, Some(&*self.context), uploaded);

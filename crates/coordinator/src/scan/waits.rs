@@ -57,6 +57,12 @@ pub(crate) enum WaitCause {
 }
 
 impl WaitCause {
+    /// Returns whether the site was not ready, so that its becoming ready ends the wait.
+    pub(crate) fn is_absence(&self) -> bool {
+        use WaitCause::{DiskError, DuplicateGateway, NoWorkers, Reconnecting, Unreachable};
+        matches!(self, Unreachable | NoWorkers | DiskError | DuplicateGateway | Reconnecting)
+    }
+
     /// Returns why a site is not ready, or `None` if it is.
     pub(crate) fn of_unready(health: &SiteHealth) -> Option<Self> {
         match health {

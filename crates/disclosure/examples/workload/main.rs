@@ -143,6 +143,8 @@ fn check_name(cause: &Cause) -> &'static str {
         | Cause::Remainder { .. }
         | Cause::Reranked { .. }
         | Cause::RepeatedOption { .. }
+        | Cause::EarlierScan(_)
+        | Cause::WithoutCases { .. }
         | Cause::Consent { .. } => "pair",
         Cause::Share { .. } => "share",
         Cause::Distance { .. } => "distance",

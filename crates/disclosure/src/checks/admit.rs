@@ -6,6 +6,7 @@ use cofit_core::{Digest, SecureSum, SiteSet, side_by_side};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use super::approval::Check;
 use super::column::{ColumnSource, Role};
 use super::controls;
 use super::coverage::approved_distances;
@@ -13,22 +14,23 @@ use super::decide::{CheckTotals, JobVerdicts, decide};
 use super::differences::{CloseDifference, close_differences};
 use super::distance::{Classes, Distances, combinations, polygenic, subtraction, unlisted};
 use super::dominance::dominated_pairs;
-use super::dry_run::{decide_deferred, is_dry_run_of_study};
 use super::evaluate::Evaluator;
 use super::former_sites;
 use super::history::{
     Body, EntryRef, Event, History, HistoryEntry, HistoryError, HistoryRecord, PrivatePart, View,
 };
 use super::holders::withheld_holders;
-use super::job::{CheckJob, Submission, Target};
+use super::job::{CheckJob, Pass, Submission, Target};
 use super::listed_pairs::list_pairs;
 use super::messages::{encode, gather_within};
 use super::outlier::find_outliers;
 use super::pair::{Comparer, Pairs};
 use super::repeated_options;
 use super::share::{Shares, find_exposures};
+use super::study::{decide_deferred, is_dry_run_of_study, list_holds};
 use super::verdict::{Cause, CheckResult, CheckVerdict, Hold};
 use super::versions;
+use super::weightless::shown_by_cases;
 use crate::Consortium;
 
 /// About how much a [`ClosingStatement`] takes for each scan and for each new entry.
@@ -67,10 +69,12 @@ pub async fn admit(
     submissions: &[Submission],
     sum: &mut impl SecureSum,
 ) -> Result<Admissions, HistoryError> {
-    let mut all = check_together(consortium, history, source, submissions, sum).await?;
+    let mut all =
+        check_together(consortium, history, source, submissions, Pass::Decision, sum).await?;
     if is_dry_run_of_study(submissions.iter()) {
         decide_deferred(consortium, history, source, submissions, &mut all.decisions, sum).await?;
     }
+    list_holds(consortium, history, source, submissions, &mut all.decisions, sum).await?;
     Ok(all)
 }
 
@@ -80,6 +84,7 @@ pub(super) async fn check_together(
     history: &mut History,
     source: &impl ColumnSource,
     submissions: &[Submission],
+    pass: Pass,
     sum: &mut impl SecureSum,
 ) -> Result<Admissions, HistoryError> {
     let view = View::of(history);
@@ -89,11 +94,8 @@ pub(super) async fn check_together(
     let evaluator = Evaluator::new(consortium, history, &view, source)?;
     let scans: Vec<_> = submissions.iter().map(|submission| &submission.scan).collect();
     let evaluated = evaluator.scans(&scans, sum).await?;
-    let everyone = || evaluator.everyone();
-    let fingerprint_of = |id: &str, recipe: &[u8]| evaluator.fingerprint(id, recipe);
     let job =
-        CheckJob::new(consortium, &view, submissions, &evaluated, everyone, fingerprint_of, sum)
-            .await;
+        CheckJob::new(consortium, &view, submissions, &evaluated, &evaluator, pass, sum).await;
 
     if let Some(values) = &evaluator.values {
         let new = job.columns.iter().map(|column| column.summary.digests.used);
@@ -135,7 +137,9 @@ pub(super) async fn check_together(
             (&job, &pairs, &evaluator, &columns_to_weigh(&job, evidence));
         side_by_side(
             sum,
-            |mut sum| async move { find_exposures(job, pairs, weighed.clone(), &mut sum).await },
+            |mut sum| async move {
+                find_exposures(job, pairs, weighed.clone(), evaluator, &mut sum).await
+            },
             |mut sum| async move {
                 versions::isolating(job, pairs, weighed, approved_distances, evaluator, &mut sum)
                     .await
@@ -165,13 +169,14 @@ pub(super) async fn check_together(
         holder_sets: source.holder_sets(),
         evaluator: &evaluator,
     };
-    let (dominated, subtractions) = side_by_side(
+    let (mut dominated, subtractions) = side_by_side(
         sum,
         |mut sum| async move {
             dominated_pairs(
                 inputs.job,
                 inputs.pairs,
                 inputs.columns,
+                None,
                 inputs.evaluator,
                 source,
                 &mut sum,
@@ -182,6 +187,15 @@ pub(super) async fn check_together(
     )
     .await;
     let subtractions = subtractions?;
+    if !subtractions.summands.is_empty() {
+        let summands = Some(&subtractions.summands);
+        dominated.extend(
+            dominated_pairs(&job, &pairs, &weighed, summands, &evaluator, source, sum).await,
+        );
+    }
+    let shown = shown_by_cases(&job, &pairs, &weighed, &unequal.same_part, sum).await;
+    pairs.shown_by_cases = shown.keys().copied().collect();
+    dominated.extend(shown);
     if !dominated.is_empty() || !subtractions.exposing.is_empty() {
         pairs.note_isolating(dominated.keys().copied());
         pairs.dominated = dominated;
@@ -239,10 +253,12 @@ pub(super) async fn check_together(
     Ok(Admissions { decisions, record })
 }
 
-/// Returns the columns of the scans that would be admitted on this evidence.
+/// Returns the columns of the scans that would be admitted on this evidence, or those of all in a listing.
 fn passing_columns(job: &CheckJob, evidence: CheckTotals) -> Vec<usize> {
     let scans = job.scans.iter().zip(decide(job, evidence).verdicts);
-    let passing = scans.filter(|(_, verdict)| matches!(verdict, CheckVerdict::Admitted(_)));
+    let passing = scans.filter(|(_, verdict)| {
+        job.pass == Pass::Listing || matches!(verdict, CheckVerdict::Admitted(_))
+    });
     passing.flat_map(|(scan, _)| scan.columns.clone()).collect()
 }
 
@@ -265,6 +281,11 @@ fn columns_to_weigh(job: &CheckJob, evidence: CheckTotals) -> Vec<usize> {
             CheckVerdict::Admitted(_) => columns.extend(scan.columns.clone()),
             CheckVerdict::Held(Hold { cause: Cause::Outlier { .. }, .. }) => {
                 columns.extend(scan.columns.clone().filter(is_clean));
+            }
+            _ if job.pass == Pass::Listing => {
+                let is_approved =
+                    |&at: &usize| scan.is_exempt_from(Check::Outlier, Some(&job.columns[at].spec));
+                columns.extend(scan.columns.clone().filter(|it| is_clean(it) || is_approved(it)));
             }
             _ => {}
         }
@@ -390,8 +411,8 @@ fn objections(
     })
 }
 
-/// Returns whether a scan is admitted although it is nearly this site's own, or is approved and held for want of
-/// its consent.
+/// Returns whether a scan is admitted although it is nearly this site's own, or is held for want of its consent, or
+/// would need that once approved.
 fn is_named(
     job: &CheckJob,
     pairs: &Pairs,
@@ -401,6 +422,11 @@ fn is_named(
 ) -> bool {
     if let CheckVerdict::Admitted(_) = outcome.verdicts[scan] {
         return shares.of(job, scan).any(|(_, it)| it.is_nearly_mine);
+    }
+    if matches!(&outcome.verdicts[scan], CheckVerdict::Held(hold) if !hold.cause.findings().is_empty())
+    {
+        return objections(job, pairs, &outcome.pairs_of_sites[scan]).next().is_some()
+            || shares.of(job, scan).any(|(_, it)| it.needs_my_consent);
     }
     let objects = objections(job, pairs, &outcome.consent_pairs[scan]).next().is_some();
     objects && !job.scans[scan].has_consent() || shares.withholds_consent(job, scan)
@@ -421,6 +447,7 @@ fn decisions(
         let mut dominant_sites = SiteSet::default();
         match &mut verdict {
             CheckVerdict::Held(Hold { cause: Cause::Consent { sites, .. }, .. }) => *sites = named,
+            CheckVerdict::Held(hold) => hold.sites = named,
             CheckVerdict::Admitted(_) => dominant_sites = named,
             _ => {}
         }

@@ -85,6 +85,7 @@ impl Cause {
             | Self::SiteSets { column, role, listed }
             | Self::Controls { column, role, listed }
             | Self::Dominated { column, role, listed }
+            | Self::WithoutCases { column, role, listed }
             | Self::Remainder { column, role, listed }
             | Self::Reranked { column, role, listed }
             | Self::RepeatedOption { column, role, listed, .. } => {
@@ -101,7 +102,7 @@ impl Cause {
                 columns.iter().map(|(name, role, _)| finding(Check::Share, name, *role)).collect()
             }
             Self::Several(causes) => causes.iter().flat_map(Self::findings).collect(),
-            Self::Consent { .. } => Vec::new(),
+            Self::Consent { .. } | Self::EarlierScan(_) => Vec::new(),
         }
     }
 }

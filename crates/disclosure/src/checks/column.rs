@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 const WHO_IS_ANALYSED: &str = "who is analysed";
 /// The name that takes its place in a scan that has [people without weight](super::weightless).
-const WHO_HAS_WEIGHT: &str = "who has weight in the fit";
+pub(crate) const WHO_HAS_WEIGHT: &str = "who has weight in the fit";
 /// The name of such a scan's last column, which has the people with and without weight.
 const WHO_IS_COUNTED: &str = "who counts in N";
 const AMONG_MALES: &str = " among males";

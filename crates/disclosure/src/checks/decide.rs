@@ -1,7 +1,9 @@
 //! Reaches each scan's verdict from the totals alone, so that all sites reach the same.
 //!
 //! The scans are taken in order. A column is judged against the history, the scans admitted so far
-//! and its own scan, so a held scan neither helps nor hinders another.
+//! and its own scan, so a held scan neither helps nor hinders another. Only a [listing](Pass::Listing) keeps them.
+
+#![expect(clippy::result_large_err, reason = "there is one verdict for each scan")]
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,15 +15,15 @@ use super::coverage;
 use super::distance::combinations::Combinations;
 use super::distance::subtraction::{FewPeople, Subtractions};
 use super::distance::{self, Distance, Distances, Scope};
-use super::dry_run::is_dry_run_of_study;
 use super::history::Standing;
-use super::job::{CheckJob, Scan, Target};
+use super::job::{CheckJob, Pass, Scan, Target};
 use super::listed_pairs::ListedPairs;
 use super::outlier::{Outliers, approved_versions};
 use super::pair::Pairs;
 use super::share::{Exposure, Shares};
+use super::study::{awaited_scan, is_dry_run_of_study};
 use super::verdict::{
-    Cause, CheckVerdict, Closeness, Concentration, CoveredColumn, Earlier, Voters,
+    Cause, Change, CheckVerdict, Closeness, Concentration, CoveredColumn, Earlier, Voters,
 };
 
 static NO_VOTERS_NEEDED: Voters = Voters(Vec::new());
@@ -54,6 +56,8 @@ pub(crate) struct JobVerdicts {
     pub(crate) standings: Vec<Option<Standing>>,
     /// For each scan, its pairs that pass or fail by consent. Only an approved scan has any.
     pub(crate) consent_pairs: Vec<Vec<(usize, Target)>>,
+    /// For each scan, the pairs by which its hold may name sites. It must not say where a few people differ.
+    pub(crate) pairs_of_sites: Vec<Vec<(usize, Target)>>,
     /// For each scan, the columns whose outliers another scan's approval covers.
     pub(crate) covered: Vec<Vec<CoveredColumn>>,
 }
@@ -79,19 +83,31 @@ pub(crate) fn decide(job: &CheckJob, evidence: CheckTotals) -> JobVerdicts {
         Decider { job, evidence, standings: built_in.collect(), has_dropped_columns: false };
     let (mut verdicts, mut consent_pairs, mut covered) = (Vec::new(), Vec::new(), Vec::new());
     let keeps_dry_runs = is_dry_run_of_study(job.scans.iter().map(|scan| scan.submission));
+    let mut pairs_of_sites = Vec::new();
     for scan in &job.scans {
+        let is_of_sites = |pair: &_| evidence.listed_pairs.get(pair) == Some(&false);
+        pairs_of_sites.push(decider.visible_pairs(scan).filter(is_of_sites).collect());
         let pairs = decider.visible_pairs(scan).filter(|_| scan.is_exempt_from(Check::Pair, None));
         consent_pairs
             .push(pairs.filter(|&(c, t)| evidence.pairs.pair(c, t).needs_consent()).collect());
-        let verdict = scan.early_verdict.clone().map_or_else(|| decider.admit(scan), Err);
-        if verdict.is_err() || scan.submission.dry_run && !keeps_dry_runs {
+        let mut verdict = scan.early_verdict.clone().map_or_else(|| decider.admit(scan), Err);
+        if let Err(CheckVerdict::Held(hold)) = &mut verdict {
+            hold.change = decider.change_behind(scan, &hold.cause);
+        } else if let Some(id) = awaited_scan(job, scan, &verdicts).filter(|_| verdict.is_ok()) {
+            verdict = Err(match job.pass {
+                Pass::Decision => CheckVerdict::Deferred,
+                Pass::Listing => scan.held(Cause::EarlierScan(id.into())),
+            });
+        }
+        let is_dropped = verdict.is_err() || scan.submission.dry_run && !keeps_dry_runs;
+        if is_dropped && job.pass == Pass::Decision {
             decider.standings[scan.columns.clone()].fill(None);
             decider.has_dropped_columns |= !scan.columns.is_empty();
         }
         covered.push(if verdict.is_ok() { decider.covered_columns(scan) } else { Vec::new() });
         verdicts.push(verdict.map_or_else(|verdict| verdict, CheckVerdict::Admitted));
     }
-    JobVerdicts { verdicts, standings: decider.standings, consent_pairs, covered }
+    JobVerdicts { verdicts, standings: decider.standings, consent_pairs, pairs_of_sites, covered }
 }
 
 impl Decider<'_> {
@@ -117,6 +133,35 @@ impl Decider<'_> {
             }
             Some(first) => Err(first),
             None => voters,
+        }
+    }
+
+    /// Returns what has changed since the history was written, if that can explain a scan's hold.
+    fn change_behind(&self, scan: &Scan, cause: &Cause) -> Option<Change> {
+        let (job, pairs) = (self.job, self.evidence.pairs);
+        let failing =
+            Vec::from_iter(self.visible_pairs(scan).filter(|&(c, t)| !pairs.pair(c, t).passes()));
+        let is_edited = |&(column, target): &(usize, Target)| {
+            let (totals, ours) = (pairs.pair(column, target), job.people_of(column));
+            let spec = &job.columns[column].spec;
+            let is_same =
+                |theirs| theirs < Target::Column(ours) && pairs.pair(ours, theirs).differs == 0;
+            // A withdrawal does not count as a difference.
+            totals.counts < totals.differs
+                || job.spec_of(target) == Some(spec)
+                    && (spec.registered || job.people_in(target).is_some_and(is_same))
+        };
+        if failing.iter().any(|&(_, target)| pairs.involves_former_site(target)) {
+            Some(Change::Members)
+        } else {
+            let was_scanned = scan.columns.clone().next().is_some_and(|it| pairs.was_scanned(it));
+            let is_cox = scan.columns.clone().any(|it| job.columns[it].spec.is_hazard());
+            let lacks_few = |it: &Finding| {
+                it.few_people == Some(true) && matches!(it.column, Some((_, Role::Analysed)))
+            };
+            let of_data = (was_scanned || failing.iter().any(is_edited)).then_some(Change::Data);
+            of_data
+                .or((is_cox && cause.findings().iter().any(lacks_few)).then_some(Change::RiskSets))
         }
     }
 
@@ -193,6 +238,8 @@ impl Decider<'_> {
             && self.job.spec_of(target) == Some(&self.job.columns[column].spec)
         {
             return Err(Cause::Reranked { column: name, role, listed });
+        } else if pairs.shown_by_cases.contains(&(column, target)) {
+            return Err(Cause::WithoutCases { column: name, role, listed });
         } else if pairs.dominated.contains_key(&(column, target))
             && !pairs.remainders.contains(&(column, target))
         {

@@ -140,13 +140,12 @@ async fn partial_differences(
             Target::Column(index) => outcome.standings[index].is_some(),
         };
         // A column that came after the first of this one's repeats has withheld those variants itself.
-        let earlier =
-            pairs.notable_targets(column).filter(is_visible).filter(job.comparable_with(column));
+        let earlier = pairs.notable_targets(column).filter(is_visible);
         for target in earlier.take_while(|&target| pairs.pair(column, target).differs > 0) {
             let totals = pairs.pair(column, target);
             // The rules for privacy groups cover a difference of whole groups.
             if totals.counts >= MIN_SITES
-                && !pairs.differing_in_weight.contains(&(column, target))
+                && !(job.is_strict() && pairs.differing_in_weight.contains(&(column, target)))
                 && pairs.differing_in_job(column, target) < sum.site_count()
                 && !pairs.site_sets.equal_where_shared.contains(&(column, target))
             {
@@ -184,11 +183,14 @@ async fn keep_close(
         // The parts are added up over everybody in `N`, whose set has its own differences.
         let is_opened =
             !job.is_only_weighted(Target::Column(column)) && !job.is_only_weighted(target);
-        analysis.filter(|it| is_opened || !it.conditioning.is_empty()).is_some_and(|it| {
-            it.options.coding != Coding::Additive
-                || it.options.case_frequencies
-                || !it.conditioning.is_empty()
-        })
+        let is_waived = pairs.differing_in_weight.contains(&difference.pair);
+        analysis.filter(|it| is_opened || !it.conditioning.is_empty() && !is_waived).is_some_and(
+            |it| {
+                it.options.coding != Coding::Additive
+                    || it.options.case_frequencies
+                    || !it.conditioning.is_empty()
+            },
+        )
     };
     for (difference, (counts @ [people, weighted, _], has_few_with_calls)) in
         partial.iter_mut().zip(measured)

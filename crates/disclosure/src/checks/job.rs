@@ -5,15 +5,16 @@ use std::ops::Range;
 
 use cofit_core::defence::Defence;
 use cofit_core::shares::MIN_ANALYSED_PEOPLE;
-use cofit_core::{Digest, Policy, SecureSum, SiteSet};
+use cofit_core::{Policy, SecureSum, SiteSet};
 
 use super::approval::{ApprovedHold, Check};
 use super::column::{ColumnSpec, Role, ScanDefinition};
 use super::digest::ColumnDigest;
-use super::evaluate::{Evaluated, Summary};
+use super::evaluate::{Evaluated, Evaluator, Summary};
 use super::history::{Known, View};
 use super::screen::similar_entries;
 use super::tested_variants::{Extent, TestedVariants};
+use super::unshared::SharedCovariates;
 use super::verdict::{Cause, CheckVerdict, Earlier, Hold};
 use crate::counts::count_sites;
 use crate::{Consortium, MIN_SITES};
@@ -37,10 +38,20 @@ pub struct Submission {
     pub approval: Option<ApprovedHold>,
 }
 
+/// What a run of the checks is for.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Pass {
+    /// It admits scans. One that is held is not tested further, and later scans are not compared with it.
+    Decision,
+    /// It finds all that a [study's](super::study) held scans need, as if they will all run.
+    Listing,
+}
+
 /// Everything that the checks of one job work on.
 pub(crate) struct CheckJob<'a> {
     pub(crate) consortium: &'a Consortium<'a>,
     pub(crate) view: &'a View<'a>,
+    pub(crate) pass: Pass,
     pub(crate) scans: Vec<Scan<'a>>,
     /// The columns of the scans that passed the size check, in order. They follow the column of
     /// everyone if this is the first job on its site set.
@@ -106,57 +117,69 @@ impl Scan<'_> {
 
     pub(crate) fn held(&self, cause: Cause) -> CheckVerdict {
         let approval_lapsed = self.submission.approval.is_some() && !self.is_approved;
-        CheckVerdict::Held(Hold { cause, approval_lapsed })
+        CheckVerdict::Held(Hold { approval_lapsed, ..cause.into() })
     }
 }
 
 impl<'a> CheckJob<'a> {
     /// Applies the size check and verifies the approvals, in one round, and lists the columns of
-    /// the scans that go on. A second round screens the history. `everyone` is asked for only if the history lacks that column, and
-    /// `fingerprint_of` only for the recipe of an approval.
+    /// the scans that go on. A second round screens the history.
     pub(crate) async fn new(
         consortium: &'a Consortium<'a>,
         view: &'a View<'a>,
         submissions: &'a [Submission],
         evaluated: &[Evaluated],
-        everyone: impl FnOnce() -> Summary,
-        fingerprint_of: impl Fn(&str, &[u8]) -> Option<Digest>,
+        evaluator: &Evaluator<'_>,
+        pass: Pass,
         sum: &mut impl SecureSum,
     ) -> Self {
-        let flags = submissions.iter().zip(evaluated).flat_map(|(submission, evaluated)| {
+        let all =
+            Vec::from_iter(submissions.iter().zip(evaluated).map(|(submission, evaluated)| {
+                let shared =
+                    SharedCovariates::of(evaluator.analysis(&submission.scan), &evaluated.specs);
+                (submission, evaluated, shared)
+            }));
+        let flags = all.iter().flat_map(|(submission, evaluated, shared)| {
             let people = evaluated.summaries.iter().flatten().next().map_or(0, |s| s.spread.people);
             let approved =
                 submission.approval.as_ref().and_then(|a| a.fingerprints.get(consortium.me));
             let present = || match submission.approval.as_ref().and_then(|a| a.recipe.as_ref()) {
-                Some(recipe) => fingerprint_of(&submission.scan.id, recipe),
+                Some(recipe) => evaluator.fingerprint(&submission.scan.id, recipe),
                 None => Some(evaluated.fingerprint),
             };
             let has_changed = submission.scan.sites.contains(consortium.me)
                 && approved.is_none_or(|&approved| present() != Some(approved));
             let is_large = people >= MIN_ANALYSED_PEOPLE || !Defence::MinSampleCount.is_enabled();
             [is_large, has_changed, evaluated.counted.is_some()]
+                .into_iter()
+                .chain(shared.votes(evaluated, is_large))
         });
         let totals = count_sites(flags.collect(), sum).await;
 
         let (scans, columns) = (Vec::new(), Vec::new());
-        let mut job = Self { consortium, view, scans, columns, similar_entries: Vec::new() };
+        let mut job = Self { consortium, view, pass, scans, columns, similar_entries: Vec::new() };
         let is_everyone =
             |known: &Known| known.scan().is_none() && known.sites() == consortium.sites;
         if !view.entries.iter().any(is_everyone) {
             job.columns.push(NewColumn {
                 scan: None,
                 spec: ColumnSpec::everyone(),
-                summary: everyone(),
+                summary: evaluator.everyone(),
             });
         }
-        for (index, (submission, evaluated)) in submissions.iter().zip(evaluated).enumerate() {
-            let (large_sites, changed_sites) = (totals[3 * index], totals[3 * index + 1]);
+        let mut rest = &totals[..];
+        for (index, (submission, evaluated, shared)) in all.into_iter().enumerate() {
+            let totals =
+                rest.split_off(..3 + shared.vote_count()).expect("each scan has sent these");
+            let (large_sites, changed_sites, with_weightless) = (totals[0], totals[1], totals[2]);
             let is_approved = submission.approval.is_some() && changed_sites == 0;
             let start = job.columns.len();
             let mut scan =
                 Scan { submission, columns: start..start, early_verdict: None, is_approved };
             if let Some(failure) = &evaluated.failure {
                 scan.early_verdict = Some(CheckVerdict::Failed(failure.clone()));
+            } else if let Some(refusal) = shared.refusal(large_sites, &totals[3..]) {
+                scan.early_verdict = Some(CheckVerdict::Refused(refusal));
             } else if large_sites < MIN_SITES && !scan.is_exempt_from(Check::Size, None) {
                 // The message is fixed, and no column is compared, or a filter could look up one person.
                 scan.early_verdict = Some(scan.held(Cause::TooFewPeople));
@@ -170,7 +193,7 @@ impl<'a> CheckJob<'a> {
                     spec,
                     summary,
                 }));
-                if totals[3 * index + 2] > 0 {
+                if with_weightless > 0 {
                     job.add_counted_people(start, evaluated.counted);
                 }
                 scan.columns.end = job.columns.len();
@@ -204,10 +227,9 @@ impl<'a> CheckJob<'a> {
         self.consortium.rules.policy == Policy::Strict
     }
 
-    /// Returns all that comes before a column and can be subtracted from it: zero, the history and the job's
-    /// earlier columns.
-    pub(crate) fn targets(&self, column: usize) -> impl Iterator<Item = Target> {
-        Target::before(column, 0..self.view.entries.len()).filter(self.comparable_with(column))
+    /// Returns everything that comes before a column: zero, the history and the job's earlier columns.
+    pub(crate) fn targets(&self, column: usize) -> impl Iterator<Item = Target> + use<> {
+        Target::before(column, 0..self.view.entries.len())
     }
 
     /// Returns those of a column's [`targets`](Self::targets) that it may not be plainly different from.

@@ -12,13 +12,13 @@ mod differences;
 mod digest;
 mod distance;
 mod dominance;
-mod dry_run;
 mod edits;
 mod empty_groups;
 mod evaluate;
 mod former_sites;
 mod freeze;
 mod history;
+mod hold_text;
 mod holders;
 mod job;
 mod leverage;
@@ -34,7 +34,9 @@ mod screen;
 mod share;
 mod shared_people;
 mod site_sets;
+mod study;
 mod tested_variants;
+mod unshared;
 mod verdict;
 mod versions;
 mod versions_among_called;
@@ -45,15 +47,15 @@ pub use approval::{ApprovedHold, Check, Finding};
 pub use column::{Column, ColumnSource, Role, ScanDefinition, checked_columns};
 pub use differences::CloseDifference;
 pub use dominance::VariantSample;
-pub use dry_run::is_dry_run_of_study;
 pub use evaluate::MAX_SCANS_AT_ONCE;
 pub use freeze::{FreezeVerdict, GenotypeDigests, accept_freeze};
 pub use history::{History, HistoryError, HistoryRecord, agree, fingerprint};
 pub use job::Submission;
 pub use lost_values::{recipes_with_lost_values, restore_values};
 pub use rebuild::{RebuildScans, Rebuilt, rebuild};
+pub use study::is_dry_run_of_study;
 pub use tested_variants::TestedVariants;
 pub use verdict::{
-    Cause, CheckResult, CheckVerdict, Closeness, Concentration, CoveredColumn, Earlier,
+    Cause, Change, CheckResult, CheckVerdict, Closeness, Concentration, CoveredColumn, Earlier,
     Fingerprints, Hold, Voters,
 };

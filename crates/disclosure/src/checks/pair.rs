@@ -75,6 +75,8 @@ pub(crate) struct Pairs {
     /// Those, and the pairs that fail only because some sites [dominate](super::dominance) their difference. Only the
     /// sites that they expose object.
     pub(crate) dominated: BTreeMap<(usize, Target), Dominance>,
+    /// Those of them that show the allele count of [people without weight](super::weightless::shown_by_cases).
+    pub(crate) shown_by_cases: BTreeSet<(usize, Target)>,
     pub(crate) site_sets: SiteSets,
     pub(crate) changes: Changes,
 }
@@ -279,6 +281,7 @@ impl Pairs {
             repeated_options: BTreeMap::new(),
             remainders: BTreeSet::new(),
             dominated: BTreeMap::new(),
+            shown_by_cases: BTreeSet::new(),
             site_sets: SiteSets::default(),
         };
         pairs.notable = pairs.not_plainly_different(job);
@@ -415,6 +418,16 @@ impl Pairs {
                 .map(sites_in_group)
                 .collect(),
         }
+    }
+
+    /// Returns whether the history has an entry with a column's definition.
+    pub(crate) fn was_scanned(&self, column: usize) -> bool {
+        self.same_definition[column].is_some()
+    }
+
+    /// Returns whether a site that has left the consortium may differ from `target`.
+    pub(crate) fn involves_former_site(&self, target: Target) -> bool {
+        matches!(target, Target::Entry(at) if self.outside[at].objects > self.absent_objectors[at])
     }
 
     /// Returns whether a site outside the job may differ from `target`.

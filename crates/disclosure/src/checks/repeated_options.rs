@@ -62,7 +62,10 @@ pub(crate) async fn isolating(
         let mut options = |target| options(target, job.columns[column].spec.role);
         let own = options(Target::Column(column));
         for &option in &own {
-            let earlier = job.targets(column).filter(|&target| options(target).contains(&option));
+            let earlier = job
+                .targets(column)
+                .filter(job.comparable_with(column))
+                .filter(|&target| options(target).contains(&option));
             shared.extend(
                 earlier.map(|target| (column, target)).filter(differs).map(|it| (it, option)),
             );

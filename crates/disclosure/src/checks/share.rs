@@ -18,6 +18,9 @@ use cofit_core::{Digest, SecureSum, side_by_side};
 
 use super::approval::Check;
 use super::column::{HAZARD_SUFFIX, Role};
+use super::coverage::covers_variants;
+use super::distance::common_people;
+use super::evaluate::Evaluator;
 use super::job::{CheckJob, NewColumn, Target};
 use super::pair::{Comparer, Pairs};
 use super::verdict::Concentration;
@@ -79,6 +82,7 @@ pub(crate) async fn find_exposures(
     job: &CheckJob<'_>,
     pairs: &Pairs,
     columns: Vec<usize>,
+    evaluator: &Evaluator<'_>,
     sum: &mut impl SecureSum,
 ) -> Shares {
     let mut shares = Shares(columns.iter().map(|&column| (column, None)).collect());
@@ -108,6 +112,9 @@ pub(crate) async fn find_exposures(
             continue;
         };
         let [_, _, objects] = Comparer::new(job, column).compare(Target::Zero);
+        let objects = objects
+            && (division.is_dominated()
+                || !has_consented_to_stratum(job, pairs, evaluator, column));
         let is_nearly_mine = division.exposes_me() && is_people_or_trait(&job.columns[column]);
         failed.push((column, (concentration, is_nearly_mine), is_exposed && objects));
     }
@@ -129,6 +136,36 @@ pub(crate) async fn find_exposures(
         shares.0.insert(column, Some(exposure));
     }
     shares
+}
+
+/// Returns whether this site has consented to an earlier scan of the stratum that `column` has, at as many sites and
+/// of mostly the same people. Each trait has gaps of its own, so no later set of people would repeat that one exactly.
+fn has_consented_to_stratum(
+    job: &CheckJob,
+    pairs: &Pairs,
+    evaluator: &Evaluator,
+    column: usize,
+) -> bool {
+    let selection = |set| {
+        let analysis = evaluator.analysis(job.definition_in(set)?).unwrap_or_default();
+        Some((analysis.stratum, analysis.filters))
+    };
+    let people = |set| evaluator.values.as_ref()?.read_bits(job.stored_digest(set)?);
+    let (own, sites) = (Target::Column(column), pairs.column(column).nonzero);
+    let has_most = |earlier| {
+        let (ours, theirs) = (people(own)?, people(earlier)?);
+        let larger = common_people(&ours, &ours).max(common_people(&theirs, &theirs));
+        Some(2 * common_people(&ours, &theirs) > larger)
+    };
+    job.view.consents.iter().filter(|it| it.other.is_none()).any(|consent| {
+        let (earlier, entry) =
+            (Target::Entry(consent.approved), &job.view.entries[consent.approved].entry);
+        entry.spec.is_analysed_people()
+            && entry.nonzero == sites
+            && covers_variants(job, column, consent.approved)
+            && selection(earlier) == selection(own)
+            && has_most(earlier) == Some(true)
+    })
 }
 
 impl Shares {

@@ -11,8 +11,13 @@ use crate::{six_sites, summary};
 fn verdicts(network: &mut Network, models: &[Model], dry_run: bool) -> Vec<String> {
     let row = |model| Submission { dry_run, study: Some("s".into()), ..network.submission(model) };
     let rows = Vec::from_iter(models.iter().map(row));
-    let summaries = network.decide(&rows).into_iter().map(|it| summary(&it.verdict));
-    summaries.map(|text| text.split(' ').next().unwrap().into()).collect()
+    let mut summaries = Vec::from_iter(network.decide(&rows).iter().map(|it| summary(&it.verdict)));
+    // A coordinator has a study's holds listed again once all of its scans have been decided.
+    let held =
+        Vec::from_iter((0..rows.len()).filter(|&at| !dry_run && summaries[at] != "admitted"));
+    let again = network.decide(&Vec::from_iter(held.iter().map(|&at| rows[at].clone())));
+    held.into_iter().zip(again).for_each(|(at, it)| summaries[at] = summary(&it.verdict));
+    summaries.iter().map(|text| text.split(' ').next().unwrap().into()).collect()
 }
 
 #[test]

@@ -58,6 +58,8 @@ fn summary(verdict: &CheckVerdict) -> String {
             format!("pair {column}: {scan}")
         }
         Cause::Pair { column, earlier, .. } => format!("pair {column}: {earlier:?}"),
+        Cause::EarlierScan(id) => format!("after {id}"),
+        Cause::WithoutCases { column, .. } => format!("without cases {column}"),
         Cause::SiteSets { column, .. } => format!("site sets {column}"),
         Cause::Controls { column, .. } => format!("controls {column}"),
         Cause::Dominated { column, .. } => format!("dominated {column}"),
@@ -75,7 +77,7 @@ fn summary(verdict: &CheckVerdict) -> String {
             format!("outlier {}", names.join(", "))
         }
         Cause::Several(causes) => {
-            let held = |cause: &Cause| Hold { cause: cause.clone(), approval_lapsed: false };
+            let held = |cause: &Cause| Hold::from(cause.clone());
             Vec::from_iter(causes.iter().map(|it| summary(&CheckVerdict::Held(held(it)))))
                 .join("; ")
         }

@@ -180,7 +180,7 @@ impl Sequence {
                     }
                     self.held.push((model, approved(&submission, &decision)));
                 }
-                CheckVerdict::Deferred | CheckVerdict::Failed(_) => {}
+                CheckVerdict::Deferred | CheckVerdict::Failed(_) | CheckVerdict::Refused(_) => {}
             }
         }
         Ok(())

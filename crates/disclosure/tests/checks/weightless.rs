@@ -98,3 +98,34 @@ fn batches_without_weight_do_not_hide_one_sites_controls_by_whom_two_diseases_di
         assert_eq!(network.check(&Model::of("second")) == "admitted", lacking == 0);
     }
 }
+
+#[test]
+fn the_people_without_weight_are_none_or_ten() {
+    for (people, verdict) in [(1, "distance"), (9, "distance"), (10, "admitted")] {
+        let mut network = six_sites(Standard);
+        add_disease(&mut network, "ill", [0, 0, people, 0, 0, 0]);
+        (0..6).for_each(|site| network.column(site, "ill")[500..600].fill(f64::NAN));
+        assert!(network.check(&Model::of("ill")).starts_with(verdict), "{people}");
+    }
+}
+
+#[test]
+fn a_scan_of_the_cases_or_the_controls_needs_the_consent_of_a_site_without_cases() {
+    for status in [0.0, 1.0] {
+        for is_part_first in [false, true] {
+            let mut network = six_sites(Standard);
+            add_disease(&mut network, "ill", [0, 0, 0, 0, 0, ALL]);
+            network.add("level", |random, _, _| random.normal());
+            let mut models =
+                [Model::of("ill"), Model::of("level").keep("ill", status..status + 0.5)];
+            models.rotate_left(is_part_first.into());
+            assert_eq!(network.check(&models[0]), "admitted");
+            assert!(
+                network.check(&models[1]).starts_with("without cases"),
+                "{status} {is_part_first}"
+            );
+            assert_eq!(network.approve(&models[1]), "admitted");
+            assert_eq!(network.check_all(&models), ["admitted"; 2]);
+        }
+    }
+}

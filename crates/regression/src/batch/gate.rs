@@ -3,7 +3,7 @@
 //! Every scan takes each of these steps, even with nothing to send. So the scans of a group stay in
 //! step, and reach their first read of the genotypes together.
 
-use cofit_core::WithholdingRule::{FounderVariant, RareSexOrGenotype};
+use cofit_core::WithholdingRule::{FounderVariant, PrivacyGroup, RareSexOrGenotype};
 use cofit_core::sum::side_by_side;
 use cofit_core::{
     Coding, DisclosureThresholds, Outcome, Row, SecureSum, VariantIndex, WithholdingRule,
@@ -39,7 +39,12 @@ pub(super) async fn pass<'a>(
     withhold(&mut counted, passes, RareSexOrGenotype, rows);
 
     let variants = Vec::from_iter(counted.iter().map(|it| it.0));
-    let weightless = weightless::sums(context, &variants).await?;
+    let mut weightless = weightless::sums(context, &variants).await?;
+    let passes = weightless::expose_no_group(context, &counted, &weightless).await?;
+    let mut kept = passes.iter();
+    weightless.retain(|_| kept.next() == Some(&true));
+    withhold(&mut counted, passes, PrivacyGroup, rows);
+    let variants = Vec::from_iter(counted.iter().map(|it| it.0));
     let own_people = model.sample_count() as u32 + model.weightless_people()[1].people;
     let calls =
         counted.iter().zip(&weightless).map(|(it, others)| it.1.called + others.all_called());

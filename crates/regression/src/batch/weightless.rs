@@ -14,7 +14,10 @@ use super::context::{BatchContext, BatchError};
 use super::projection::{MAX_FAINT_SQUARES, MIN_UNEXPLAINED_SHARE};
 use crate::elimination::Elimination;
 use crate::linalg::{PackedTriangle, dot};
-use crate::{Design, Partials, SiteModel, WeightlessSums, Work, Workers};
+use crate::null::MIN_VOTERS;
+use crate::{
+    Design, DosageCounts, Partials, PrivacyGroups, SiteModel, WeightlessSums, Work, Workers,
+};
 
 /// How many people count in `N` without weight in the fit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,7 +93,32 @@ pub(super) async fn sums(
     sums.iter().all(fits).then_some(sums).ok_or(BatchError::MalformedReply)
 }
 
-/// Returns the statistics that the rows of these `columns` publish, unless they are those that the fit uses.
+/// Returns whether no site or three sites of each privacy group carry each variant, among everybody in `N`. A scan
+/// without a group would otherwise show the alleles of its people without weight. It takes a round only with several groups.
+pub(super) async fn expose_no_group(
+    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    counted: &[(VariantIndex, DosageCounts)],
+    weightless: &[WeightlessSums],
+) -> Result<Vec<bool>, BatchError> {
+    let model = context.model;
+    let groups =
+        model.groups.as_ref().filter(|it| model.weightless.is_some() && !it.is_member.is_empty());
+    let Some(PrivacyGroups { is_member, is_reducible }) = groups else {
+        return Ok(vec![true; counted.len()]);
+    };
+    let mine = counted.iter().zip(weightless).flat_map(|((variant, own), others)| {
+        let (dosage, called) = (own.dosage + others.all_dosage(), own.called + others.all_called());
+        let major = if dosage > f64::from(called) { 2.0 } else { 0.0 };
+        let minor_alleles = (others.all_dosage() - major * f64::from(others.all_called())).abs();
+        let carries = is_reducible(*variant) && (own.counted_carriers > 0 || minor_alleles >= 0.5);
+        is_member.iter().map(move |&is| is && carries)
+    });
+    let totals = context.count_sites(mine.collect()).await?;
+    let are_too_few = |sites: &i64| (1..MIN_VOTERS.into()).contains(sites);
+    Ok(totals.chunks(is_member.len()).map(|groups| !groups.iter().any(are_too_few)).collect())
+}
+
+/// Returns the numbers of calls that the rows of these `columns` publish, unless they are those that the fit uses.
 pub(super) fn published_calls(
     model: &SiteModel,
     columns: &[GenotypeColumn],

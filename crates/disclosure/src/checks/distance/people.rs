@@ -363,9 +363,7 @@ impl<'a> Sets<'a> {
         let earlier: BTreeSet<Target> = self.earlier(column).collect();
         let singles = earlier.iter().filter(|&&term| !is_near(term)).map(|&term| vec![(term, 1)]);
         let proposals = proposals.filter(|terms| terms.iter().all(|(t, _)| earlier.contains(t)));
-        let all = singles.chain(proposals.cloned()).chain((!is_near(Target::Zero)).then(Vec::new));
-        let is_comparable = self.job.comparable_with(column);
-        all.filter(|terms| !matches!(terms[..], [(term, _)] if !is_comparable(&term))).collect()
+        singles.chain(proposals.cloned()).chain((!is_near(Target::Zero)).then(Vec::new)).collect()
     }
 
     /// Returns the admitted sets that differ from a column here, and at one other site at most. A
@@ -457,6 +455,8 @@ impl<'a> Sets<'a> {
             || terms.len() >= fewest_terms
                 && sites < MIN_SITES
                 && !self.job.columns[column].spec.is_weighted_people()
+                && !matches!(terms[..], [(term, _)] if self.pairs.differing_in_weight.contains(&(column, term)))
+                && !matches!(terms[..], [(term, _)] if !self.job.comparable_with(column)(&term))
                 && self.is_on_one_site_set(column, terms)
     }
 

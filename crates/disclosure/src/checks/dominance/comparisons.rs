@@ -193,6 +193,17 @@ impl<'a> Scans<'a> {
         comparisons
     }
 
+    /// Lists the comparisons of the people of these pairs of `traits`.
+    pub(super) fn comparisons_of(&self, traits: &BTreeSet<(usize, Target)>) -> Vec<Comparison> {
+        let scan_of = |outcome| self.all.iter().position(|it| it.outcome == outcome);
+        let comparison = |&(column, earlier): &(usize, Target)| {
+            let (scan, whole) = (scan_of(Target::Column(column))?, scan_of(earlier)?);
+            let is_other = self.all[scan].people != self.all[whole].people;
+            is_other.then(|| Comparison { whole, subtracted: vec![scan], kind: Kind::People })
+        };
+        traits.iter().filter_map(comparison).collect()
+    }
+
     /// Pairs each new scan with the earlier ones that are not `related` to it, but whose people equal its own at some
     /// site. Two traits with gaps of their own differ at every site, and there are too many such pairs to test.
     async fn of_alleles(

@@ -3,7 +3,8 @@
 //! If two scans have correlated [`traits`], the people whom both analyse cancel when their rows are
 //! subtracted. Those who are left may be at many sites, and yet at some variants only one site's matter, as when
 //! the others are of another ancestry. The difference is then that site's own association. The same holds
-//! for a scan less the sum of several of its [`strata`]. Allele counts cancel whatever the traits, so two scans whose
+//! for a scan less the sum of several of its [`strata`]. A trait that is a sum of several is compared with each of them.
+//! Allele counts cancel whatever the traits, so two scans whose
 //! people are equal at some site are compared too, but not for a site that simply lacks one of the traits.
 //!
 //! The sites test a fixed [`sample`] of variants. A site is *exposed* at a variant if it has enough carriers and
@@ -65,11 +66,13 @@ pub(crate) struct Dominance {
 }
 
 /// Compares the scans of the job's sorted `columns` with those before them, and returns the pairs that expose
-/// a site. It takes one round if no traits correlate, and usually six if some do.
+/// a site. It takes one round if no traits correlate, and usually six if some do. Given some pairs of
+/// traits, it compares `only` those.
 pub(crate) async fn dominated_pairs(
     job: &CheckJob<'_>,
     pairs: &Pairs,
     columns: &[usize],
+    only: Option<&BTreeSet<(usize, Target)>>,
     evaluator: &Evaluator<'_>,
     source: &impl ColumnSource,
     sum: &mut impl SecureSum,
@@ -80,7 +83,10 @@ pub(crate) async fn dominated_pairs(
     };
     let scans = Scans::new(job, columns, evaluator, source, sample, sum).await;
     let test = Test { job, sample, scans: &scans };
-    let comparisons = Vec::from_iter(scans.comparisons(pairs, sum).await);
+    let comparisons = match only {
+        None => Vec::from_iter(scans.comparisons(pairs, sum).await),
+        Some(traits) => scans.comparisons_of(traits),
+    };
     let mut suspects = Vec::new();
     for some in test.worth_testing(&comparisons, sum).await.chunks(MAX_AT_ONCE) {
         suspects.extend(test.dominated(some, sum).await);

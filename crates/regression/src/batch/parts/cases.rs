@@ -112,7 +112,8 @@ fn opened_totals(column: &GenotypeColumn, samples: f64) -> usize {
 
 /// Drops the variants in which one or two sites have nearly all the dosages that take a site's own mean.
 ///
-/// One round counts the sites that fill any. The limits on their shares are those of a row's information.
+/// One round counts the sites that fill any. A site's mean is its part of the total divided by its fills, so its share
+/// of the total's variance goes with their square. The limits on those shares are those of a row's information.
 async fn keep_shared_fills(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     shares: &ShareTest<'_>,
@@ -129,7 +130,7 @@ async fn keep_shared_fills(
     let with_fills = context.count_sites(has_fills.collect()).await?;
     let terms = rows.into_iter().zip(with_fills).filter(|&(_, sites)| sites > 0).map(|(row, _)| {
         let column = &kept[row].0;
-        Term { row, variant: column.variant, value: own_fills(column) as f64 / samples }
+        Term { row, variant: column.variant, value: (own_fills(column) as f64 / samples).powi(2) }
     });
     let passes = shares.comparer.are_shared(kept.len(), terms.collect(), context.sum).await?;
     let mut passes = passes.into_iter();

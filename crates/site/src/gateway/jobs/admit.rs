@@ -162,8 +162,11 @@ pub(super) async fn decide(
     refusals.extend(comparisons.refusals(site, Among::Analysed(&history), will_run, sum).await);
 
     let mut warnings = String::new();
-    let needs_approval = |result: &checks::CheckResult| matches!(&result.verdict, CheckVerdict::Held(hold) if !hold.cause.findings().is_empty());
-    if let Some((&place, _)) = verdicts.iter().find(|(_, result)| needs_approval(result)) {
+    let is_stopped = |result: &checks::CheckResult| match &result.verdict {
+        CheckVerdict::Held(hold) => !hold.cause.findings().is_empty(),
+        verdict => matches!(verdict, CheckVerdict::Refused(_)),
+    };
+    if let Some((&place, _)) = verdicts.iter().find(|(_, result)| is_stopped(result)) {
         let VerifiedCandidate { scan, sites, .. } = &applicants[place];
         warnings = super::notices::about_sample_ids(site, scan, &data, sites, sum).await;
     }
@@ -333,7 +336,7 @@ fn submission(
 }
 
 /// Turns the verdict of the checks into a ruling, and asks this site's operator for any consent.
-/// A hold ends with the sites' `warnings` about their sample ids.
+/// A hold or a refusal ends with the sites' `warnings` about their sample ids.
 fn ruling(
     run: &HistoryRun,
     applicant: &VerifiedCandidate,
@@ -361,7 +364,9 @@ fn ruling(
         }
         CheckVerdict::Deferred => Ruling::Deferred,
         CheckVerdict::Failed(reason) => Ruling::Failed(reason),
+        CheckVerdict::Refused(reason) => Ruling::Refused(reason + warnings),
         CheckVerdict::Held(hold) => match &hold {
+            Hold { cause: Cause::EarlierScan(_), .. } => Ruling::Waiting(hold.to_string()),
             Hold { cause: Cause::Consent { sites, absent }, .. } => {
                 if sites.contains(&run.site.name) {
                     let (scan, approvals) =

@@ -25,6 +25,7 @@ use self::selection::{Plan, Selection};
 use super::Classes;
 use super::remainder::Remainder;
 use crate::HolderSet;
+use crate::checks::column::Role;
 use crate::checks::dominance::Dominance;
 use crate::checks::evaluate::Evaluator;
 use crate::checks::history::HistoryError;
@@ -50,6 +51,9 @@ pub(crate) struct Subtractions {
     pub(crate) rests_on: BTreeMap<usize, BTreeSet<usize>>,
     /// For each column, the numbers of the sets of holders among whom it leaves only a few people.
     pub(crate) withheld: BTreeMap<usize, BTreeSet<u16>>,
+    /// Pairs each trait that is nearly a sum of earlier ones with each of those. The rest of the sum can be
+    /// subtracted, so such a pair is [compared](crate::checks::dominance) as if the two correlated.
+    pub(crate) summands: BTreeSet<Pair>,
 }
 
 /// A remainder of only a few people.
@@ -119,6 +123,17 @@ pub(crate) async fn subtract(
         }
         offers.entry(index).or_default().push(offer);
     }
+    let summands = offers.iter().flat_map(|(&index, offers)| {
+        let Test { column, subject, .. } = tests[index];
+        let is_new_trait = subject == Target::Column(column)
+            && inputs.job.columns[column].spec.role == Role::Outcome;
+        offers
+            .iter()
+            .filter(move |_| is_new_trait)
+            .flat_map(|it| &it.summands)
+            .map(move |&term| (column, term))
+    });
+    let summands = summands.collect();
     let pooled = proposal::pool_coefficients(&offers, &own_offers, sum).await;
     let explain = |(index, offers): (usize, Vec<Offer>)| {
         let test = &tests[index];
@@ -140,6 +155,7 @@ pub(crate) async fn subtract(
     let explained: Vec<_> = Vec::from_iter(offers).into_par_iter().map(explain).collect();
     let totals = verdict::Totals::sum(&site, &explained, sum).await;
     let mut results = verdict::judge(&site, &explained, &totals, sum).await;
+    results.summands = summands;
     results.withheld = holders::withheld(inputs, &explained, &totals, sum).await;
     for (&column, earlier) in &plan.rests_on {
         results.rests_on.entry(column).or_default().extend(earlier);

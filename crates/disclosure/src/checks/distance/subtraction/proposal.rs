@@ -53,6 +53,8 @@ pub(super) struct Offer {
     /// Those coefficients, which stay at the site.
     #[serde(skip)]
     pub(super) coefficients: Vec<f64>,
+    /// The traits that each explain more than the whole fit leaves, if there are several and the fit is close.
+    pub(super) summands: Vec<Target>,
     pub(super) has_lost: bool,
 }
 
@@ -64,6 +66,7 @@ impl Offer {
             proposal: None,
             scaled_terms: Vec::new(),
             coefficients: Vec::new(),
+            summands: Vec::new(),
             has_lost: false,
         }
     }
@@ -74,6 +77,7 @@ impl Offer {
             .flatten()
             .map(|it| it.0)
             .chain(self.scaled_terms.iter().copied())
+            .chain(self.summands.iter().copied())
             .chain([self.nearest])
     }
 
@@ -89,7 +93,7 @@ impl Offer {
         };
         self.terms().all(|term| term < subject && exists(term))
             && self.proposal.as_ref().is_none_or(is_usable)
-            && self.scaled_terms.len() <= MAX_TERMS
+            && self.scaled_terms.len().max(self.summands.len()) <= MAX_TERMS
     }
 }
 

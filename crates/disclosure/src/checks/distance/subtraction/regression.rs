@@ -33,6 +33,9 @@ const MAX_CLOSE_SHARE: f64 = 0.2;
 /// rounding of a term.
 const MIN_PERSON_SQUARES: f64 = 0.5;
 
+/// The most traits of a sum that are compared with it. It bounds the work.
+const MAX_SUMMANDS: usize = 8;
+
 /// What a site's regression leaves of a column, and its offer if it finds the column explained.
 pub(super) type Fit = (Remainder, Option<Offer>);
 
@@ -312,6 +315,23 @@ impl<'a> Site<'a> {
         };
         let (scaled_terms, coefficients) = scaled.map(named).into_iter().flatten().unzip();
         let proposal = proposal::whole_terms(&fit).filter(|_| is_close).map(named);
-        Ok(Some(Offer { proposal, scaled_terms, coefficients, ..Offer::of(targets[nearest]) }))
+        let is_summand = |&&(at, coefficient): &&(usize, f64)| {
+            self.inputs.job.spec_of(targets[at]).is_some_and(|it| it.role == Role::Outcome)
+                && coefficient.powi(2) * factor.residual_squares(at, at)
+                    > factor.residual_squares(position, position)
+        };
+        let mut summands = Vec::from_iter(
+            fit.iter().filter(is_summand).map(|it| targets[it.0]).take(MAX_SUMMANDS),
+        );
+        if !is_close || summands.len() < 2 {
+            summands.clear();
+        }
+        Ok(Some(Offer {
+            proposal,
+            summands,
+            scaled_terms,
+            coefficients,
+            ..Offer::of(targets[nearest])
+        }))
     }
 }
