@@ -83,8 +83,22 @@ Each new entry would have fewer copies, and once most had dropped out, no revoca
 There is no fourth way: an entry that a full site has no room for is stored there all the same, has one copy fewer, or is not made. A full site could skip entries only while
 the others make a quorum. But it would then have to fetch them all, and pass its quota, just when another site fails, and until then every entry would have less slack.
 
+## Surplus copies
+
+A keeper that returns after it was replaced has a sixth copy. A site that deleted rows on a coordinator's word would let one stolen key destroy every copy, so it asks for proof.
+
+| proof | verdict |
+|---|---|
+| Five other sites sign that they have the rows | two sites that vouch for each other both delete, and old receipts count for ever |
+| The same, but only from sites that come earlier in a fixed order | safe, but the keepers are not the first five once one is full or has been replaced |
+| **Receipts that answer the site's fresh challenge, which it voids when it vouches itself** | chosen |
+
+Of all sites that delete a body, take the one with the latest challenge. Its five signers had the body after that challenge, and each could delete it only with a later one. So five copies remain, in whatever order a coordinator asks.
+The leader deletes one copy at a time, and only for a scan that has ended, while no copy is lacking. The file does not shrink, but its free pages count as room.
+
+`cofit-simulation --surplus` counts every site's store each 20 ms, through kills, cuts, damage and old disks. It found two faults before the change landed. A standby that took over still believed the reports from before a deletion,
+so it now asks for new ones. And a deletion that met a damaged entry tried again for ever, without having it mended.
+
 ## What remains
 
-Nothing deletes a surplus copy, such as that of a keeper which returns after it was replaced, or a batch that was stored and
-never appended. A dishonest coordinator can fill a site's quota, and a dishonest site can claim to have rows that it lacks.
-We left surplus copies alone because a site that deleted rows on a coordinator's word would let one stolen key destroy every copy.
+Nothing deletes a batch that was stored and never appended. A dishonest coordinator can fill a site's quota, and a dishonest site can claim to have rows that it lacks, in a receipt too.

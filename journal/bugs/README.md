@@ -54,7 +54,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
 - [Some scans cost more CPU with the shared pass](shared-pass-costs-more.md)
 - [A coordinator that has lost its database reads the whole log](slow-takeover.md)
-- [A keeper never deletes a surplus copy of rows](surplus-copies-stay.md)
 - [An unreadable watermark beside an unpublished tail stops the coordinator](tail-without-watermark.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
@@ -826,6 +825,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [An analyst remembers no position for a printed id](submit-keeps-no-position.md)
 - [A submission of several traits stopped halfway and named no scan](submit-stops-halfway.md)
 - [A coordinator could leave a lead untested for heterogeneity](substituted-lead.md)
+- [A keeper never deleted a surplus copy of rows](surplus-copies-stay.md)
 - [`synth --store` replaces a real store](synth-replaces-store.md)
 - [A test gave a freeze only four attempts](test-counted-freeze-attempts.md)
 - [A test damaged a chunk that its scan needed](test-damaged-chunk-by-chance.md)

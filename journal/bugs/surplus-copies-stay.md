@@ -1,13 +1,11 @@
-# A keeper never deletes a surplus copy of rows
+# A keeper never deleted a surplus copy of rows
 
-**Status.** Open.
+**Status.** Fixed.
 
-**Cause.** [Another page](../keepers.md#what-remains) has the cause and the figures.
+**How it showed.** A keeper that returned after another site had replaced it kept a sixth copy, which counted towards its quota for ever.
 
-## Known issue: Memory, disk and speed, rank 30
+**Cause.** A site could not tell whether a coordinator's word that others have the rows was true.
 
-**A keeper never deletes a surplus copy of rows,** such as its own after another site has replaced it.
+**Fix.** It deletes them against [five fresh receipts](../keepers.md#surplus-copies).
 
-**Meanwhile.** Raise `ledger_quota_mb` when `cofit doctor` warns.
-
-**Shown by.** `test_a_keeper_that_returns_after_it_was_replaced_leaves_five_copies`
+**Test.** `tests/faults/test_surplus.py`, and `cofit-simulation --surplus`.

@@ -3,13 +3,10 @@
 import shutil
 import subprocess
 
-from disclosure.cohort import wait_for_sites
 from e2e.cluster import COFIT, cofit, until
-from e2e.settings import amend
 from faults.test_keepers import (
     copy_of,
     fill,
-    keepers,
     lose_coordinators_disk,
     wait_for_upload,
 )
@@ -55,27 +52,6 @@ def test_the_log_does_not_grow_at_a_site_that_is_full(start):
     for _ in range(40):
         cluster.run("scan", "submit", *HEIGHT, check=False)
     require(not soon(lambda: size() > before + 200_000), "the log grows past the quota")
-
-
-@known_issue("nothing tells a keeper that it has been replaced")
-def test_a_keeper_that_returns_after_it_was_replaced_leaves_five_copies(start, tmp_path):
-    cluster = start(sites=6)
-    site, *_ = keepers(cluster, scan := finish(cluster, *HEIGHT))
-    cluster.kill(gateway := f"{site}-gateway")
-    disk = copy_of(cluster, site).rename(tmp_path / "disk")
-    copy_of(cluster, site).mkdir()
-    (copy_of(cluster, site) / "ballast").write_bytes(bytes(1_000_000))
-    amend(cluster.config(gateway), ledger_quota_mb=1)
-    cluster.start(gateway)
-    wait_for_sites(cluster)
-    until(lambda: len(keepers(cluster, scan)) == 5, "another keeper")
-    cluster.kill(gateway)
-    shutil.rmtree(copy_of(cluster, site))
-    disk.rename(copy_of(cluster, site))
-    amend(cluster.config(gateway), ledger_quota_mb=100)
-    cluster.start(gateway)
-    wait_for_upload(cluster)
-    require(soon(lambda: len(keepers(cluster, scan)) == 5), "six sites keep the rows")
 
 
 @known_issue("rows count as lost until the database has them")

@@ -1,11 +1,14 @@
 //! Defines what a coordinator and the sites that keep published rows tell each other.
 
 use cofit_core::{Digest, LedgerPosition, SiteSet};
-use cofit_masking::Signature;
+use cofit_masking::{Identity, PublicKey, Signature};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::ScanId;
+use crate::{Charter, ScanId};
+
+/// How many sites keep a row set. Four may then lose their disks along with the coordinator.
+pub const KEEPERS: usize = 5;
 
 /// The batches of one scan that one site set has signed. They have the same keepers.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -41,6 +44,60 @@ pub enum KeeperRequest {
     Fetch(Vec<Digest>),
     /// Asks which batches the site lacks.
     Check(BatchList),
+    /// Asks for a new challenge, which the receipts of the next [`Discard`] must answer.
+    Challenge,
+    /// Asks for a [`Receipt`] for the bodies with these digests, in answer to another site's challenge.
+    Vouch(Digest, Vec<Digest>),
+    /// Asks the site to delete surplus copies.
+    Discard(Discard),
+    /// Asks for a new [report](FromKeeper::Report), which a site whose copy is sound sends after its reply.
+    Report,
+}
+
+/// A site's signed word that it had some bodies on its disk, after another site had made a challenge.
+///
+/// A site that signs one voids its own challenge. So of all the sites that ever delete a body, the one
+/// with the latest challenge leaves five that have it, in whatever order a coordinator asks them.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Receipt {
+    signer: PublicKey,
+    signature: Signature,
+}
+
+impl Receipt {
+    /// Signs for the bodies with these `digests`.
+    pub fn new(challenge: Digest, digests: &[Digest], identity: &Identity) -> Self {
+        let signature = identity.sign(&Self::statement(challenge, digests));
+        Self { signer: identity.public(), signature }
+    }
+
+    fn statement(challenge: Digest, digests: &[Digest]) -> Digest {
+        Digest::of("cofit receipt for rows", &(challenge, digests))
+    }
+}
+
+/// Bodies that a site is to delete, with the proof that others have them.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Discard {
+    /// Their row set, whose mark the site forgets.
+    pub set: RowSet,
+    /// Their digests. If there are none, the site stops reporting the row set, and needs no proof.
+    pub digests: Vec<Digest>,
+    /// The receipts of five other sites.
+    pub receipts: Vec<Receipt>,
+}
+
+impl Discard {
+    /// Returns whether [`KEEPERS`] members of `charter` have answered the `challenge` of the site `own`.
+    /// That site does not count, even if a second gateway with its key has a disk of its own.
+    pub fn is_proven(&self, challenge: Digest, own: &PublicKey, charter: &Charter) -> bool {
+        let statement = Receipt::statement(challenge, &self.digests);
+        let signers = self.receipts.iter().take(KEEPERS).filter_map(|receipt| {
+            let site = charter.site_with_key(&receipt.signer).filter(|_| receipt.signer != *own)?;
+            receipt.signer.verify(&statement, &receipt.signature).then_some(site)
+        });
+        signers.collect::<SiteSet>().len() == KEEPERS
+    }
 }
 
 /// A batch as it is sent to a keeper.
@@ -83,6 +140,14 @@ pub enum KeeperReply {
     Bodies(Vec<Option<ByteBuf>>),
     /// The site's mark after a [`BatchList`], and the digests of the bodies that it lacks.
     Checked(LedgerPosition, Vec<Digest>),
+    /// A random number, which takes the place of the site's last challenge.
+    Challenge(Digest),
+    /// The site has every body that it was asked to vouch for.
+    Receipt(Receipt),
+    /// The site has deleted the bodies, or has reported.
+    Done,
+    /// The site lacks a body that it was to vouch for, or the proof for a deletion.
+    Refused,
 }
 
 /// A message from a keeper.
@@ -94,4 +159,47 @@ pub enum FromKeeper {
     Report(Vec<(RowSet, LedgerPosition)>, Space),
     /// Answers the request with this number.
     Reply(u64, KeeperReply, Space),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Member;
+
+    #[test]
+    fn a_deletion_needs_five_other_members_on_this_challenge_and_these_bodies() {
+        let sites = [(); 7].map(|()| Identity::generate());
+        let member = |(index, it): (usize, &Identity)| Member::new(&index.to_string(), it.public());
+        let charter = Charter {
+            name: "test".into(),
+            sites: sites[..6].iter().enumerate().map(member).collect(),
+            groups: Vec::new(),
+            rules: Default::default(),
+            analysts: Vec::new(),
+            coordinators: Vec::new(),
+            custodian: None,
+            registered: Vec::new(),
+            approvers: Vec::new(),
+        };
+        let [challenge, body, other] = [1, 2, 3].map(|byte| Digest([byte; 32]));
+        let is_proven = |fifth: Option<Receipt>| {
+            let first = sites[1..5].iter().map(|site| Receipt::new(challenge, &[body], site));
+            let set = RowSet { scan: "scan".into(), signers: Digest::default() };
+            let discard =
+                Discard { set, digests: vec![body], receipts: first.chain(fifth).collect() };
+            discard.is_proven(challenge, &sites[0].public(), &charter)
+        };
+        let by = |site: usize| Receipt::new(challenge, &[body], &sites[site]);
+        assert!(is_proven(Some(by(5))) && !is_proven(None));
+        for (what, fifth) in [
+            ("the site itself", by(0)),
+            ("a repeated site", by(4)),
+            ("a stranger", by(6)),
+            ("a forgery", Receipt { signer: sites[5].public(), ..by(6) }),
+            ("another challenge", Receipt::new(other, &[body], &sites[5])),
+            ("another body", Receipt::new(challenge, &[other], &sites[5])),
+        ] {
+            assert!(!is_proven(Some(fifth)), "{what}");
+        }
+    }
 }

@@ -88,6 +88,7 @@ impl Cluster {
             let sites = match rng.u8(..16) {
                 _ if dataset.has_loci => 9,
                 0 => 14,
+                drawn if scenario == Scenario::Surplus => [6, 9][usize::from(drawn % 2)],
                 1..8 => 6,
                 _ => 3,
             };
@@ -178,6 +179,11 @@ impl Cluster {
     /// Returns the folder of a site's copy of the ledger. It changes when the gateway is killed.
     pub(crate) fn copy_folder(&self, site: &str) -> PathBuf {
         lock(&self.copy_files)[site].last().expect("the site is installed").folder()
+    }
+
+    /// Returns a site's copy of the ledger, if that is in memory.
+    pub(crate) fn ledger_copy(&self, site: &str) -> Arc<LedgerCopy> {
+        lock(&self.ledger_copies)[site].clone()
     }
 
     pub(crate) fn snapshot_of_copy(&self, site: &str) -> LedgerCopy {

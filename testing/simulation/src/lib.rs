@@ -80,11 +80,13 @@ enum Scenario {
     DamagedCopies,
     /// Its two coordinators come to use two primaries of their database. This too must be asked for.
     FormerPrimary,
+    /// Its sites delete surplus copies of rows. This too must be asked for.
+    Surplus,
 }
 
 impl Scenario {
     fn loses_databases(self) -> bool {
-        matches!(self, Self::LostDisks | Self::DamagedCopies | Self::FormerPrimary)
+        matches!(self, Self::LostDisks | Self::DamagedCopies | Self::FormerPrimary | Self::Surplus)
     }
 
     /// Draws a scenario, or returns the one in which `bug` shows.
@@ -144,6 +146,8 @@ pub enum InjectedBug {
     SecondHistoryServed,
     /// No coordinator runs in the time that a site has to get back what damage has cost it.
     CopyNeverMended,
+    /// A site deletes one of the last five copies of a batch.
+    NeededCopyDeleted,
 }
 
 /// The result of running one schedule.
@@ -196,6 +200,15 @@ pub fn simulate_former_primary(
     simulate_scenario(dataset, Scenario::FormerPrimary, (seed, Rng::with_seed(seed)), bug)
 }
 
+/// Does what [`simulate`] does, for a schedule in which sites delete surplus copies of rows.
+pub fn simulate_surplus(
+    dataset: &Arc<Dataset>,
+    seed: u64,
+    bug: Option<InjectedBug>,
+) -> SimulationReport {
+    simulate_scenario(dataset, Scenario::Surplus, (seed, Rng::with_seed(seed)), bug)
+}
+
 /// Does what [`simulate`] does, for a schedule that has only random faults.
 pub fn simulate_faults(
     dataset: &Arc<Dataset>,
@@ -218,6 +231,7 @@ fn simulate_scenario(
             Scenario::LostDisks => lost_disks::run(&cluster, rng).await,
             Scenario::DamagedCopies => lost_disks::damaged_copies::run(&cluster, rng).await,
             Scenario::FormerPrimary => lost_disks::former_primary::run(&cluster, rng).await,
+            Scenario::Surplus => lost_disks::surplus::run(&cluster, rng).await,
             _ => run(&cluster, rng).await,
         };
         if ran.is_err()

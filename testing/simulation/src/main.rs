@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use clap::Parser;
 use cofit_simulation::{
     Dataset, simulate, simulate_damaged_copies, simulate_faults, simulate_former_primary,
-    simulate_lost_disks,
+    simulate_lost_disks, simulate_surplus,
 };
 use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
@@ -36,6 +36,9 @@ struct Args {
     /// Run the schedules in which a shared database's former primary goes on committing
     #[arg(long, conflicts_with_all = ["lost_disks", "damaged_copies"])]
     former_primary: bool,
+    /// Run the schedules in which sites delete surplus copies of rows
+    #[arg(long, conflicts_with_all = ["lost_disks", "damaged_copies", "former_primary"])]
+    surplus: bool,
     /// Run genome-wide scans that test heterogeneity, at nine sites
     #[arg(long)]
     loci: bool,
@@ -90,6 +93,7 @@ fn main() -> ExitCode {
     let simulate = match (args.lost_disks, args.loci || args.polygenic) {
         _ if args.damaged_copies => simulate_damaged_copies,
         _ if args.former_primary => simulate_former_primary,
+        _ if args.surplus => simulate_surplus,
         (true, _) => simulate_lost_disks,
         (_, true) => simulate_faults,
         _ => simulate,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cofit_simulation::{
     Dataset, InjectedBug, Promise, simulate, simulate_damaged_copies, simulate_faults,
-    simulate_former_primary, simulate_lost_disks,
+    simulate_former_primary, simulate_lost_disks, simulate_surplus,
 };
 
 fn keeps_every_promise(dataset: &Arc<Dataset>, seeds: std::ops::Range<u64>) {
@@ -108,6 +108,19 @@ fn the_first_schedules_of_damaged_copies_keep_every_promise() {
             });
         }
     });
+}
+
+#[test]
+fn surplus_copies_are_deleted_and_no_other_is() {
+    let dataset = &Dataset::new();
+    for seed in 0..16 {
+        let violations = simulate_surplus(dataset, seed, None).violations;
+        assert!(violations.is_empty(), "seed {seed}: {violations:?}");
+    }
+    let violations = simulate_surplus(dataset, 0, Some(InjectedBug::NeededCopyDeleted)).violations;
+    assert!(
+        violations.iter().any(|it| it.promise == Promise::Kept && it.what.contains("4 copies"))
+    );
 }
 
 #[test]

@@ -3,15 +3,16 @@
 //! The batches of one scan and site set form a *row set*, and have the same keepers. `placement`
 //! chooses them, and `store` gives them a new batch before it is appended to the ledger. `fetch`
 //! gets batches back for a database that lacks them. `reconcile` finds row sets with too few
-//! copies, whatever the cause, and `transfer` copies those.
+//! copies, whatever the cause, and `transfer` copies those. `surplus` deletes further copies.
 //!
-//! Nothing here is durable. The sites report what they keep whenever they connect.
+//! Nothing here is durable. The sites report what they keep whenever they connect, and after a takeover.
 
 mod fetch;
 mod link;
 mod placement;
 mod reconcile;
 mod store;
+mod surplus;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -23,7 +24,7 @@ use std::time::Duration;
 
 use cofit_core::{LedgerPosition, SiteName, SiteSet};
 use cofit_protocol::CharterChain;
-use cofit_protocol::keeping::{FromKeeper, RowSet, Space};
+use cofit_protocol::keeping::{FromKeeper, KEEPERS, RowSet, Space};
 use cofit_transport::{Live, Reservation, Sender};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -33,8 +34,6 @@ pub(crate) use self::reconcile::run;
 pub(crate) use self::store::NewBatch;
 use crate::lock;
 
-/// How many sites keep a row set. Four may then lose their disks along with the coordinator.
-const KEEPERS: usize = 5;
 /// How long a site that is away is waited for. HDFS waits as long for a data node.
 const MAX_ABSENCE: Duration = Duration::from_secs(600);
 
@@ -53,6 +52,8 @@ pub(crate) struct Keepers {
     /// Whether the last refill left batches that no connected site had.
     pub lacks_rows: AtomicBool,
     started: Instant,
+    /// When all sites were last asked for their reports.
+    reports_asked: Mutex<Instant>,
 }
 
 /// A site's last report, brought up to date with its replies.
@@ -73,6 +74,13 @@ struct Keeper {
     is_catching_up: bool,
     /// For each row set that it lacks, the sites that did not answer the last search for it.
     silent_sources: BTreeMap<RowSet, SiteSet>,
+}
+
+impl Keeper {
+    /// Returns whether the site can be asked about its copies now.
+    fn is_available(&self) -> bool {
+        self.has_reported && self.link.is_reachable()
+    }
 }
 
 /// What one site has of one row set.
@@ -133,6 +141,7 @@ impl Keepers {
             progress,
             lacks_rows,
             started: Instant::now(),
+            reports_asked: Instant::now().into(),
         }
     }
 

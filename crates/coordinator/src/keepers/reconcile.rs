@@ -1,7 +1,8 @@
 //! Applies one rule in the background: the five best keepers of each row set get what they lack.
 //!
 //! That uploads a ledger of an earlier release, refills a site that has lost its disk, and replaces
-//! a keeper that is full, has left the charter, or stays away or failing.
+//! a keeper that is full, has left the charter, or stays away or failing. Once those five have all of a scan
+//! that has ended, any other site deletes its copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,13 +11,13 @@ use std::time::Duration;
 use cofit_core::{LedgerPosition, LogEntry, SiteName, SiteSet};
 use cofit_ledger::LedgerError;
 use cofit_protocol::CharterChain;
-use cofit_protocol::keeping::RowSet;
+use cofit_protocol::keeping::{KeeperRequest, RowSet};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::placement::{Candidate, eligible_sites, rank};
-use super::transfer::{LedgerRows, Transfer};
+use super::placement::{Candidate, EligibleSite, eligible_sites, rank};
+use super::transfer::{Interruption, LedgerRows, Transfer};
 use super::{Holding, KEEPERS, Keepers, MAX_ABSENCE, Progress, fewest_safe_copies};
 use crate::ledger_view::LedgerStatus;
 use crate::{Coordinator, lock};
@@ -26,11 +27,13 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// The least time between two passes over the row sets.
 const MIN_PASS_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
-/// How long after its start the coordinator waits for every site's report before it chooses a new
+/// How long after its start or a takeover the coordinator waits for every site's report before it chooses a new
 /// keeper. Gateways try to connect every second.
 const MAX_REPORT_WAIT: Duration = Duration::from_secs(10);
 /// The most sites to which rows are copied at once, which bounds the memory and the traffic.
 const MAX_TRANSFERS: usize = 8;
+/// How long after one attempt to delete a surplus copy the next is made. The value is a choice.
+const SURPLUS_RETRY_PAUSE: Duration = Duration::from_secs(30);
 const LOG_PAGE_BYTES: usize = 1 << 20;
 /// How long a request waits for a leaving site's rows to be copied, before it is told of that.
 const MAX_HAND_OVER_WAIT: Duration = Duration::from_secs(3);
@@ -40,6 +43,9 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
     let (keepers, mut status) = (&coordinator.keepers, coordinator.view.status.subscribe());
     loop {
         drop(status.wait_for(|status| *status == LedgerStatus::Verified).await);
+        if coordinator.has_rivals() {
+            keepers.ask_for_reports();
+        }
         let is_in_doubt =
             async { drop(status.wait_for(|status| *status != LedgerStatus::Verified).await) };
         tokio::select! {
@@ -60,6 +66,16 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
 }
 
 impl Keepers {
+    /// Has every site say again what it keeps. Another coordinator may have placed rows since it last did,
+    /// and those would otherwise be given to five sites anew.
+    fn ask_for_reports(&self) {
+        for keeper in lock(&self.sites).values_mut().filter(|keeper| keeper.link.is_open()) {
+            keeper.has_reported = false;
+            drop(keeper.link.ask(KeeperRequest::Report));
+        }
+        *lock(&self.reports_asked) = Instant::now();
+    }
+
     /// Returns whether the charter's present members have the rows that the `leaving` sites kept. However
     /// long one is away, it may still have the only copy of a batch that is missing.
     pub(crate) fn is_handed_over(&self, leaving: &SiteSet) -> bool {
@@ -121,6 +137,17 @@ struct Reconciler {
     due: u64,
     transfers: JoinSet<SiteName>,
     receiving: BTreeSet<SiteName>,
+    /// The site that is deleting a copy. There is one at a time, since it can vouch for no other meanwhile.
+    deleting: Option<SiteName>,
+    /// When each surplus copy was last to be deleted.
+    tried: BTreeMap<(SiteName, RowSet), Instant>,
+}
+
+/// A site's copy of a row set, which five other sites have whole.
+struct Surplus {
+    site: SiteName,
+    rows: Arc<LedgerRows>,
+    keepers: Vec<SiteName>,
 }
 
 /// What one pass over the row sets has found.
@@ -136,6 +163,7 @@ struct Survey {
     is_at_risk: bool,
     silent: BTreeSet<SiteName>,
     is_awaiting: bool,
+    surplus: Option<Surplus>,
 }
 
 impl Survey {
@@ -167,6 +195,8 @@ impl Reconciler {
             due: read.sequence,
             transfers: JoinSet::new(),
             receiving: BTreeSet::new(),
+            deleting: None,
+            tried: BTreeMap::new(),
         }
     }
 
@@ -205,7 +235,9 @@ impl Reconciler {
                 Some(site) = self.transfers.join_next() => {
                     let ended = std::iter::from_fn(|| self.transfers.try_join_next());
                     for site in ended.chain([site]) {
-                        self.receiving.remove(&site.expect("a transfer does not panic"));
+                        let site = site.expect("a transfer does not panic");
+                        self.deleting.take_if(|deleting| *deleting == site);
+                        self.receiving.remove(&site);
                     }
                 }
                 _ = sites.changed() => sites.mark_changed(),
@@ -249,6 +281,7 @@ impl Reconciler {
                     is_mixed,
                     submitted: scan.submitted,
                     upto,
+                    has_ended: scan.state().has_ended(),
                 })
             }));
         }
@@ -283,6 +316,64 @@ impl Reconciler {
                 });
             }
         }
+        // Copies are deleted only while none is lacking, and only by the coordinator that leads.
+        if let Some(surplus) = survey.surplus.filter(|_| is_due_current && !survey.is_copying)
+            && coordinator.replication.summary().is_leading
+            && self.receiving.insert(surplus.site.clone())
+        {
+            self.start_deleting(surplus, &mut sites);
+        }
+    }
+
+    fn start_deleting(
+        &mut self,
+        Surplus { site, rows, keepers }: Surplus,
+        sites: &mut BTreeMap<SiteName, super::Keeper>,
+    ) {
+        self.tried.retain(|_, at| at.elapsed() < SURPLUS_RETRY_PAUSE);
+        self.tried.insert((site.clone(), rows.set.clone()), Instant::now());
+        self.deleting = Some(site.clone());
+        // From now on the copy must not count, even if the site becomes one of the five again.
+        if let Some(holding) = sites.get_mut(&site).and_then(|it| it.holdings.get_mut(&rows.set)) {
+            holding.checked = 0;
+        }
+        let link_of = |site: &SiteName| (sites[site].link.clone(), sites[site].revision);
+        let (own, keepers) = (link_of(&site), Vec::from_iter(keepers.iter().map(link_of)));
+        let coordinator = self.coordinator.clone();
+        self.transfers.spawn(async move {
+            let to = |(link, revision)| Transfer { coordinator: &coordinator, link, revision };
+            let keepers = Vec::from_iter(keepers.into_iter().map(to));
+            if let Err(error) = to(own).delete_surplus(&rows, &keepers).await {
+                tracing::debug!(%site, scan = %rows.set.scan, "cannot delete a copy now: {error}");
+                if let Interruption::Ledger(error) = error {
+                    coordinator.view.invalidate_if_corrupt(error);
+                }
+            }
+            site
+        });
+    }
+
+    /// Finds a site that has some of `rows`, and is not among their five `whole` keepers.
+    fn find_surplus(
+        &self,
+        rows: &Arc<LedgerRows>,
+        whole: &[&EligibleSite],
+        eligible: &[EligibleSite],
+        sites: &BTreeMap<SiteName, super::Keeper>,
+    ) -> Option<Surplus> {
+        let is_surplus = |site: &&EligibleSite| {
+            let has_rows = sites.get(&site.name).is_some_and(|keeper| {
+                keeper.holdings.contains_key(&rows.set) && keeper.is_available()
+            });
+            // A signer that was passed over for lack of room would be given the rows again.
+            has_rows
+                && whole.iter().all(|it| it.name != site.name && (it.is_signer || !site.is_signer))
+                && (self.tried.get(&(site.name.clone(), rows.set.clone())))
+                    .is_none_or(|at| at.elapsed() >= SURPLUS_RETRY_PAUSE)
+        };
+        let site = eligible.iter().find(is_surplus)?.name.clone();
+        let keepers = whole.iter().map(|keeper| keeper.name.clone()).collect();
+        Some(Surplus { site, rows: rows.clone(), keepers })
     }
 
     fn survey(
@@ -307,12 +398,12 @@ impl Reconciler {
                 candidate.is_avoided = refused_since.is_some_and(|at| at.elapsed() >= MAX_ABSENCE);
                 (is_present && (can_receive || may_have_all)).then_some(candidate)
             });
-            let awaits_reports = self.coordinator.keepers.started.elapsed() < MAX_REPORT_WAIT
+            let awaits_reports = lock(&self.coordinator.keepers.reports_asked).elapsed() < MAX_REPORT_WAIT
                 && eligible.len() > KEEPERS
                 && eligible
                     .iter()
                     .any(|site| sites.get(&site.name).is_none_or(|it| !it.has_reported));
-            let (mut copies, mut best_possible_copies) = (0, 0);
+            let (mut copies, mut best_possible_copies, mut whole) = (0, 0, Vec::new());
             for Candidate { site, .. } in rank(rows.submitted, candidates).take(KEEPERS) {
                 let keeper = &sites[&site.name];
                 let holding = keeper.holdings.get(set);
@@ -320,7 +411,8 @@ impl Reconciler {
                 let is_behind = checked < due && rows.submitted < due;
                 let is_failing = keeper.has_failed;
                 copies += usize::from(!is_behind && !is_failing);
-                let is_available = keeper.has_reported && keeper.link.is_reachable();
+                let is_available = keeper.is_available();
+                whole.extend((is_available && checked >= rows.upto).then_some(site));
                 best_possible_copies += usize::from((!is_behind || retry.is_some()) && !is_failing);
                 if let Some(holding) = holding.filter(|_| is_behind) {
                     survey.add_incomplete(holding, keeper.silent_sources.get(set));
@@ -335,6 +427,11 @@ impl Reconciler {
                     survey.is_copying |= is_behind;
                     survey.work.entry(site.name.clone()).or_default().push(rows.clone());
                 }
+            }
+            if rows.has_ended && whole.len() == KEEPERS && self.deleting.is_none() {
+                let found = survey.surplus.take();
+                survey.surplus =
+                    found.or_else(|| self.find_surplus(&rows, &whole, eligible, sites));
             }
             let wanted = eligible.len().min(KEEPERS);
             survey.is_at_risk |= best_possible_copies < fewest_safe_copies(eligible.len());

@@ -16,7 +16,7 @@ use crate::{Coordinator, lock};
 
 /// How many batches are listed and sent at a time. Derived: about a megabyte, which delays a round
 /// on a link of 100 Mbit/s by under a tenth of a second.
-const PAGE_BATCHES: usize = 128;
+pub(super) const PAGE_BATCHES: usize = 128;
 /// How long to wait before looking again for a batch that nobody has, unless a site connects.
 const LOST_BATCH_PAUSE: Duration = Duration::from_secs(600);
 /// The same while a site that may have it has lately been away. It may only be paused.
@@ -32,6 +32,8 @@ pub(super) struct LedgerRows {
     pub submitted: u64,
     /// A sequence number after which the set has no batch.
     pub upto: u64,
+    /// Whether the scan has ended, so that its keepers no longer change with each batch.
+    pub has_ended: bool,
 }
 
 /// The reason why a transfer stopped early. It is tried again.
@@ -105,16 +107,7 @@ impl Transfer<'_> {
             let page = view.ledger.batch_digests(&rows.set.scan, after, rows.upto, PAGE_BATCHES);
             let mut page = page.await?;
             let Some(&(last, _)) = page.last() else { return Ok(is_whole) };
-            if rows.is_mixed {
-                let bodies = self.bodies(rows, &page, absent).await?;
-                is_whole &= !bodies.contains(&None);
-                let mut belongs = bodies.iter().map(|body| {
-                    let batch =
-                        body.as_ref().and_then(|it| Certified::<Batch>::from_bytes(it).ok());
-                    batch.is_some_and(|batch| batch.stated_sites().as_ref() == Some(&rows.signers))
-                });
-                page.retain(|_| belongs.next() == Some(true));
-            }
+            is_whole &= self.keep_own_batches(rows, &mut page, absent).await?;
             let digests = page.iter().map(|&(_, digest)| digest).collect();
             let next_mark = if is_whole { last } else { mark };
             let list = BatchList { set: rows.set.clone(), digests, mark, next_mark };
@@ -130,6 +123,26 @@ impl Transfer<'_> {
             is_whole &= missing.is_empty();
             (after, mark) = (last.sequence, if is_whole { last } else { mark });
         }
+    }
+
+    /// Removes from a `page` of a scan's batches those of its other site sets. Returns false if it has
+    /// also removed one that nobody has.
+    pub(super) async fn keep_own_batches(
+        &self,
+        rows: &LedgerRows,
+        page: &mut Vec<(LedgerPosition, Digest)>,
+        absent: &mut SiteSet,
+    ) -> Result<bool, LedgerError> {
+        if !rows.is_mixed {
+            return Ok(true);
+        }
+        let bodies = self.bodies(rows, page, absent).await?;
+        let mut belongs = bodies.iter().map(|body| {
+            let batch = body.as_ref().and_then(|it| Certified::<Batch>::from_bytes(it).ok());
+            batch.is_some_and(|batch| batch.stated_sites().as_ref() == Some(&rows.signers))
+        });
+        page.retain(|_| belongs.next() == Some(true));
+        Ok(!bodies.contains(&None))
     }
 
     /// Returns which of the listed batches the site lacks, and records its mark.
@@ -185,7 +198,7 @@ impl Transfer<'_> {
     }
 
     /// Asks the site. One that does not answer counts as full until it does, so it is replaced.
-    async fn ask(&self, request: KeeperRequest) -> Result<KeeperReply, Interruption> {
+    pub(super) async fn ask(&self, request: KeeperRequest) -> Result<KeeperReply, Interruption> {
         let reply = timeout(MAX_REPLY_TIME, self.link.ask(request)).await;
         if reply.is_err() {
             self.with_keeper(|keeper| keeper.space.free_bytes = 0)?;

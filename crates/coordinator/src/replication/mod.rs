@@ -91,6 +91,8 @@ pub(crate) struct Summary {
     fork: Option<Fork>,
     /// Whether the sites follow a coordinator that has another database.
     pub is_standby: bool,
+    /// Whether this coordinator leads.
+    pub is_leading: bool,
     /// The sites that count. A removed site is among them until its removal is published.
     pub voters: SiteSet,
     /// The voters that have stored all of the database's entries in this term.
@@ -311,6 +313,7 @@ impl Replicator<'_> {
         summary.lagging = without(head);
         summary.catching_up = without(*self.coordinator.view.witnessed.borrow());
         summary.voters = voters;
+        summary.is_leading = leader.status() == Status::Leading;
         if let Some(waived) = &self.waived {
             summary.skipped = waived.clone();
         }

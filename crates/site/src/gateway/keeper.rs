@@ -5,7 +5,9 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use cofit_core::Digest;
-use cofit_protocol::keeping::{FromKeeper, KeeperReply, KeeperRequest, RowSet, SentBatch, Space};
+use cofit_protocol::keeping::{
+    FromKeeper, KeeperReply, KeeperRequest, Receipt, RowSet, SentBatch, Space,
+};
 use cofit_protocol::site::FromSite;
 use cofit_protocol::{Batch, Certified};
 use cofit_transport::Reservation;
@@ -136,6 +138,7 @@ fn report_if_changed(site: &GatewayState, was_full: bool) -> Option<FromKeeper> 
 fn answer(site: &GatewayState, requests: Vec<NumberedRequest>) -> Vec<FromKeeper> {
     let rows = &site.settings.ledger_copy.rows;
     let (mut replies, mut storing, mut bodies) = (Vec::new(), Vec::new(), Vec::new());
+    let mut wants_report = false;
     for (number, request, _reservation) in requests {
         let reply = match request {
             KeeperRequest::Store(batches) => match bodies_of(site, batches) {
@@ -152,6 +155,26 @@ fn answer(site: &GatewayState, requests: Vec<NumberedRequest>) -> Vec<FromKeeper
             KeeperRequest::Check(list) => {
                 rows.check(&list).map(|(mark, missing)| KeeperReply::Checked(mark, missing))
             }
+            KeeperRequest::Report => {
+                wants_report = true;
+                Ok(KeeperReply::Done)
+            }
+            KeeperRequest::Challenge => Ok(KeeperReply::Challenge(rows.challenge())),
+            KeeperRequest::Vouch(challenge, digests) => {
+                rows.can_vouch_for(&digests).map(|has_all| match has_all {
+                    true => {
+                        KeeperReply::Receipt(Receipt::new(challenge, &digests, site.identity()))
+                    }
+                    false => KeeperReply::Refused,
+                })
+            }
+            KeeperRequest::Discard(discard) => {
+                let own = site.identity().public();
+                let is_proven = |challenge| discard.is_proven(challenge, &own, site.charter());
+                let reply =
+                    |is_done| if is_done { KeeperReply::Done } else { KeeperReply::Refused };
+                rows.discard(&discard, is_proven).map(reply)
+            }
         };
         replies.push((number, reply));
     }
@@ -164,7 +187,7 @@ fn answer(site: &GatewayState, requests: Vec<NumberedRequest>) -> Vec<FromKeeper
     let message = |(number, reply): (_, Result<_, CopyError>)| {
         FromKeeper::Reply(number, reply.unwrap_or(KeeperReply::DiskError), space)
     };
-    replies.into_iter().map(message).collect()
+    replies.into_iter().map(message).chain(wants_report.then(|| report(site)).flatten()).collect()
 }
 
 /// Adds the records to batches that came without them. A short request could name one record very
@@ -196,6 +219,10 @@ pub(super) fn describe(message: &FromKeeper) -> String {
                 format!("{} batches of published rows", bodies.iter().flatten().count())
             }
             KeeperReply::Checked(_, missing) => format!("that it lacks {} batches", missing.len()),
+            KeeperReply::Challenge(_) => "a random number, for other sites' receipts".into(),
+            KeeperReply::Receipt(_) => "a signed receipt for published rows".into(),
+            KeeperReply::Done => "that it has deleted copies of rows, or has reported".into(),
+            KeeperReply::Refused => "that it will not vouch for some rows, or delete them".into(),
         },
     };
     format!("sent {what}, and its free space")

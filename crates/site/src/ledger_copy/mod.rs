@@ -8,6 +8,7 @@
 //!
 //! 1. Nothing sound is given up. Whatever fails its hash is missing, and the rest is still served. A
 //!    damaged file is rebuilt from its sound rows, and only then set aside. It is never deleted.
+//!    Only rows that five other sites have just vouched for are deleted.
 //! 2. A store counts only while its [`Health`] has no fault. Any error is a fault, and only a check
 //!    that writes, syncs and verifies clears it.
 
@@ -32,6 +33,7 @@ pub use self::space::{DEFAULT_QUOTA_BYTES, space_in};
 
 /// The folder of `history_dir` that holds the copy.
 pub const FOLDER: &str = "ledger";
+const ROWS_FILE: &str = "rows.sqlite";
 /// How much of a store one check verifies. Derived: with a check every ten seconds, the default quota
 /// is read in six days.
 const MAX_CHECKED_BYTES: usize = 4 << 20;
@@ -51,7 +53,7 @@ impl LedgerCopy {
         let file = |name| Some(history_dir.join(FOLDER).join(name));
         Self {
             log: LogStore::new(file("log.sqlite")),
-            rows: RowStore::new(file("rows.sqlite"), quota_bytes),
+            rows: RowStore::new(file(ROWS_FILE), quota_bytes),
         }
     }
 

@@ -1,16 +1,22 @@
 //! Stores the bodies of the batches that a site keeps.
 
 use std::path::PathBuf;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use cofit_core::durable::folder_of;
 use cofit_core::{Digest, LedgerPosition, LogEntry};
-use cofit_protocol::keeping::{BatchList, RowSet, Space};
+use cofit_protocol::keeping::{BatchList, Discard, RowSet, Space};
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, Row, params};
+use tokio::time::Instant;
 
 use super::database::{Database, Schema, require_integrity};
 use super::error::unless_damaged;
+use super::files::PAGE_BYTES;
 use super::salvage::Table;
+use super::space::space_with;
 use super::{CopyError, Health, MAX_CHECKED_BYTES};
 
 /// A row set's `sequence` and `hash` are the position up to which the site has all of its batches.
@@ -29,6 +35,10 @@ const SCHEMA: Schema = Schema {
     after_salvage: FORGET_MARKS,
 };
 
+/// How long the receipts for a challenge count. Their signers may lose their disks later. The value is
+/// a choice: it is twice the time for which a coordinator waits for them.
+const CHALLENGE_LIFETIME: Duration = Duration::from_secs(120);
+
 const FORGET_MARKS: &str = "UPDATE row_sets SET sequence = 0, hash = zeroblob(32)";
 
 /// The bodies of the batches that a site keeps, by their digests.
@@ -43,6 +53,10 @@ pub struct RowStore {
     path: Option<PathBuf>,
     database: Database,
     quota_bytes: u64,
+    /// The size of the file's free pages, as of the last change.
+    reusable_bytes: AtomicU64,
+    /// It is locked before `pass`, and that before the database.
+    challenge: Mutex<Option<(Digest, Instant)>>,
     pass: Mutex<Pass>,
 }
 
@@ -56,7 +70,8 @@ struct Pass {
 impl RowStore {
     pub(super) fn new(path: Option<PathBuf>, quota_bytes: u64) -> Self {
         let database = Database::new(path.clone(), &SCHEMA);
-        Self { path, database, quota_bytes, pass: Mutex::default() }
+        let (reusable_bytes, challenge, pass) = Default::default();
+        Self { path, database, quota_bytes, reusable_bytes, challenge, pass }
     }
 
     pub(super) fn snapshot(&self) -> Result<Self, CopyError> {
@@ -71,15 +86,26 @@ impl RowStore {
     /// Returns the size of the site's copy, and its room for more rows.
     pub fn space(&self) -> Result<Space, CopyError> {
         Ok(match &self.path {
-            Some(path) => super::space_in(folder_of(folder_of(path)), self.quota_bytes)?,
+            Some(path) => space_with(
+                folder_of(folder_of(path)),
+                self.quota_bytes,
+                self.reusable_bytes.load(Relaxed),
+            )?,
             None => Space { used_bytes: 0, free_bytes: self.quota_bytes },
         })
+    }
+
+    fn count_free_pages(&self, connection: &Connection) -> Result<(), CopyError> {
+        let pages: u32 = connection.pragma_query_value(None, "freelist_count", |row| row.get(0))?;
+        self.reusable_bytes.store(u64::from(pages) * PAGE_BYTES as u64, Relaxed);
+        Ok(())
     }
 
     /// Lists the row sets of which the site was given any batch, each with the ledger position up
     /// to which it has them all.
     pub fn row_sets(&self) -> Result<Vec<(RowSet, LedgerPosition)>, CopyError> {
         self.database.read(|connection| {
+            self.count_free_pages(connection)?;
             let mut query = connection.prepare("SELECT * FROM row_sets")?;
             let sets = query.query_map([], |row| Ok(row_set_in(row).zip(Some(mark_in(row)))))?;
             Ok(sets.filter_map(Result::transpose).collect::<Result<_, _>>()?)
@@ -107,7 +133,7 @@ impl RowStore {
                 }
             }
             transaction.commit()?;
-            Ok(true)
+            self.count_free_pages(connection).map(|()| true)
         })
     }
 
@@ -156,6 +182,77 @@ impl RowStore {
                 .prepare_cached("REPLACE INTO row_sets VALUES (?1, ?2, ?3, ?4)")?
                 .execute(params![set.scan, set.signers.0, sequence, next_mark.hash.0])?;
             Ok((*next_mark, missing))
+        })
+    }
+
+    /// Returns a new challenge, and voids the last.
+    pub fn challenge(&self) -> Digest {
+        let mut challenge = Digest::default();
+        getrandom::fill(&mut challenge.0).expect("the operating system gives random bytes");
+        self.challenge.lock().insert((challenge, Instant::now())).0
+    }
+
+    /// Returns whether all of these bodies are sound and on the disk, so that the site may sign a
+    /// receipt for them. It voids the site's own challenge.
+    pub fn can_vouch_for(&self, digests: &[Digest]) -> Result<bool, CopyError> {
+        let mut challenge = self.challenge.lock();
+        *challenge = None;
+        self.database.write(|connection| {
+            let mut bodies = digests.iter().map(|digest| self.sound_body(connection, *digest));
+            let has_all = bodies.find(|body| !matches!(body, Ok(Some(_)))).transpose()?.is_none();
+            // A coordinator asks only keepers whose marks say that they have them.
+            if !has_all
+                && connection.execute(&format!("{FORGET_MARKS} WHERE sequence <> 0"), [])? > 0
+            {
+                self.health().record_loss();
+            }
+            Ok(has_all)
+        })
+    }
+
+    /// Deletes bodies if `is_proven` for the site's challenge, and returns whether it did.
+    pub fn discard(
+        &self,
+        Discard { set, digests, .. }: &Discard,
+        is_proven: impl FnOnce(Digest) -> bool,
+    ) -> Result<bool, CopyError> {
+        let mut challenge = self.challenge.lock();
+        let fresh = challenge.take().filter(|(_, at)| at.elapsed() < CHALLENGE_LIFETIME);
+        if !digests.is_empty() && !fresh.is_some_and(|(challenge, _)| is_proven(challenge)) {
+            return Ok(false);
+        }
+        self.delete(set, digests).map(|()| true)
+    }
+
+    /// Deletes bodies, and forgets the mark of their row set. Without any, it forgets the row set.
+    fn delete(&self, set: &RowSet, digests: &[Digest]) -> Result<(), CopyError> {
+        let mut pass = self.pass.lock();
+        let forget = match digests.is_empty() {
+            true => "DELETE FROM row_sets WHERE".into(),
+            false => format!("{FORGET_MARKS} WHERE sequence <> 0 AND"),
+        };
+        self.database.write(|connection| {
+            // A rebuild reads free pages too, where a deleted body could take a later one's id.
+            connection.execute_batch("PRAGMA secure_delete = ON")?;
+            let transaction = connection.transaction()?;
+            let forget = format!("{forget} scan = ?1 AND signers = ?2");
+            let has_news = transaction.execute(&forget, params![set.scan, set.signers.0])? > 0;
+            for digest in digests {
+                // A damaged index must not delete another body.
+                if self.sound_body(&transaction, *digest)?.is_some() {
+                    let delete = "DELETE FROM bodies WHERE digest = ?1";
+                    transaction.prepare_cached(delete)?.execute([digest.0])?;
+                }
+            }
+            // The next bodies get the ids that have become free at the end.
+            let last = "SELECT coalesce(max(id), 0) FROM bodies";
+            pass.last_id = pass.last_id.min(transaction.query_row(last, [], |row| row.get(0))?);
+            transaction.commit()?;
+            if has_news {
+                // Every coordinator then gets a report.
+                self.health().record_loss();
+            }
+            self.count_free_pages(connection)
         })
     }
 

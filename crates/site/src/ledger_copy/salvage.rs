@@ -15,7 +15,7 @@ const REREAD_SCHEMA: &str = "PRAGMA writable_schema = RESET; PRAGMA writable_sch
 /// What a rebuild needs to know about a table.
 pub(super) struct Table {
     pub name: &'static str,
-    /// Whether the rows have nearly consecutive ids, from one on.
+    /// Whether the rows have ids from one on, and can fill many pages.
     pub is_numbered: bool,
     /// Checks a row against its checksum or its digest.
     pub is_sound: fn(&Row) -> bool,
@@ -28,6 +28,8 @@ impl Table {
     /// inner one, which hides sound leaves, so every page is then read by itself as well.
     pub(super) fn salvage(&self, from: &Connection, to: &Connection) -> Result<(), CopyError> {
         let all = format!("SELECT * FROM {}", self.name);
+        // This crosses any gap that deleted rows have left in the ids.
+        self.copy(from, to, &all, [])?;
         if self.is_numbered {
             let (one, mut id, mut missing) = (all + " WHERE rowid = ?1", 0, 0);
             while missing < MAX_MISSING_ROWS {
@@ -37,8 +39,6 @@ impl Table {
             if unless_damaged(require_integrity(from, None))?.is_none() {
                 self.copy_leaves(from, to)?;
             }
-        } else {
-            self.copy(from, to, &all, [])?;
         }
         Ok(())
     }

@@ -2,7 +2,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use cofit_core::{Digest, LedgerPosition, LogEntry};
-use cofit_protocol::keeping::{BatchList, RowSet};
+use cofit_protocol::keeping::{BatchList, Discard, RowSet};
 
 use super::*;
 
@@ -112,6 +112,49 @@ fn a_check_finds_a_damaged_entry_and_the_log_keeps_all_else() {
     let end = |after| log.piece(after, 3).unwrap().unwrap().end();
     assert_eq!([0, 1, 2].map(end), [0, 0, 2].map(|index| entries[index].0));
     assert_eq!(write(&log, None, &entries[1..], entries[2].0), Ok(None));
+}
+
+fn discard_of(texts: &[String]) -> Discard {
+    let digests = texts.iter().map(|text| LogEntry::body_digest(text.as_bytes())).collect();
+    Discard { set: row_set(), digests, receipts: Vec::new() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_are_deleted_only_with_a_proof_for_a_challenge_that_still_stands() {
+    let (copy, texts) = (LedgerCopy::in_memory(), ["first", "second"].map(String::from));
+    fill(&copy, &texts);
+    let (rows, discard) = (&copy.rows, discard_of(&texts[..1]));
+    let discard_with = |proven: Digest| rows.discard(&discard, |it| it == proven).unwrap();
+    assert!(!rows.discard(&discard, |_| true).unwrap(), "it has made no challenge");
+    assert!(!discard_with([rows.challenge(), rows.challenge()][0]), "it has made another");
+    let challenge = rows.challenge();
+    assert_eq!(rows.can_vouch_for(&discard.digests), Ok(true));
+    assert!(!discard_with(challenge), "another site may have relied on its receipt");
+    let challenge = rows.challenge();
+    tokio::time::advance(std::time::Duration::from_secs(120)).await;
+    assert!(!discard_with(challenge), "the receipts are too old");
+    assert_eq!(count_held(&copy, &texts)[1], 2);
+
+    assert!(discard_with(rows.challenge()));
+    assert_eq!(count_held(&copy, &texts[1..])[1], 1);
+    assert_eq!(rows.can_vouch_for(&discard_of(&texts).digests), Ok(false));
+}
+
+#[test]
+fn deleted_rows_free_their_room_and_hide_no_later_row_from_a_rebuild() {
+    let texts = Vec::from_iter((0..33_000).map(|number| format!("text {number:0100}")));
+    let (folder, (deleted, kept)) = (tempfile::tempdir().unwrap(), texts.split_at(32_900));
+    let copy = open(&folder);
+    fill(&copy, &texts);
+    heal(&copy);
+    let before = copy.rows.space().unwrap().used_bytes;
+    copy.rows.challenge();
+    assert_eq!(copy.rows.discard(&discard_of(deleted), |_| true), Ok(true));
+    heal(&copy);
+    assert!(copy.rows.space().unwrap().used_bytes < before - 32_900 * 105);
+    fs::remove_dir_all(folder.path().join(FOLDER)).unwrap();
+    heal(&copy);
+    assert_eq!(count_held(&copy, kept)[1], kept.len());
 }
 
 /// Returns a closed log, which a check has found whole, and which a start reads only in part.

@@ -11,6 +11,7 @@ mod disks;
 pub(crate) mod former_primary;
 mod splits;
 mod storm;
+pub(crate) mod surplus;
 
 use std::cell::Cell;
 use std::time::Duration;

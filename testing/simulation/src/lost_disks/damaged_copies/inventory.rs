@@ -14,14 +14,14 @@ const KEEPERS: usize = 5;
 
 /// The hashes of some entries of the log, and the digests of some batches' bodies.
 #[derive(Default)]
-pub(super) struct Inventory {
+pub(crate) struct Inventory {
     pub entries: BTreeSet<Digest>,
     pub bodies: BTreeSet<Digest>,
 }
 
 impl Inventory {
     /// Lists all that is published.
-    pub(super) async fn published(cluster: &Cluster) -> Self {
+    pub(crate) async fn published(cluster: &Cluster) -> Self {
         let head = lock(&cluster.trace).published.last().copied().unwrap_or_default();
         let mut all = Self::default();
         for database in &cluster.databases {

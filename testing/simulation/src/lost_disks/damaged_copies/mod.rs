@@ -14,7 +14,8 @@ use fastrand::Rng;
 use futures::future::join;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::inventory::{Inventory, require_every_copy};
+pub(super) use self::inventory::Inventory;
+use self::inventory::require_every_copy;
 use super::decisions::{exports, require_same_exports, until_all_have_caught_up};
 use super::disaster::until_publishing;
 use super::disks::Disks;
