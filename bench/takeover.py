@@ -45,6 +45,7 @@ def parse_options() -> argparse.Namespace:
     add("--sites", type=int, default=14)
     add("--scans", type=int, default=30, help="how many scans of 9 million rows the ledger has")
     add("--batches", type=int, default=GENOME_BATCHES, help="how many each of those has")
+    add("--together", type=int, default=26, help="batches in an entry; up to 0.4.0 there was one")
     add("--variants", type=int, default=512, help="how many rows a padded batch really has")
     add("--round-trip-ms", type=float, default=80, help="between the standby and each site")
     add("--mbit", type=float, default=200, help="what each site can send to the standby")
@@ -68,7 +69,10 @@ def fill_ledger(cluster: Cluster, options: argparse.Namespace) -> dict[str, byte
     extract.write_text("".join(line.split("\t")[2] + "\n" for line in variants))
     padded = finish(cluster, options.scans, "--extract", extract)
     cluster.kill(LEADER)
-    subprocess.run([PAD, cluster.state / "ledger", str(options.batches), *padded], check=True)
+    subprocess.run(
+        [PAD, cluster.state / "ledger", str(options.batches), str(options.together), *padded],
+        check=True,
+    )
     cluster.start(LEADER)
 
     def is_uploaded() -> bool:

@@ -1,6 +1,6 @@
 # What may grow with the ledger?
 
-The log has an entry for each batch of each scan: 17,579 for 9 million variants, and 27 million after a year's 1,560 scans. A stress test of 0.4.0 found three waits that grew with it.
+Up to 0.4.0 the log had an entry for each batch of each scan: 17,579 for 9 million variants, and 27 million after a year's 1,560 scans. A stress test of 0.4.0 found three waits that grew with it.
 By extrapolation to that year, a takeover took 35 minutes, a gateway's start 114 s, and a backup with nothing new read 320 GB. The targets were 30 s, 2 s and a few seconds.
 
 ## Options
@@ -8,11 +8,11 @@ By extrapolation to that year, a takeover took 35 minutes, a gateway's start 114
 | design | takeover | gateway's start | backup | an empty database | verdict |
 |---|---|---|---|---|---|
 | **Keep the log, and let no wait depend on its length** | constant | constant | what is new | linear | chosen: it deletes nothing, and changes no stored or signed format |
-| One entry for 64 or more batches of a scan | 64 times less at best | the same | unchanged | the same | rows wait up to minutes to be published, and a crash loses that work. With a limit of 10 s, a pass of 256 scans that takes five hours is only ten times shorter |
+| **One entry for about 32 batches of a scan** | 26 times less | the same | unchanged | the same | chosen too, for what stays linear. Larger bundles would make rows wait for minutes, and look-ups read megabytes |
 | One entry for each commit of a pass, whose list of batches is dropped once their scans are sealed | grows with running time: 560,000 entries a year | the same | unchanged | the same | a batch would no longer be an entry. Readers' cursors, keepers' marks, claims, checks and repairs would all need a second form beside the one that earlier releases keep |
 | Keep only the digest of a finished scan's entries | linear: 877 MB a year | linear | unchanged | linear | a smaller constant, and a new kind of hole |
 | Begin a new chain from a snapshot | constant | constant | a new backup each time | constant | a position that a site, an analyst or a backup remembers could no longer be checked, and that check is what finds a rollback |
-| Summaries of segments, whose batches are fetched later | constant | needs the first row too | needs it too | constant | the next step; see below |
+| Summaries of segments, whose batches are fetched later | constant | needs the first row too | needs it too | constant | [remains](#what-remains) |
 
 The rejected designs were ruled out on paper. Shortening the log meets no target by itself: a backup's cost is its rows, and a standby without rows would fetch 320 GB after its takeover, with no backup possible meanwhile.
 
@@ -34,3 +34,48 @@ Reading that code showed a worse fault. A check that takes over a minute is a fa
 So decay of a large backup's old part is found later than before, unless somebody runs `ledger check`.
 
 **A coordinator's start** counted the events of each page a second time in the table, and so read every batch's entry once the events passed 8 MB. A long range is now counted in another index.
+
+**A long scan's batches are bundled.** The coordinator gathers a scan's signed batches before any keeper sees them, and the bundle is the body of an ordinary entry. So the chain, the keepers' marks, repairs and backups treat it as one large batch,
+and nothing that is stored is ever rewritten: there is no compaction that a fault could interrupt. Readers get the batches, whose signatures are unchanged.
+A batch waits for a thirty-second part of its scan's age, and at most 30 s. So first rows come at once, and a crash recomputes about 3% more. A genome takes about 680 entries at any pace up to a second for each batch.
+An entry names its variants in runs of full words, which version 3 of both schemas claims in a table of its own. Without that, the list would have been most of the entry.
+
+An import without triggers was tried and taken out again. The tests of backups showed that it also silenced the database's own checks, and bundles save far more.
+
+## Measurements
+
+`bench/takeover.py --sites 3 --variants 1` gives the log its true length, with one row in each batch. Its bundles are padded to 26 batches. The sites are 80 ms and 200 Mbit/s from the coordinators. Each figure is one run, in seconds, in memory, on a machine with three times as many busy threads as cores.
+
+| | 6 scans: before | without bundles | with | 60 scans: before | without bundles | with |
+|---|---|---|---|---|---|---|
+| entries | 105,000 | 105,000 | 4,100 | 1,055,000 | 1,055,000 | 41,000 |
+| takeover | 12.6 | 0.2 | 0.8 | 222 | 0.6 | 0.7 |
+| the gateways' start | 0.4 | 0.4 | 0.4 | 6.8 | 0.5 | 0.7 |
+| a backup with nothing new | 2.3 | 2.4 | 1.4 | 29.1 | 0.4 | 1.5 |
+| a coordinator without its disk | 12.6 | 12.9 | 9.1 | 166 | 142 | 12.5 |
+
+With bundles, 1,560 scans make 1.06 million entries. So the fifth column of figures has the length of a year's log, though not its number of scans or its rows, and no run had those.
+The leader is killed, so its links close at once. One that falls silent takes about ten seconds more to be replaced. The smaller backup is under 256 MB, and so is read whole. Every log has 100 MB of documents, as for a genome's freeze, which take most of the 9 s.
+
+## What still grows
+
+| what | with | after 1,560 scans, by extrapolation | what waits for it |
+|---|---|---|---|
+| A coordinator with an empty database, and no standby | entries | 140 s, and hours for the rows | everything, and then only backups and old exports' speed |
+| The background checks after each start of a gateway or a coordinator | entries and rows | hours, at a limited pace | nothing |
+| The whole read of a site's log, at the first start after an upgrade and after an error | entries | 7 s | that site |
+| The count of entries by which a coordinator on PostgreSQL finds lost rows at its start | entries | not measured | that start |
+| The log at each site | entries | 350 MB | |
+| The rows | rows | 700 GB at the coordinator, and five copies at the sites | |
+| The replay of events at a coordinator's start | scans | not measured here | that start |
+
+A gateway that has not yet verified its old entries cannot vouch for a damaged one. Each piece that it sends is checked as it is read, and again against a signed position, and a receipt reads every body that it names.
+A large backup's old part is read again only after one backup for each 256 MB, and its indexes only by `ledger check`.
+
+## What remains
+
+1. **Retirement.** An approver signs a root over a finished scan's digests, with an expiry. The scan becomes one immutable file, which two archives verify, and a keyed event records that. Only then may the coordinator and the keepers drop the bodies,
+   while the entries stay, so every remembered position can still be checked. A recall uploads the file again. Look-ups must say which scans they have skipped. None of this is built.
+2. **An empty database that serves at once.** The leader would sign a summary of each segment of the log, with its events and each scan's count. A refill would check the summaries, serve, and fetch the batches' entries as it now fetches rows.
+3. **Background checks that go on where they stopped,** so that a node which restarts daily still reaches the end of a large copy.
+4. SQLite's removal of an unpublished tail deletes claims by value. If a kept entry of 0.2.0 repeats one, the check of claims finds that, and the database is set aside and refilled. It was found by reading, and has no test.

@@ -270,10 +270,10 @@ class EitherKind:
 
     def test_a_later_releases_database_is_left_alone(self, study):
         if study.server:
-            study.alter("UPDATE watermark SET version = 3; COMMENT ON TABLE watermark IS '3'")
+            study.alter("UPDATE watermark SET version = 4; COMMENT ON TABLE watermark IS '4'")
         else:
-            study.alter("PRAGMA user_version = 3")
-            study.alter("PRAGMA application_id = 3")
+            study.alter("PRAGMA user_version = 4")
+            study.alter("PRAGMA application_id = 4")
         started = cofit("coordinator", "--config", study.cluster.config(COORDINATOR), check=False)
         assert "run the release" in failure(started) and not study.set_aside()
 
@@ -312,7 +312,7 @@ class TestEmbedded(EitherKind):
         study.check_healing()
         assert inode in [path.stat().st_ino for path in study.url.rglob("ledger.sqlite")]
 
-    @pytest.mark.parametrize("at", [18, 62, 63], ids=["file format", "schema 258", "schema 3"])
+    @pytest.mark.parametrize("at", [18, 62, 63], ids=["file format", "schema 259", "schema 2"])
     def test_a_database_with_a_damaged_version_is_refilled(self, study, at):
         flip(study.url / "ledger.sqlite", at)
         study.check_healing()
@@ -381,7 +381,7 @@ class TestPostgres(EitherKind):
         assert len(study.set_aside()) == 1
 
     def test_a_database_with_a_damaged_version_is_refilled(self, study):
-        study.alter("UPDATE watermark SET version = 3")
+        study.alter("UPDATE watermark SET version = 4")
         study.check_healing()
         assert len(study.set_aside()) == 1
 

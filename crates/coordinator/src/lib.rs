@@ -191,6 +191,12 @@ impl Coordinator {
         *lock(&self.replication.skipped_sites) = skipped_sites;
     }
 
+    /// Has short scans join their batches in the ledger as long ones do. It gains them nothing, and is for
+    /// the simulation, all of whose scans are short; see `journal/ledger-growth.md`.
+    pub fn gather_short_scans(&self) {
+        self.scans.schedulers.always_gathers.store(true, std::sync::atomic::Ordering::Relaxed);
+    }
+
     /// Returns a description of each loss that the ledger records, oldest first. Rows that were read
     /// before the last of them may no longer be in the ledger.
     pub fn recorded_losses(&self) -> Vec<String> {

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use cofit_core::{Tagged, VariantIndex};
 use cofit_ledger::{LedgerError, RecordFilter};
 use cofit_protocol::analyst::{Reply, RequestError, Response};
+use cofit_protocol::bundle::{self, Span};
 use cofit_protocol::lookup::{CopiedRows, MAX_LOOKUP_ROWS, MAX_SIGNED_BATCHES};
 use cofit_protocol::{Batch, Certified, ScanId};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -112,7 +113,24 @@ impl Coordinator {
         let bodies = self.bodies_of(&scan.0, page).await?;
         // A batch that nobody has is left out, and must not pass for one without the rows.
         let is_prefix = bodies.iter().zip(&sequences).all(|(body, sequence)| body.0 == *sequence);
-        Ok((is_prefix && bodies.is_empty() == sequences.is_empty()).then_some(bodies))
+        if !is_prefix || bodies.is_empty() != sequences.is_empty() {
+            return Ok(None);
+        }
+        let mut batches = Vec::new();
+        for (sequence, body) in bodies {
+            let parts = bundle::split(&body);
+            let is_lone = parts.len() == 1;
+            // The span of a batch of deferred rows may cover another batch's variants.
+            let has_any = |(span, batch): &(Span, &[u8])| {
+                let next = variants.get(variants.partition_point(|it| it < span.start()));
+                let rows = || Certified::<Batch>::from_bytes(batch).ok()?.stated_rows(variants);
+                is_lone
+                    || next.is_some_and(|it| span.contains(it))
+                        && rows().is_none_or(|found| !found.rows.is_empty())
+            };
+            batches.extend(parts.into_iter().filter(has_any).map(|it| (sequence, it.1.to_vec())));
+        }
+        Ok(Some(batches))
     }
 }
 

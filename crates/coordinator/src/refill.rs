@@ -11,11 +11,13 @@ use std::time::Duration;
 use cofit_core::{SiteName, SiteSet};
 use cofit_ledger::maintenance::{salvage, scrub};
 use cofit_ledger::{LedgerError, MissingBody, RecordFilter};
+use cofit_protocol::analyst::ScanState;
+use cofit_protocol::bundle;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Coordinator;
-use crate::ledger_view::LedgerStatus;
+use crate::ledger_view::{LedgerStatus, LedgerView};
 
 /// How often the database is searched for missing bodies.
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -24,15 +26,17 @@ const MAX_RETRY_PAUSE: Duration = Duration::from_secs(60);
 /// How long a question about missing bodies waits for them. Derived: a refill begins within it, and a
 /// client does not yet try another coordinator.
 const MAX_REFILL_WAIT: Duration = Duration::from_secs(3);
-/// The pause between two checks of the whole database, for each of its entries. Derived: batches are
+/// The pause between two checks of the whole database, for each of its entries. Derived: lone batches are
 /// then read at about the rate at which a site verifies its copy.
 const SCRUB_PAUSE_PER_ENTRY: Duration = Duration::from_millis(30);
+/// The same for each thousand published variants, since a bundle is larger.
+const SCRUB_PAUSE_PER_THOUSAND_ROWS: Duration = Duration::from_millis(50);
 const MIN_SCRUB_PAUSE: Duration = Duration::from_secs(10);
 const MAX_SCRUB_PAUSE: Duration = Duration::from_secs(24 * 3600);
 /// The most missing bodies that are listed at once.
 const MAX_LISTED_BODIES: usize = 4096;
-/// The most bodies in one fetch, and so in one commit. They take a few megabytes.
-const MAX_FETCHED_BODIES: usize = 128;
+/// The most bytes that one fetch, and so one commit, is expected to have.
+const MAX_FETCHED_BYTES: usize = 4 << 20;
 /// The most fetches that the background task has under way, each at another keeper if possible.
 const MAX_PARALLEL_FETCHES: usize = 4;
 
@@ -46,7 +50,8 @@ struct Fetched {
 }
 
 impl Coordinator {
-    /// Returns the sequence numbers and bodies of a scan's first batches in a range.
+    /// Returns a scan's first certified batches in a range, each with the sequence number of its entry.
+    /// It never stops within an entry.
     ///
     /// It fails if the first of them waits for an absent site. A batch that no site has is left out,
     /// so that the analyst gets the other rows, and learns from the scan's count that some are lost.
@@ -70,7 +75,10 @@ impl Coordinator {
                 view.check_claims(scan).await?;
             }
             after = page.last().map_or(upto, |last| last.position.sequence.max(after + 1));
-            batches = self.bodies_of(scan, page).await?;
+            for (sequence, body) in self.bodies_of(scan, page).await? {
+                batches
+                    .extend(bundle::split(&body).into_iter().map(|it| (sequence, it.1.to_vec())));
+            }
         }
         Ok(batches)
     }
@@ -152,7 +160,10 @@ impl Coordinator {
     async fn refill(&self, mut missing: Vec<MissingBody>) -> Result<usize, LedgerError> {
         missing.sort_by(|a, b| a.scan.cmp(&b.scan));
         let by_scan = missing.chunk_by(|a, b| a.scan == b.scan);
-        let pages = by_scan.flat_map(|bodies| bodies.chunks(MAX_FETCHED_BODIES));
+        let pages = by_scan.flat_map(|bodies| {
+            let largest = bodies.iter().map(|body| body.expected_bytes).max().unwrap_or(1);
+            bodies.chunks((MAX_FETCHED_BYTES / largest).max(1))
+        });
         let fetches: Vec<_> = pages.map(|page| self.fetch_bodies(page)).collect();
         let mut fetches = stream::iter(fetches).buffer_unordered(MAX_PARALLEL_FETCHES);
         let mut left = missing.len();
@@ -218,6 +229,10 @@ pub(crate) async fn scrub_regularly(coordinator: Arc<Coordinator>) {
         let pause = match scrubbed {
             Ok(_) => SCRUB_PAUSE_PER_ENTRY
                 .mul_f64(view.head.borrow().sequence as f64)
+                .max(
+                    SCRUB_PAUSE_PER_THOUSAND_ROWS
+                        .mul_f64(rows_of_complete_scans(view) as f64 / 1e3),
+                )
                 .clamp(MIN_SCRUB_PAUSE, MAX_SCRUB_PAUSE),
             Err(damage @ LedgerError::Corrupt(_)) if view.resets() == resets => {
                 view.report_damage(damage);
@@ -233,4 +248,10 @@ pub(crate) async fn scrub_regularly(coordinator: Arc<Coordinator>) {
             }
         }
     }
+}
+
+fn rows_of_complete_scans(view: &LedgerView) -> u64 {
+    let registry = view.registry.borrow();
+    let complete = registry.scans.values().filter(|scan| scan.state() == ScanState::Complete);
+    complete.map(|scan| scan.request.body.variants.count()).sum()
 }

@@ -40,7 +40,8 @@ pub enum LogEntry {
         /// The id of the scan.
         #[n(0)]
         scan: String,
-        /// The variants that have a row, as the JSON text `[[word, bits], ...]` of a bitmap.
+        /// The variants that have a row, as the JSON text `[[word, bits], ...]` of a bitmap. An element
+        /// `[word, -1, count]` stands for so many full words.
         #[n(1)]
         variants: String,
         /// The writer's statistics.

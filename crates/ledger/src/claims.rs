@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::record::{bitmap, count_variants, words};
+use crate::record::bitmap;
+use crate::variants::{count, words, words_of_run};
 use crate::{LedgerError, LedgerRecord, PublishedCount, RecordFilter, Result};
 
 /// A scan's claims and batches as they are stored, as of one moment.
@@ -15,6 +16,8 @@ use crate::{LedgerError, LedgerRecord, PublishedCount, RecordFilter, Result};
 pub(crate) struct StoredClaims {
     /// The index and the bits of each claimed word.
     pub claims: Vec<(u32, i64)>,
+    /// The first and the last word of each claimed run.
+    pub runs: Vec<(u32, u32)>,
     /// The running count and the list of variants of each batch, in order.
     pub lists: Vec<(u64, String)>,
 }
@@ -24,17 +27,21 @@ impl StoredClaims {
         self.lists.last().map_or(0, |(count, _)| *count)
     }
 
+    fn claimed_words(&self) -> impl Iterator<Item = (u32, i64)> {
+        self.claims.iter().copied().chain(self.runs.iter().copied().flat_map(words_of_run))
+    }
+
     /// Fails unless the three records of the published variants agree.
     pub(crate) fn verify(&self, scan: &str) -> Result<()> {
         let lists = || self.lists.iter().map(|(_, variants)| variants.as_str());
-        let is_sound = self.count() == lists().map(count_variants).sum::<u64>()
-            && union(self.claims.iter().copied()) == union(lists().flat_map(words));
+        let is_sound = self.count() == lists().map(count).sum::<u64>()
+            && union(self.claimed_words()) == union(lists().flat_map(words));
         if is_sound { Ok(()) } else { Err(damaged_claims(scan)) }
     }
 
     pub(crate) fn verified_bitmap(self, scan: &str) -> Result<Vec<u64>> {
         self.verify(scan)?;
-        bitmap(self.claims)
+        bitmap(self.claimed_words())
     }
 }
 

@@ -13,8 +13,8 @@
 //!   digest of its content. Triggers refuse every change but the filling of missing rows. Only
 //!   [`Ledger::drop_tail`] removes entries, and none that is published.
 //! - `body_digests` has the digest of each batch's rows, so that the chain verifies without them.
-//! - `claims` has the variants that each scan has published. A trigger refuses a batch that repeats
-//!   one.
+//! - `claims` and `claimed_runs` have the variants that each scan has published. The database refuses a
+//!   batch that repeats one.
 //! - `leases` says who may write for a scan, with a fencing token. Clocks decide only when a lease
 //!   may be taken. An append's token and term are checked in its own transaction.
 //! - `watermark` has the newest published entry, beyond which no row is served, and the leader's
@@ -42,6 +42,7 @@ mod memory;
 mod postgres;
 mod record;
 mod sqlite;
+mod variants;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -83,6 +84,8 @@ pub struct MissingBody {
     pub scan: String,
     /// The [digest](LogEntry::body_digest) of its body.
     pub digest: Digest,
+    /// About how large that is, judged by its number of variants.
+    pub expected_bytes: usize,
 }
 
 /// What a check has found out about one batch's body.
@@ -254,27 +257,19 @@ pub trait Ledger: Send + Sync {
         Ok(page)
     }
 
-    /// Returns the position and the body's digest of a scan's first `limit` batches in a range.
+    /// Returns the position and the body's digest of a scan's first batches in a range. They are at most
+    /// `limit`, of which one with many variants counts for several, and at least one if there is any.
     async fn batch_digests(
         &self,
         scan: &str,
-        mut after: u64,
+        after: u64,
         upto: u64,
         limit: usize,
     ) -> Result<Vec<(LedgerPosition, Digest)>> {
-        let mut digests = Vec::new();
-        while digests.len() < limit {
-            let max_bytes = (limit - digests.len()).saturating_mul(record::MISSING_BODY_BYTES);
-            let page = self
-                .next_batches(RecordFilter::BatchDigests(scan.into()), after, upto, max_bytes)
-                .await?;
-            let Some(last) = page.last() else { break };
-            after = last.position.sequence;
-            for record in page.iter().take(limit - digests.len()) {
-                digests.push(record.batch_digest()?);
-            }
-        }
-        Ok(digests)
+        let max_bytes = limit.saturating_mul(record::MISSING_BODY_BYTES);
+        let page =
+            self.next_batches(RecordFilter::BatchDigests(scan.into()), after, upto, max_bytes);
+        page.await?.iter().take(limit).map(LedgerRecord::batch_digest).collect()
     }
 
     /// Returns the body of the batch with this sequence number, unless it is missing or damaged.

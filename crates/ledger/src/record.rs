@@ -1,13 +1,12 @@
 //! Defines entries, the columns in which every back end stores them, and the hash chain.
 
-use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 
 use cofit_core::{Digest, LedgerPosition, LogEntry};
 use serde::{Deserialize, Serialize};
 
 use crate::claims::damaged_claims;
-use crate::{LedgerError, MissingBody, Result};
+use crate::{LedgerError, MissingBody, Result, variants};
 
 /// An entry is one item to append to the ledger.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,7 +25,8 @@ pub enum Entry {
         /// The encoded document.
         body: Vec<u8>,
     },
-    /// Published rows of a scan. No variant can be in two batches of the same scan.
+    /// Published rows of a scan, however many records the sites have signed them in. No variant can be in
+    /// two batches of the same scan.
     Batch {
         /// The id of the scan.
         scan: String,
@@ -103,8 +103,9 @@ pub(crate) const DOCUMENT: &str = "document";
 pub(crate) const BATCH: &str = "batch";
 const NO_VARIANTS: &str = "[]";
 
-/// What a missing body is taken to weigh in a page of records. A full batch has about this size.
+/// What a missing body is taken to weigh for each [`USUAL_BATCH_VARIANTS`]. No full batch is much larger.
 pub(crate) const MISSING_BODY_BYTES: usize = 32 << 10;
+const USUAL_BATCH_VARIANTS: usize = 512;
 
 /// An entry in the form of the columns of the `entries` table.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -112,8 +113,7 @@ pub(crate) struct EntryColumns {
     pub kind: String,
     /// The key of an event or document, or the scan of a batch.
     pub name: Option<String>,
-    /// A batch's variants as JSON `[[word, bits], ...]`, from which a trigger fills the `claims`
-    /// table.
+    /// A batch's [list of variants](variants), from which the claims are made.
     pub variants: String,
     #[serde(with = "serde_bytes")]
     pub note: Vec<u8>,
@@ -154,26 +154,18 @@ impl EntryColumns {
                 (BATCH, Some(scan), variants, note, body)
             }
         };
-        let mut words = BTreeMap::<u32, i64>::new();
-        for variant in variants {
-            let (bits, bit) = (words.entry(variant / 64).or_default(), 1 << (variant % 64));
-            if *bits & bit != 0 {
-                return Err(LedgerError::AlreadyPublished);
-            }
-            *bits |= bit;
-        }
-        let variants = serde_json::to_string(&Vec::from_iter(words)).expect("integers serialise");
+        let variants = variants::encode(variants)?;
         let body_digest = (kind == BATCH).then(|| LogEntry::body_digest(&body));
         Ok(Self { kind: kind.into(), name, variants, note, body, body_digest })
     }
 
     /// Returns a batch's variants as the indices and values of 64-bit bitmap words.
     pub(crate) fn words(&self) -> Vec<(u32, i64)> {
-        words(&self.variants)
+        variants::words(&self.variants)
     }
 
     pub(crate) fn variant_count(&self) -> u64 {
-        count_variants(&self.variants)
+        variants::count(&self.variants)
     }
 
     /// Returns the entry as the log has it, or `None` if damage has made the columns invalid.
@@ -213,20 +205,9 @@ impl EntryColumns {
     }
 }
 
-/// Parses a stored list of variants. One that damage has made invalid is empty.
-pub(crate) fn words(variants: &str) -> Vec<(u32, i64)> {
-    serde_json::from_str(variants).unwrap_or_default()
-}
-
-/// Returns the bits of `variants` in each word of the claims that has any.
-pub(crate) fn bits_by_word(variants: &[u32]) -> BTreeMap<u32, i64> {
-    let mut words = BTreeMap::new();
-    variants.iter().for_each(|it| *words.entry(it / 64).or_default() |= 1 << (it % 64));
-    words
-}
-
-pub(crate) fn count_variants(variants: &str) -> u64 {
-    words(variants).iter().map(|(_, bits)| u64::from(bits.count_ones())).sum()
+/// Returns what the missing body of a batch with this list of variants is taken to weigh.
+pub(crate) fn expected_bytes(list: &str) -> usize {
+    MISSING_BODY_BYTES * (variants::count(list) as usize).div_ceil(USUAL_BATCH_VARIANTS).max(1)
 }
 
 /// A part of the log that is being read, and verified entry by entry.
@@ -342,6 +323,7 @@ impl LedgerRecord {
             sequence: self.position.sequence,
             scan,
             digest,
+            expected_bytes: expected_bytes(&self.content.variants),
         })
     }
 
@@ -378,7 +360,7 @@ pub(crate) fn take_within_bytes(
     for record in records {
         let record = record?;
         bytes += match record.content.body.len() {
-            0 if record.content.kind == BATCH => MISSING_BODY_BYTES,
+            0 if record.content.kind == BATCH => expected_bytes(&record.content.variants),
             length => length,
         };
         if bytes > max_bytes && !taken.is_empty() {

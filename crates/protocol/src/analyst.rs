@@ -37,7 +37,8 @@ pub enum Request {
     ScanControl(Signed<ControlRequest>),
     /// Asks for a consistent view of a scan, which fixes the rows that an export will hold.
     Snapshot(ScanId),
-    /// Asks for the next page of a scan's certified batches.
+    /// Asks for the next page of a scan's certified batches. Those of one entry share its sequence number
+    /// and its page.
     Batches {
         /// The scan to read.
         scan: ScanId,

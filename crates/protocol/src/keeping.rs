@@ -5,6 +5,7 @@ use cofit_masking::{Identity, PublicKey, Signature};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::bundle::Span;
 use crate::{Charter, ScanId};
 
 /// How many sites keep a row set. Four may then lose their disks along with the coordinator.
@@ -38,8 +39,8 @@ pub struct Space {
 /// What a coordinator asks of a keeper. Each request gets one [`KeeperReply`].
 #[derive(Clone, Serialize, Deserialize)]
 pub enum KeeperRequest {
-    /// Asks the site to sync these batches to its disk.
-    Store(Vec<(RowSet, SentBatch)>),
+    /// Asks the site to [join](crate::bundle::join) each list of batches, and to sync those bodies to its disk.
+    Store(Vec<(RowSet, Vec<(Span, SentBatch)>)>),
     /// Asks for the bodies with these digests.
     Fetch(Vec<Digest>),
     /// Asks which batches the site lacks.
@@ -103,7 +104,7 @@ impl Discard {
 /// A batch as it is sent to a keeper.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum SentBatch {
-    /// The body, as the ledger stores it.
+    /// The encoded batch, or a whole body as the ledger stores it.
     Whole(ByteBuf),
     /// The digest of a record that the site has just signed, with all of its signatures and its path.
     Signatures(Digest, Vec<Signature>, crate::MerklePath),

@@ -30,6 +30,7 @@
 
 pub mod analyst;
 mod batch;
+pub mod bundle;
 mod chain;
 mod charter;
 mod charter_policy;

@@ -377,6 +377,11 @@ impl<T: JobRecord> Certified<T> {
         self.format
     }
 
+    /// Returns the size of the record and its signatures.
+    pub fn size_bytes(&self) -> usize {
+        self.record.len() + size_of_val(&self.signatures[..])
+    }
+
     /// Returns the signatures, in site order.
     pub fn signatures(&self) -> &[Signature] {
         &self.signatures

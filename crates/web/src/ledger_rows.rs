@@ -40,6 +40,14 @@ pub(crate) async fn published_row(
     for upto in sequences {
         let request = Request::Batches { scan: scan.clone(), after: upto - 1, upto };
         let Reply::Batches(mut page) = client.ask(request).await? else { unreachable!() };
+        // An entry may have many batches. If none has the row, the last is read.
+        let has_row = |bytes: &[u8]| {
+            let rows = Certified::<Batch>::from_bytes(bytes).map(|it| it.stated_rows(&[variant]));
+            matches!(rows, Ok(Some(found)) if !found.rows.is_empty())
+        };
+        page.truncate(
+            page.iter().position(|it| has_row(&it.1)).map_or(page.len(), |place| place + 1),
+        );
         let ((_, bytes), charter) = (page.pop().ok_or(Error::MissingRows)?, client.charter.clone());
         let verify = move || Certified::<Batch>::from_bytes(&bytes)?.verify_outline(&charter);
         let batch = state.compute(verify).await?.map_err(Error::from)?;

@@ -37,6 +37,8 @@ pub(crate) struct Cluster {
     pub bug: Option<InjectedBug>,
     /// The instant from which the sites' clocks count.
     began: Instant,
+    /// Whether the scans' batches are joined in the ledger, as those of a genome are.
+    gathers_batches: bool,
     pub first_charter: Arc<CharterChain>,
     /// The analysts' copy of the charter, which is not kept up to date.
     pub analysts_charter: Mutex<Arc<CharterChain>>,
@@ -127,6 +129,7 @@ impl Cluster {
             faults_ended: watch::Sender::new(false),
             running: Mutex::default(),
             processes: Mutex::default(),
+            gathers_batches: rng.clone().bool(),
             rng: Mutex::new(rng),
             disks,
             dataset,
@@ -351,6 +354,9 @@ impl Cluster {
         let coordinator = Coordinator::new(charter, identity, Arc::new(ledger));
         let coordinator = coordinator.expect("it is in the charter");
         coordinator.skip_witnesses(lock(&self.skipped).clone());
+        if self.gathers_batches {
+            coordinator.gather_short_scans();
+        }
         lock(&self.processes).insert(node.into(), Arc::downgrade(&coordinator));
         spawn(coordinator.run(links))
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use cofit_core::format::Stored;
-use cofit_core::{Digest, LedgerPosition, LogEntry, Outcome, SiteName, SiteSet, VariantIndex};
+use cofit_core::{Digest, LedgerPosition, Outcome, SiteName, SiteSet, VariantIndex};
 use cofit_ledger::{Entry, Lease};
 use cofit_masking::Masked;
 use cofit_protocol::analyst::{self, Response, ScanStatus};
@@ -229,8 +229,11 @@ impl Trace {
     /// Compares the rows that a reply serves or counts with what the sites have on their disks.
     pub(crate) fn record_to_analyst(&mut self, response: Response) {
         if let Ok(analyst::Reply::Batches(batches)) = &response {
-            for (sequence, body) in batches {
-                let digest = LogEntry::body_digest(body);
+            for entry in batches.chunk_by(|a, b| a.0 == b.0) {
+                let (sequence, digest) = (&entry[0].0, Digest::of("a served entry", &entry));
+                if entry.len() > 1 {
+                    self.count("bundles served");
+                }
                 if *self.served_batches.entry(*sequence).or_insert(digest) != digest {
                     self.losses.push(format!("two batches were served as entry {sequence}"));
                 }

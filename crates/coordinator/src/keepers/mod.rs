@@ -31,7 +31,7 @@ use tokio::time::Instant;
 
 use self::link::KeeperLink;
 pub(crate) use self::reconcile::run;
-pub(crate) use self::store::NewBatch;
+pub(crate) use self::store::NewBody;
 use crate::lock;
 
 /// How long a site that is away is waited for. HDFS waits as long for a data node.

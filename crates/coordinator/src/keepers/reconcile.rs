@@ -398,7 +398,8 @@ impl Reconciler {
                 candidate.is_avoided = refused_since.is_some_and(|at| at.elapsed() >= MAX_ABSENCE);
                 (is_present && (can_receive || may_have_all)).then_some(candidate)
             });
-            let awaits_reports = lock(&self.coordinator.keepers.reports_asked).elapsed() < MAX_REPORT_WAIT
+            let awaits_reports = lock(&self.coordinator.keepers.reports_asked).elapsed()
+                < MAX_REPORT_WAIT
                 && eligible.len() > KEEPERS
                 && eligible
                     .iter()

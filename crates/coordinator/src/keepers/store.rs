@@ -1,10 +1,11 @@
-//! Gives a job's batches to their keepers, before they are appended to the ledger.
+//! Gives new batches to their keepers, before they are appended to the ledger.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cofit_core::{SiteName, SiteSet};
+use cofit_protocol::bundle::{self, Span};
 use cofit_protocol::keeping::{KeeperReply, KeeperRequest, RowSet, SentBatch};
 use cofit_protocol::{Batch, Certified};
 use futures::StreamExt;
@@ -31,12 +32,24 @@ const NO_ROOM: &str = "it has no room for its copy of the results; its operator 
 const CANNOT_STORE: &str = "it cannot store its copy of the results; its operator should check \
                             the disk of `history_dir`, and read the gateway's log";
 
-/// A batch that the sites have just signed.
-pub(crate) struct NewBatch {
+/// The body of one entry: a batch that the sites have just signed, or several of one scan.
+pub(crate) struct NewBody {
     pub set: RowSet,
     /// The sequence number of the entry that submitted its scan.
     pub submitted: u64,
-    pub batch: Certified<Batch>,
+    pub batches: Vec<(Span, Certified<Batch>)>,
+}
+
+impl NewBody {
+    /// Returns the body as the keepers and the ledger store it.
+    pub(crate) fn to_bytes(&self) -> Vec<u8> {
+        bundle::join(self.batches.iter().map(|(span, it)| (span.clone(), it.to_bytes())).collect())
+    }
+
+    /// Returns about the length of that.
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.batches.iter().map(|(_, batch)| batch.size_bytes()).sum()
+    }
 }
 
 impl Keepers {
@@ -51,7 +64,7 @@ impl Keepers {
     pub(crate) async fn store(
         &self,
         signers: &SiteSet,
-        batches: &[NewBatch],
+        batches: &[&NewBody],
     ) -> Result<(), JobFailure> {
         let mut changes = self.changes.subscribe();
         let mut delivery = Delivery {
@@ -85,11 +98,11 @@ impl Keepers {
     }
 }
 
-/// One job's batches on their way to their keepers.
+/// Some new bodies on their way to their keepers.
 struct Delivery<'a> {
     keepers: &'a Keepers,
     eligible: Vec<EligibleSite>,
-    batches: &'a [NewBatch],
+    batches: &'a [&'a NewBody],
     requests: Vec<StoreRequest>,
     /// Gives each reply with the index of its request.
     replies: FuturesUnordered<BoxFuture<'static, (usize, Option<KeeperReply>)>>,
@@ -124,7 +137,7 @@ impl Delivery<'_> {
         let signers = self.eligible.iter().filter(|site| site.is_signer).count().min(KEEPERS);
         let needs_others = signers < fewest_safe_copies(self.eligible.len());
         let mut new = BTreeMap::<&SiteName, StoreRequest>::new();
-        for (index, NewBatch { set, submitted, .. }) in self.batches.iter().enumerate() {
+        for (index, NewBody { set, submitted, .. }) in self.batches.iter().enumerate() {
             let asked = self.open_requests().filter(|request| request.batches.contains(&index));
             for (is_signer, wanted) in [(true, signers), (false, KEEPERS - signers)] {
                 let counts = |request: &&StoreRequest| {
@@ -168,8 +181,7 @@ impl Delivery<'_> {
 
     fn send(&mut self, index: usize, with_records: bool) {
         let request = &self.requests[index];
-        let batches = request.batches.iter().map(|&batch| {
-            let NewBatch { set, batch, .. } = &self.batches[batch];
+        let sent = |(span, batch): &(Span, Certified<Batch>)| {
             let sent = match with_records {
                 true => SentBatch::Whole(batch.to_bytes().into()),
                 false => SentBatch::Signatures(
@@ -178,8 +190,11 @@ impl Delivery<'_> {
                     batch.path().clone(),
                 ),
             };
-            (set.clone(), sent)
-        });
+            (span.clone(), sent)
+        };
+        let bodies = request.batches.iter().map(|&index| self.batches[index]);
+        let batches =
+            bodies.map(|body| (body.set.clone(), body.batches.iter().map(sent).collect()));
         let reply = request.link.ask(KeeperRequest::Store(batches.collect()));
         self.replies.push(Box::pin(async move {
             match reply.await {

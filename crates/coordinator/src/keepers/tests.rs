@@ -64,7 +64,7 @@ pub(super) fn consortium(sites: usize) -> (Keepers, SiteSet) {
 async fn store(keepers: &Keepers, signers: &SiteSet) -> Result<(), JobFailure> {
     let batch = Certified::<Batch>::new(b"record".to_vec(), Vec::new());
     let set = RowSet::new(&ScanId("scan".into()), signers);
-    keepers.store(signers, &[NewBatch { set, submitted: 1, batch }]).await
+    keepers.store(signers, &[&NewBody { set, submitted: 1, batches: vec![(0..=0, batch)] }]).await
 }
 
 /// Returns the index of each site that has a new request, and that request's number.
@@ -110,7 +110,7 @@ async fn a_reply_ends_with_its_link_and_a_restarted_site_gets_the_whole_record()
         let Some((number, KeeperRequest::Store(batches))) = sites[0].request().await else {
             panic!("the site is asked again");
         };
-        assert_eq!(matches!(batches[0].1, SentBatch::Whole(_)), is_whole);
+        assert_eq!(matches!(batches[0].1[0].1, SentBatch::Whole(_)), is_whole);
         sites[0].reply(number, reply);
     }
     assert!(matches!(timeout(MOMENT, storing).await, Ok(Ok(()))));

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cofit_core::{Digest, LedgerPosition, SiteSet};
-use cofit_ledger::LedgerError;
+use cofit_ledger::{LedgerError, LedgerRecord, RecordFilter};
 use cofit_protocol::keeping::{BatchList, KeeperReply, KeeperRequest, RowSet, SentBatch};
-use cofit_protocol::{Batch, Certified};
+use cofit_protocol::{Batch, Certified, bundle};
 use tokio::time::{Instant, timeout};
 
 use super::link::KeeperLink;
@@ -17,6 +17,8 @@ use crate::{Coordinator, lock};
 /// How many batches are listed and sent at a time. Derived: about a megabyte, which delays a round
 /// on a link of 100 Mbit/s by under a tenth of a second.
 pub(super) const PAGE_BATCHES: usize = 128;
+/// The most bytes of batches that are read from the ledger at once. A page usually has fewer.
+const MAX_READ_BYTES: usize = 8 << 20;
 /// How long to wait before looking again for a batch that nobody has, unless a site connects.
 const LOST_BATCH_PAUSE: Duration = Duration::from_secs(600);
 /// The same while a site that may have it has lately been away. It may only be paused.
@@ -138,7 +140,9 @@ impl Transfer<'_> {
         }
         let bodies = self.bodies(rows, page, absent).await?;
         let mut belongs = bodies.iter().map(|body| {
-            let batch = body.as_ref().and_then(|it| Certified::<Batch>::from_bytes(it).ok());
+            let batch = body
+                .as_ref()
+                .and_then(|it| Certified::<Batch>::from_bytes(bundle::split(it)[0].1).ok());
             batch.is_some_and(|batch| batch.stated_sites().as_ref() == Some(&rows.signers))
         });
         page.retain(|_| belongs.next() == Some(true));
@@ -167,8 +171,9 @@ impl Transfer<'_> {
         bodies: Vec<Option<Vec<u8>>>,
     ) -> Result<(), Interruption> {
         let bodies = bodies.into_iter().flatten();
-        let batches: Vec<_> =
-            bodies.map(|body| (rows.set.clone(), SentBatch::Whole(body.into()))).collect();
+        let batches: Vec<_> = bodies
+            .map(|body| (rows.set.clone(), vec![(0..=0, SentBatch::Whole(body.into()))]))
+            .collect();
         let count = batches.len() as u64;
         let KeeperReply::Stored = self.ask(KeeperRequest::Store(batches)).await? else {
             return Err(Interruption::Site);
@@ -186,8 +191,21 @@ impl Transfer<'_> {
     ) -> Result<Vec<Option<Vec<u8>>>, LedgerError> {
         let view = &self.coordinator.view;
         let (mut bodies, mut missing) = (Vec::new(), Vec::new());
+        let (mut stored, last) = (
+            Vec::<LedgerRecord>::new().into_iter().peekable(),
+            page.last().map_or(0, |it| it.0.sequence),
+        );
         for &(position, digest) in page {
-            let body = view.ledger.batch_body(position.sequence).await?;
+            // One call reads the following batches too.
+            while stored.next_if(|it| it.position.sequence < position.sequence).is_some() {}
+            if stored.peek().is_none() {
+                let batches = RecordFilter::Batches(rows.set.scan.clone());
+                let read =
+                    view.ledger.records(batches, position.sequence - 1, last, MAX_READ_BYTES);
+                stored = read.await?.into_iter().peekable();
+            }
+            let body =
+                stored.next_if(|it| it.position == position).and_then(LedgerRecord::into_body);
             missing.extend(body.is_none().then_some(digest));
             bodies.push(body);
         }

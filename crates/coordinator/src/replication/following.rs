@@ -85,8 +85,8 @@ impl Replicator<'_> {
         // A fetch holds up a takeover, so the long limit is used only once every holder has failed.
         let limit = FETCH_LIMITS[usize::from(self.following.failures >= holders.len())];
         let mut sources = Sources::new(holders, &self.links.alive(), limit);
-        self.following.turns += 1;
         (0..self.following.turns % holders.len().max(1)).for_each(|_| sources.rotate());
+        self.following.turns += 1;
         let keep = evidence.known_entries(view).await?;
         let Some(base) = self.find_base(&sources, target, keep).await? else {
             return Ok(Refill::Failed);

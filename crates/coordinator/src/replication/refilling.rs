@@ -3,6 +3,7 @@
 //! Nothing is written before the entries are known to lead to a position that a coordinator signed,
 //! so a site cannot add any of its own.
 
+use std::sync::Mutex;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use tokio::time::Instant;
 use super::Replicator;
 use super::sources::Sources;
 use crate::ledger_view::LedgerStatus;
+use crate::lock;
 
 /// How long a site may take over one piece: first briefly, and then for long enough to send the
 /// largest entry at 1 Mbit/s.
@@ -76,7 +78,8 @@ impl Replicator<'_> {
         self.coordinator.replication.set_obstacle(obstacle);
         for limit in FETCH_LIMITS {
             let mut sources = Sources::new(sites, &self.links.alive(), limit);
-            for _ in 0..sources.count() {
+            // The first attempt shares a long log among the sites, so the first site gets one alone too.
+            for _ in 0..sources.count() + usize::from(target.sequence > SPAN_ENTRIES) {
                 let outcome = self.refill_from(&sources, target, keep).await?;
                 if outcome == Refill::Forked {
                     return Ok(outcome);
@@ -200,24 +203,24 @@ impl Replicator<'_> {
         sources: &Sources,
         [base, kept, target]: [LedgerPosition; 3],
     ) -> Option<Vec<CheckedPiece>> {
-        let bytes = AtomicUsize::new(0);
-        let spans = (base.sequence..target.sequence).step_by(SPAN_ENTRIES as usize).map(|after| {
+        // Each span goes to the site that has been idle for longest, so a slow link holds up only its own.
+        let (bytes, idle) =
+            (&AtomicUsize::new(0), &Mutex::new(sources.spread(MAX_PARALLEL_FETCHES)));
+        let spans = (base.sequence..target.sequence).step_by(SPAN_ENTRIES as usize);
+        let spans = stream::iter(spans).map(|after| async move {
             let upto = after.saturating_add(SPAN_ENTRIES).min(target.sequence);
-            self.fetch_span(sources, (after, upto), kept, &bytes)
+            let sources = lock(idle).pop_front().expect("there is an order for each fetch");
+            let span = self.fetch_span(&sources, (after, upto), kept, bytes).await;
+            lock(idle).push_back(sources);
+            span
         });
-        let (mut spans, mut pieces) =
-            (stream::iter(spans).buffered(MAX_PARALLEL_FETCHES), Vec::new());
-        let mut reached = base;
+        let (mut spans, mut pieces) = (spans.buffer_unordered(MAX_PARALLEL_FETCHES), Vec::new());
         while let Some(span) = spans.next().await {
-            for piece in span? {
-                if piece.after != reached {
-                    return None;
-                }
-                reached = piece.end;
-                pieces.push(piece);
-            }
+            pieces.extend(span?);
         }
-        (reached == target).then_some(pieces)
+        pieces.sort_by_key(|piece| piece.after.sequence);
+        let link = |reached, piece: &CheckedPiece| (piece.after == reached).then_some(piece.end);
+        (pieces.iter().try_fold(base, link) == Some(target)).then_some(pieces)
     }
 
     /// Fetches the entries with `after < sequence <= upto`, and looks for `kept` in them. It adds

@@ -1,7 +1,7 @@
 //! Takes each piece of the log from any site that has it, since every site's copy may have gaps.
 
-use std::collections::BTreeSet;
-use std::sync::Mutex;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use cofit_core::{SiteName, SiteSet};
@@ -12,28 +12,43 @@ use super::Replicator;
 use crate::lock;
 
 /// The sites that a refill asks, in order.
+#[derive(Clone)]
 pub(super) struct Sources {
     sites: Vec<SiteName>,
+    /// How many of the first sites share the spans of a long log.
+    sharing: usize,
     /// How long a site may take over one piece.
     limit: Duration,
     /// The sites that have taken longer, and are not asked again.
-    silent: Mutex<BTreeSet<SiteName>>,
+    silent: Arc<Mutex<BTreeSet<SiteName>>>,
 }
 
 impl Sources {
     /// Lists the `preferred` sites, and then the other `linked` ones.
     pub(super) fn new(preferred: &SiteSet, linked: &SiteSet, limit: Duration) -> Self {
         let sites = preferred.iter().chain(linked.difference(preferred)).cloned().collect();
-        Self { sites, limit, silent: Mutex::default() }
+        Self { sites, sharing: preferred.len().max(1), limit, silent: Arc::default() }
     }
 
     pub(super) fn count(&self) -> usize {
         self.sites.len()
     }
 
-    /// Moves the first site to the end. Its entries may belong to another log, or be invented.
+    /// Moves the first site to the end. Its entries may belong to another log, or be invented. So may
+    /// those of any preferred site, which therefore no longer share the work.
     pub(super) fn rotate(&mut self) {
         self.sites.rotate_left(1);
+        self.sharing = 1;
+    }
+
+    /// Returns at least `count` orders of the sites, which begin with each preferred one in turn.
+    pub(super) fn spread(&self, count: usize) -> VecDeque<Self> {
+        let starting_at = |turn: usize| {
+            let mut sources = self.clone();
+            sources.sites.rotate_left(turn % self.sharing);
+            sources
+        };
+        (0..count.max(self.sharing)).map(starting_at).collect()
     }
 }
 

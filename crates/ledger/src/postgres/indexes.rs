@@ -12,18 +12,28 @@ const fn index(table: &'static str, columns: &'static [&str], condition: &'stati
     Index { table, columns, condition }
 }
 
-pub(super) const INDEXES: [Index; 8] = [
+pub(super) const INDEXES: [Index; 9] = [
     index("entries", &["sequence"], "true"),
     index("entries", &["sequence"], "kind = 'event'"),
     index("entries", &["kind", "name", "sequence"], "true"),
     index("entries", &["kind", "name"], "kind <> 'batch'"),
     index("claims", &["scan", "word", "sequence"], "true"),
+    index("claimed_runs", &["scan", "first_word"], "true"),
     index("leases", &["name"], "true"),
     index("body_digests", &["sequence"], "true"),
     index("body_digests", &["sequence"], "is_missing"),
 ];
 
 impl Index {
+    /// Returns the first version of the schema that has this index.
+    pub(super) fn since_version(&self) -> i64 {
+        match self.table {
+            "claimed_runs" => 3,
+            "body_digests" => 2,
+            _ => 1,
+        }
+    }
+
     /// Returns a script that fails unless the index has as many rows as the table, and finds each by its key.
     ///
     /// Without sorts, only the index gives the order that is asked for. The settings are made within the

@@ -6,7 +6,7 @@ use tokio_postgres::types::Type;
 use super::connection::SqlParameter;
 use super::queries::{Queries, column, count, digest, each, position};
 use super::reads::{MAX_STATEMENT_BYTES, MAX_STATEMENT_ROWS, record};
-use crate::record::{EntryColumns, LogPage, MISSING_BODY_BYTES, to_sql_integer};
+use crate::record::{EntryColumns, LogPage, MISSING_BODY_BYTES, expected_bytes, to_sql_integer};
 use crate::{BodyState, MissingBody, Result};
 
 impl Queries<'_> {
@@ -77,7 +77,8 @@ impl Queries<'_> {
 
     pub(super) async fn missing_bodies(self, after: u64, limit: usize) -> Result<Vec<MissingBody>> {
         self.durable(0).await?;
-        let sql = "SELECT sequence, (SELECT name FROM cofit.entries WHERE sequence = body.sequence), digest
+        let sql = "SELECT sequence, (SELECT name FROM cofit.entries WHERE sequence = body.sequence), digest,
+                       (SELECT variants FROM cofit.entries WHERE sequence = body.sequence)
                    FROM cofit.body_digests AS body
                    WHERE is_missing AND sequence > $1 ORDER BY sequence LIMIT $2";
         let [after, limit] = [after, limit as u64].map(to_sql_integer);
@@ -88,6 +89,7 @@ impl Queries<'_> {
                 sequence: count(row, 0)?,
                 scan: column(row, 1)?,
                 digest: digest(row, 2)?,
+                expected_bytes: expected_bytes(column(row, 3)?),
             })
         });
         missing.collect()

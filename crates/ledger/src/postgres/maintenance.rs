@@ -26,7 +26,7 @@ const LOOKUP_BYTES: usize = 100;
 pub(crate) struct PostgresCopy {
     connection: Arc<HostConnection>,
     schema: String,
-    has_digests: bool,
+    version: i64,
     is_primary: bool,
     url: String,
 }
@@ -37,7 +37,7 @@ impl PostgresCopy {
         let copy = |connection, is_primary| Self {
             connection: Arc::new(connection),
             schema: "cofit".into(),
-            has_digests: true,
+            version: SCHEMA_VERSION,
             is_primary,
             url: url.into(),
         };
@@ -65,14 +65,23 @@ impl PostgresCopy {
         }
         let version = self.connection.row("SELECT version FROM cofit.watermark", &[], 0).await;
         match unless_damaged(version)?.map(|row| column(&row, 0)).transpose()? {
-            Some(1) => Ok(Self { has_digests: false, ..self }),
+            Some(1..SCHEMA_VERSION) => self.in_schema("cofit").await,
             Some(SCHEMA_VERSION) | None => Ok(self),
             Some(version) => Err(unknown_version(&self.connection, version).await?),
         }
     }
 
+    /// Opens a schema that an earlier release may have made. Its tables show its version.
+    async fn in_schema(&self, name: &str) -> Result<Self> {
+        let sql = format!(
+            "SELECT 1 + count(to_regclass('{name}.body_digests')) + count(to_regclass('{name}.claimed_runs'))"
+        );
+        let version = column(&self.connection.row(&sql, &[], 0).await?, 0)?;
+        Ok(Self { schema: name.into(), version, ..self.clone() })
+    }
+
     fn tables(&self) -> Tables<'_> {
-        Tables { connection: &self.connection, schema: &self.schema, has_digests: self.has_digests }
+        Tables { connection: &self.connection, schema: &self.schema, version: self.version }
     }
 }
 
@@ -124,9 +133,7 @@ impl CopyReader for PostgresCopy {
     }
 
     async fn open_set_aside(&self, name: &str) -> Result<Box<dyn CopyReader>> {
-        let sql = format!("SELECT to_regclass('{name}.body_digests') IS NOT NULL");
-        let has_digests = column(&self.connection.row(&sql, &[], 0).await?, 0)?;
-        Ok(Box::new(Self { schema: name.into(), has_digests, ..self.clone() }))
+        Ok(Box::new(self.in_schema(name).await?))
     }
 
     async fn delete_set_aside(&self, name: &str) -> Result<()> {
@@ -135,7 +142,7 @@ impl CopyReader for PostgresCopy {
 
     async fn check_structure(&self) -> Result<()> {
         self.connection.row("SELECT version FROM cofit.watermark", &[], 0).await?;
-        for index in INDEXES.iter().filter(|it| self.has_digests || it.table != "body_digests") {
+        for index in INDEXES.iter().filter(|it| it.since_version() <= self.version) {
             let sql = format!("SELECT count(*) FROM cofit.{}", index.table);
             let rows = count(&self.connection.row(&sql, &[], WHOLE_TABLE_BYTES).await?, 0)?;
             let bytes = rows as usize * LOOKUP_BYTES;

@@ -17,7 +17,7 @@ use crate::maintenance::RestoreMark;
 use crate::record::{AcknowledgedPosition, EntryColumns, to_sql_integer};
 use crate::{Confirmed, Lease, LedgerError, LedgerRecord, RecordFilter, Result};
 
-pub(super) const SCHEMA_VERSION: i64 = 2;
+pub(super) const SCHEMA_VERSION: i64 = 3;
 /// What the insertion of a row and its claims is taken to weigh, in choosing a timeout.
 const INSERTED_ROW_BYTES: usize = 16 << 10;
 
@@ -29,17 +29,14 @@ const CREATE_SCHEMA: &str = concat!(
     "DO $create$ BEGIN IF NOT EXISTS (SELECT FROM pg_namespace WHERE nspname = 'cofit')
      THEN EXECUTE $schema$",
     include_str!("schema.sql"),
-    "$schema$; END IF; IF (SELECT version FROM cofit.watermark) = 1 THEN EXECUTE $schema$",
+    "$schema$; END IF; IF (SELECT version FROM cofit.watermark) = 1
+     AND to_regclass('cofit.body_digests') IS NULL THEN EXECUTE $schema$",
     include_str!("version2.sql"),
     "$schema$; END IF; IF (SELECT version FROM cofit.watermark) = 2
      AND to_regproc('cofit.is_importing') IS NULL THEN EXECUTE $schema$",
     include_str!("bulk_import.sql"),
-    "$schema$; END IF; IF (SELECT version FROM cofit.watermark) = 2
-     AND to_regclass('cofit.spare_marks') IS NULL THEN EXECUTE $schema$",
-    include_str!("spare_marks.sql"),
-    "$schema$; END IF; IF (SELECT version FROM cofit.watermark) = 2
-     AND to_regproc('cofit.drop_tail') IS NULL THEN EXECUTE $schema$",
-    include_str!("drop_tail.sql"),
+    "$schema$; END IF; IF (SELECT version FROM cofit.watermark) = 2 THEN EXECUTE $schema$",
+    include_str!("version3.sql"),
     "$schema$; END IF; END $create$"
 );
 
@@ -52,7 +49,7 @@ pub(super) struct Queries<'a> {
 
 impl<'a> Queries<'a> {
     pub(super) fn tables(self) -> Tables<'a> {
-        Tables { connection: self.connection, schema: "cofit", has_digests: true }
+        Tables { connection: self.connection, schema: "cofit", version: SCHEMA_VERSION }
     }
 
     pub(super) async fn create(self) -> Result<()> {

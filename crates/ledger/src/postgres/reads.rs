@@ -6,9 +6,8 @@ use tokio_postgres::types::Type;
 use super::connection::{HostConnection, SqlParameter};
 use super::queries::{column, count, digest, position};
 use crate::claims::StoredClaims;
-use crate::record::{
-    EntryColumns, MISSING_BODY_BYTES, bits_by_word, take_within_bytes, to_sql_integer,
-};
+use crate::record::{EntryColumns, MISSING_BODY_BYTES, take_within_bytes, to_sql_integer};
+use crate::variants::bits_by_word;
 use crate::{LedgerError, LedgerRecord, RecordFilter, Result};
 
 /// The most rows that one statement returns. A longer read uses several statements.
@@ -23,8 +22,8 @@ const TYPICAL_ROW_BYTES: usize = 1024;
 pub(super) struct Tables<'a> {
     pub connection: &'a HostConnection,
     pub schema: &'a str,
-    /// Whether the table `body_digests` exists, which version 1 of the schema lacks.
-    pub has_digests: bool,
+    /// The schema's version. The first lacks `body_digests`, and the second `claimed_runs`.
+    pub version: i64,
 }
 
 impl Tables<'_> {
@@ -39,7 +38,7 @@ impl Tables<'_> {
     ) -> Result<Vec<Row>> {
         let (schema, (kind, name), with_rows) =
             (self.schema, selection.filter(), selection.needs_rows());
-        let digest = match self.has_digests {
+        let digest = match self.version > 1 {
             true => format!(
                 "(SELECT digest FROM {schema}.body_digests WHERE sequence = entries.sequence)"
             ),
@@ -51,7 +50,10 @@ impl Tables<'_> {
                 format!(
                     "sequence = ANY (ARRAY(SELECT sequence FROM {schema}.claims
                         JOIN unnest(ARRAY{words:?}::int[], ARRAY{bits:?}::bigint[]) AS wanted (word, mask)
-                        USING (word) WHERE scan = $2 AND bits & mask <> 0))"
+                        USING (word) WHERE scan = $2 AND bits & mask <> 0
+                        UNION SELECT run.sequence FROM unnest(ARRAY{words:?}::int[]) AS word, LATERAL (
+                            SELECT * FROM {schema}.claimed_runs WHERE scan = $2 AND first_word <= word
+                            ORDER BY first_word DESC LIMIT 1) AS run WHERE last_word >= word))"
                 )
             }
             _ => "true".into(),
@@ -158,10 +160,20 @@ impl Tables<'_> {
              WHERE kind = 'batch' AND name = $1 AND sequence <= $2 ORDER BY sequence"
         );
         let lists = self.connection.rows(&sql, &parameters, MAX_STATEMENT_BYTES).await?;
+        let sql = format!(
+            "SELECT first_word::bigint, last_word::bigint FROM {schema}.claimed_runs
+             WHERE scan = $1 AND sequence <= $2"
+        );
+        let runs = match self.version {
+            ..3 => Vec::new(),
+            _ => self.connection.rows(&sql, &parameters, MAX_STATEMENT_BYTES).await?,
+        };
+        let runs = runs.iter().map(|row| Ok((count(row, 0)? as u32, count(row, 1)? as u32)));
         let claims = claims.iter().map(|row| Ok((count(row, 0)? as u32, column(row, 1)?)));
         let lists = lists.iter().map(|row| Ok((count(row, 0)?, column(row, 1)?)));
         Ok(StoredClaims {
             claims: claims.collect::<Result<_>>()?,
+            runs: runs.collect::<Result<_>>()?,
             lists: lists.collect::<Result<_>>()?,
         })
     }

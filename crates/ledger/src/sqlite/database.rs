@@ -15,7 +15,7 @@ use super::files::{DATABASE_FILE, LOG_FILE, LOG_INDEX_FILE};
 use super::{SqliteRequest, encode, files, log, queries, reads};
 use crate::{Confirmed, LedgerError, Result};
 
-const SCHEMA_VERSION: i64 = 2;
+const SCHEMA_VERSION: i64 = 3;
 /// How long a checkpoint waits for readers. Writers are blocked meanwhile.
 const CHECKPOINT_WAIT: Duration = Duration::from_millis(50);
 /// The pause between attempts to take SQLite's lock. It is short and constant, because with
@@ -193,25 +193,28 @@ pub(super) fn connect(path: &Path) -> Result<Connection> {
     if version < SCHEMA_VERSION {
         let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         // Another process may have been first.
-        if check_version(&transaction)? < SCHEMA_VERSION {
-            transaction.execute_batch(include_str!("version2.sql"))?;
+        let migrations = [include_str!("version2.sql"), include_str!("version3.sql")];
+        for migration in &migrations[check_version(&transaction)? as usize - 1..] {
+            transaction.execute_batch(migration)?;
         }
         transaction.commit()?;
     }
     // A full disk must not stop reads. Look-ups are then slower until the next connection.
     super::variant_index::create(&connection).ok();
-    add_spare_marks(&mut connection).ok();
     Ok(connection)
 }
 
-/// Gives an earlier release's database its second table of marks.
-fn add_spare_marks(connection: &mut Connection) -> rusqlite::Result<()> {
-    if connection.prepare("SELECT 1 FROM sqlite_schema WHERE name = 'spare_marks'")?.exists([])? {
-        return Ok(());
+/// Lets a connection that cannot migrate an earlier release's database read it as the present one.
+pub(super) fn add_absent_tables(connection: &Connection, version: i64) -> Result<()> {
+    let tables = [
+        "body_digests (sequence INTEGER PRIMARY KEY, digest)",
+        "claimed_runs (scan, first_word, last_word)",
+    ];
+    for table in &tables[version as usize - 1..] {
+        connection
+            .execute_batch(&format!("PRAGMA temp_store = MEMORY; CREATE TEMP TABLE {table}"))?;
     }
-    let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-    transaction.execute_batch(include_str!("spare_marks.sql"))?;
-    transaction.commit()
+    Ok(())
 }
 
 /// Opens the database for reading, with the index of its log in memory. The first ordinary connection
@@ -221,7 +224,8 @@ fn connect_without_room(path: &Path) -> Option<Connection> {
     let connection = Connection::open_with_flags(uri_of(path) + "?readonly_shm=1", flags).ok()?;
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).ok()?;
     connection.execute_batch("PRAGMA cell_size_check = ON; PRAGMA temp_store = MEMORY").ok()?;
-    (check_version(&connection) == Ok(SCHEMA_VERSION)).then_some(connection)
+    let version = check_version(&connection).ok().filter(|&version| version > 1)?;
+    add_absent_tables(&connection, version).ok().map(|()| connection)
 }
 
 pub(super) fn uri_of(path: &Path) -> String {
@@ -237,14 +241,18 @@ fn wait_for_locks(connection: &mut Connection) -> Result<()> {
 }
 
 pub(super) fn check_version(connection: &Connection) -> Result<i64> {
-    match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
-        version @ 1..=SCHEMA_VERSION => Ok(version),
+    let read = |name| connection.pragma_query_value(None, name, |row| row.get::<_, i64>(0));
+    let (version, repeated) = (read("user_version")?, read("application_id")?);
+    if read("user_version")? != version {
+        // Another process has just migrated the schema.
+        return check_version(connection);
+    }
+    // Early releases did not repeat the version.
+    let is_contradicted = (2..=SCHEMA_VERSION).contains(&repeated) && repeated != version;
+    match version {
+        1..=SCHEMA_VERSION if !is_contradicted => Ok(version),
         0 => Err(LedgerError::damaged(format!("{DATABASE_FILE} is not a ledger"))),
-        version => {
-            let repeated =
-                connection.pragma_query_value(None, "application_id", |row| row.get(0))?;
-            Err(LedgerError::unknown_version(version, Some(repeated), SCHEMA_VERSION))
-        }
+        _ => Err(LedgerError::unknown_version(version, Some(repeated), SCHEMA_VERSION)),
     }
 }
 

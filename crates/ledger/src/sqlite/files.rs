@@ -171,7 +171,7 @@ fn write_draft(directory: &Path, marks: Vec<String>) -> Result<PathBuf> {
         "PRAGMA page_size = 8192; PRAGMA journal_mode = OFF; BEGIN;",
         include_str!("schema.sql"),
         include_str!("version2.sql"),
-        include_str!("spare_marks.sql"),
+        include_str!("version3.sql"),
     ))?;
     for name in marks {
         queries::lease(&connection, name, RestoreMark::HOLDER, Duration::ZERO)?;

@@ -6,7 +6,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OptionalExtension};
 
 use super::{queries, reads};
-use crate::record::{BATCH, EntryColumns, LogPage, to_sql_integer};
+use crate::record::{BATCH, EntryColumns, LogPage, expected_bytes, to_sql_integer};
 use crate::{BodyState, LedgerError, MissingBody, Result};
 
 pub(super) fn read(
@@ -74,6 +74,7 @@ pub(super) fn drop_tail(
          DELETE FROM claims WHERE (scan, word, bits) IN (
              SELECT name, json_extract(value, '$[0]'), json_extract(value, '$[1]')
              FROM entries, json_each(variants) WHERE sequence > {keep});
+         DELETE FROM claimed_runs WHERE sequence > {keep};
          DELETE FROM body_digests WHERE sequence > {keep};
          DELETE FROM entries WHERE sequence > {keep}"
     ));
@@ -88,12 +89,17 @@ pub(super) fn missing_bodies(
     limit: usize,
 ) -> Result<Vec<MissingBody>> {
     let mut select = db.prepare_cached(
-        "SELECT sequence, name, digest
+        "SELECT sequence, name, digest, variants
          FROM body_digests INDEXED BY missing_bodies CROSS JOIN entries USING (sequence)
          WHERE is_missing AND sequence > ?1 ORDER BY sequence LIMIT ?2",
     )?;
     let rows = select.query_map([after, limit as u64].map(to_sql_integer), |row| {
-        Ok(MissingBody { sequence: row.get(0)?, scan: row.get(1)?, digest: Digest(row.get(2)?) })
+        Ok(MissingBody {
+            sequence: row.get(0)?,
+            scan: row.get(1)?,
+            digest: Digest(row.get(2)?),
+            expected_bytes: expected_bytes(&row.get::<_, String>(3)?),
+        })
     })?;
     Ok(rows.collect::<Result<_, _>>()?)
 }

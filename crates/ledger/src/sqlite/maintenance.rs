@@ -10,7 +10,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags};
 use tokio::sync::oneshot;
 
-use super::database::{check_version, require_contents, uri_of};
+use super::database::{add_absent_tables, check_version, require_contents, uri_of};
 use super::files::{self, DATABASE_FILE, LOG_FILE, LOG_INDEX_FILE};
 use super::{log, queries, reads};
 use crate::claims::StoredClaims;
@@ -94,12 +94,7 @@ fn connect(directory: &Path, index_access: &str) -> Result<Connection> {
     };
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     connection.execute_batch("PRAGMA cell_size_check = ON")?;
-    if check_version(&connection)? == 1 {
-        connection.execute_batch(
-            "PRAGMA temp_store = MEMORY;
-             CREATE TEMP TABLE body_digests (sequence INTEGER PRIMARY KEY, digest)",
-        )?;
-    }
+    add_absent_tables(&connection, check_version(&connection)?)?;
     Ok(connection)
 }
 
@@ -150,6 +145,7 @@ impl CopyReader for SqliteCopy {
             for selection in [RecordFilter::Events, RecordFilter::Document(String::new())] {
                 reads::records(db, &selection, 0, 0, 0)?;
             }
+            reads::claims(db, "")?;
             queries::leases(db).map(drop)
         })
         .await

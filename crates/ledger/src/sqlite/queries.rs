@@ -6,7 +6,7 @@ use cofit_core::{Digest, LedgerPosition};
 use rusqlite::{Connection, OptionalExtension, Row};
 
 use crate::record::{BATCH, EntryColumns, to_sql_integer};
-use crate::{Confirmed, Lease, LedgerError, Result};
+use crate::{Confirmed, Lease, LedgerError, Result, variants};
 
 pub(super) fn append(
     db: &Connection,
@@ -25,11 +25,37 @@ pub(super) fn append(
         let earlier = newest_count(db, &content)?;
         if content.kind == BATCH || earlier.is_none() {
             let position = content.position_after(head);
+            require_free_runs(db, &content)?;
             insert(db, head, position, earlier, &content)?;
             head = position;
         }
     }
     Ok(head)
+}
+
+/// Fails if a batch has a word of a claimed run, or a run over a claimed word. A trigger checks the rest.
+fn require_free_runs(db: &Connection, content: &EntryColumns) -> Result<()> {
+    let mut claims =
+        db.prepare_cached("SELECT 1 FROM claims WHERE scan = ?1 AND word BETWEEN ?2 AND ?3")?;
+    let scan = content.name.as_deref().unwrap_or_default();
+    for (words, _) in variants::stretches(&content.variants) {
+        let (first, last) = words.into_inner();
+        if has_run_over(db, scan, first, last)?
+            || first < last && claims.exists((scan, first, last))?
+        {
+            return Err(LedgerError::AlreadyPublished);
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether a scan has claimed a run with any of the words from `first` to `last`.
+pub(super) fn has_run_over(db: &Connection, scan: &str, first: u32, last: u32) -> Result<bool> {
+    let mut nearest = db.prepare_cached(
+        "SELECT last_word FROM claimed_runs WHERE scan = ?1 AND first_word <= ?2
+         ORDER BY first_word DESC LIMIT 1",
+    )?;
+    Ok(nearest.query_row((scan, last), |row| row.get(0)).optional()? >= Some(first))
 }
 
 /// Returns the running count of the newest entry with this kind and name, if there is one.
@@ -62,6 +88,11 @@ pub(super) fn insert(
     }
     db.prepare_cached("INSERT INTO entries VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9)")?
         .execute((sequence, hash, previous, kind, name, published, variants, note, body))?;
+    for (words, _) in variants::stretches(variants).filter(|(words, _)| words.start() < words.end())
+    {
+        db.prepare_cached("INSERT OR IGNORE INTO claimed_runs VALUES (?1, ?2, ?3, ?4)")?
+            .execute((name, words.start(), words.end(), sequence))?;
+    }
     Ok(())
 }
 

@@ -98,7 +98,10 @@ pub(super) fn claims(db: &Connection, scan: &str) -> Result<StoredClaims> {
     let mut lists = db.prepare_cached(&format!(
         "SELECT published, variants FROM entries {index} WHERE {condition} ORDER BY sequence"
     ))?;
+    let mut runs =
+        db.prepare_cached("SELECT first_word, last_word FROM claimed_runs WHERE scan = ?1")?;
     Ok(StoredClaims {
+        runs: runs.query_map([scan], |row| row.try_into())?.collect::<Result<_, _>>()?,
         claims: claims.query_map([scan], |row| row.try_into())?.collect::<Result<_, _>>()?,
         lists: lists.query_map([scan], |row| row.try_into())?.collect::<Result<_, _>>()?,
     })
@@ -128,8 +131,12 @@ mod tests {
     /// Returns a ledger in which the only batch of the scan `wanted` lies among another scan's.
     fn crowded_ledger() -> Connection {
         let db = Connection::open_in_memory().unwrap();
-        db.execute_batch(concat!(include_str!("schema.sql"), include_str!("version2.sql")))
-            .unwrap();
+        db.execute_batch(concat!(
+            include_str!("schema.sql"),
+            include_str!("version2.sql"),
+            include_str!("version3.sql")
+        ))
+        .unwrap();
         let insert = "INSERT INTO entries
                       VALUES (?1, zeroblob(32), zeroblob(32), 'batch', ?2, 0, '[]', x'', x'')";
         for sequence in 1..=OTHER_BATCHES + 1 {

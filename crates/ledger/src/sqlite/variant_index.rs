@@ -1,7 +1,7 @@
 //! Finds the batches that have some variants, in a time that does not grow with their scan.
 //!
-//! Nearly every batch lies within one block of 512 variants, and is indexed under that block. The rest
-//! hold deferred rows from several blocks, and are searched only for the variants that are still missing.
+//! A batch that lies within one block of 512 variants is indexed under that block. The others, of which a
+//! scan has a few hundred, are searched in the index by their first and last words.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +9,7 @@ use rusqlite::Connection;
 
 use crate::Result;
 use crate::claims::damaged_claims;
-use crate::record::{bits_by_word, words};
+use crate::variants::{bits_by_word, stretches};
 
 const INDEX: &str = "batches_by_block";
 const WORDS_PER_BLOCK: u32 = 8;
@@ -44,6 +44,9 @@ pub(super) fn find(db: &Connection, scan: &str, variants: &[u32]) -> Result<BTre
         for claimed in claims.query_map((scan, word), |row| row.get::<_, i64>(0))? {
             *missing.entry(word).or_default() |= claimed? & bits;
         }
+        if super::queries::has_run_over(db, scan, word, word)? {
+            missing.insert(word, *bits);
+        }
     }
     let has_index =
         db.prepare_cached("SELECT 1 FROM sqlite_schema WHERE name = ?1")?.exists([INDEX])?;
@@ -58,7 +61,7 @@ pub(super) fn find(db: &Connection, scan: &str, variants: &[u32]) -> Result<BTre
             }
             for batch in select.query_map((scan, block, word), |row| row.try_into())? {
                 let (sequence, list): (u64, String) = batch?;
-                let own = words(&list).into_iter().find(|it| it.0 == word).map_or(0, |it| it.1);
+                let own = stretches(&list).find(|it| it.0.contains(&word)).map_or(0, |it| it.1);
                 found.extend((own & bits != 0).then_some(sequence));
                 missing &= !own;
             }
@@ -88,8 +91,12 @@ mod tests {
     #[test]
     fn a_variant_is_found_without_visiting_the_other_batches() {
         let db = Connection::open_in_memory().unwrap();
-        db.execute_batch(concat!(include_str!("schema.sql"), include_str!("version2.sql")))
-            .unwrap();
+        db.execute_batch(concat!(
+            include_str!("schema.sql"),
+            include_str!("version2.sql"),
+            include_str!("version3.sql")
+        ))
+        .unwrap();
         let insert = "INSERT INTO entries VALUES (?1, zeroblob(32), zeroblob(32), 'batch', 'a', 0, ?2, x'', x'')";
         for block in 1..=1000 {
             db.execute(insert, (block, format!("[[{},3]]", 8 * block))).unwrap();

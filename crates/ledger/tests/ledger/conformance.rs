@@ -17,7 +17,7 @@ macro_rules! conformance {
             renewing_extends_only_the_leases_that_are_still_held,
             positions_depend_on_the_entries_alone, a_backup_restores_the_same_chain,
             a_log_is_imported_and_filled, repeated_keys_and_variants_are_imported, a_new_term_fences,
-            setting_aside_starts_afresh, only_an_unpublished_tail_is_dropped, batches_are_found_by_their_variants);
+            setting_aside_starts_afresh, only_an_unpublished_tail_is_dropped, long_stretches_are_claimed_and_found, batches_are_found_by_their_variants);
     };
     ($fresh:ident: $($check:ident),*) => {$(
         #[tokio::test]
@@ -317,6 +317,43 @@ pub(crate) async fn a_new_term_fences([one, two]: Handles) {
     assert_eq!(one.append(Some(&old), vec![]).await, Err(LedgerError::Fenced));
     let renewed = one.lease("a", "one", LONG).await.unwrap().unwrap();
     assert_eq!(one.append(Some(&renewed), vec![]).await, Ok(head));
+}
+
+/// A list names such a stretch as a run, which has a table of its own.
+pub(crate) async fn long_stretches_are_claimed_and_found([one, two]: Handles) {
+    let bundle = batch("a", (6400..30_000).filter(|&it| it != 9000), &"b".repeat(2 << 20));
+    one.append(None, vec![batch("a", [3000], "before"), bundle.clone()]).await.unwrap();
+    one.confirm(2).await.unwrap();
+    for _ in 0..2 {
+        for repeated in
+            [6400..6401, 7000..7001, 29_000..40_000, 0..6000, 3001..6401, 10_000..12_000]
+        {
+            let refused = two.append(None, vec![batch("a", repeated.clone(), "again")]).await;
+            assert_eq!(refused, Err(LedgerError::AlreadyPublished), "{repeated:?}");
+        }
+        let overlapping = vec![batch("a", 40_000..50_000, "one"), batch("a", [45_000], "two")];
+        assert_eq!(one.append(None, overlapping).await, Err(LedgerError::AlreadyPublished));
+        let free =
+            [batch("a", [9000], "gap"), batch("a", 3001..6400, "up to"), batch("b", 0..9999, "b")];
+        let head = one.append(None, free.into()).await.unwrap();
+        for (variants, expected) in
+            [(vec![7000], vec![2]), (vec![5000, 9000, 29_999], vec![2, 3, 4])]
+        {
+            let filter = RecordFilter::BatchesWith("a".into(), variants);
+            let found = one.records(filter, 0, ALL, usize::MAX).await.unwrap();
+            assert_eq!(Vec::from_iter(found.iter().map(|it| it.position.sequence)), expected);
+        }
+        let bits = one.published("a").await.unwrap().iter().map(|it| it.count_ones()).sum::<u32>();
+        assert_eq!((bits, one.progress("a", ALL).await.unwrap().published), (27_000, 27_000));
+        assert_eq!(one.batch_digests("a", 1, ALL, 40).await.unwrap().len(), 1);
+        assert_eq!(cofit_ledger::maintenance::scrub(&*one).await, Ok(false));
+
+        // The second turn has the same claims from an import, and has dropped those of the first.
+        let log = whole_log(&*one).await;
+        one.set_aside(&[]).await.unwrap();
+        one.import(LedgerPosition::default(), log).await.unwrap();
+        one.drop_tail(head, 2).await.unwrap();
+    }
 }
 
 pub(crate) async fn only_an_unpublished_tail_is_dropped([one, two]: Handles) {

@@ -1,10 +1,11 @@
 //! Lets the site keep published rows, and give them back to a coordinator that lacks them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Mutex;
 use std::time::Duration;
 
 use cofit_core::Digest;
+use cofit_protocol::bundle::{self, Span};
 use cofit_protocol::keeping::{
     FromKeeper, KeeperReply, KeeperRequest, Receipt, RowSet, SentBatch, Space,
 };
@@ -25,8 +26,13 @@ use crate::ledger_copy::{CopyError, RowStore};
 const MAX_REPLY_BYTES: usize = 1 << 20;
 /// The most requests that share one sync of the disk.
 const MAX_REQUESTS_PER_SYNC: usize = 16;
-/// The memory for records that the site has just signed. Derived: about 16 jobs of 64 scans.
-const MAX_RECENT_BYTES: usize = 8 << 20;
+/// The memory for records that the site has just signed. Derived: a pass of 256 scans gathers 90 MB of them
+/// before its bundles are full.
+const MAX_RECENT_BYTES: usize = 128 << 20;
+/// How long such a record is kept while others are signed. It is twice the time that a batch may be gathered.
+const MAX_RECENT_AGE: Duration = Duration::from_secs(60);
+/// The most bytes of records that the site adds to one request.
+const MAX_ADDED_BYTES: usize = 8 << 20;
 /// How often a site looks whether it has become full, as the log can make it, or has room again.
 const ROOM_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -39,19 +45,24 @@ pub(super) struct RecentRecords(Mutex<RecordQueue>);
 
 #[derive(Default)]
 struct RecordQueue {
-    records: VecDeque<(Digest, Vec<u8>)>,
+    records: BTreeMap<Digest, Vec<u8>>,
+    /// The digests of `records`, oldest first.
+    order: VecDeque<(Digest, Instant)>,
     bytes: usize,
 }
 
 impl RecentRecords {
     pub(super) fn insert(&self, digest: Digest, record: &[u8]) {
-        let mut queue = self.0.lock().expect("no holder panicked");
-        queue.bytes += record.len();
-        queue.records.push_front((digest, record.to_vec()));
-        while queue.bytes > MAX_RECENT_BYTES
-            && let Some((_, oldest)) = queue.records.pop_back()
+        let queue = &mut *self.0.lock().expect("no holder panicked");
+        if queue.records.insert(digest, record.to_vec()).is_none() {
+            queue.bytes += record.len();
+            queue.order.push_back((digest, Instant::now()));
+        }
+        while let Some(&(oldest, signed)) = queue.order.front()
+            && (queue.bytes > MAX_RECENT_BYTES || signed.elapsed() > MAX_RECENT_AGE)
         {
-            queue.bytes -= oldest.len();
+            queue.order.pop_front();
+            queue.bytes -= queue.records.remove(&oldest).map_or(0, |record| record.len());
         }
     }
 
@@ -61,7 +72,7 @@ impl RecentRecords {
             SentBatch::Whole(body) => Some(body.into_vec()),
             SentBatch::Signatures(digest, signatures, path) => {
                 let queue = self.0.lock().expect("no holder panicked");
-                let (_, record) = queue.records.iter().find(|(known, _)| *known == digest)?;
+                let record = queue.records.get(&digest)?;
                 Some(Certified::<Batch>::in_tree(record.clone(), signatures, path).to_bytes())
             }
         }
@@ -190,20 +201,23 @@ fn answer(site: &GatewayState, requests: Vec<NumberedRequest>) -> Vec<FromKeeper
     replies.into_iter().map(message).chain(wants_report.then(|| report(site)).flatten()).collect()
 }
 
-/// Adds the records to batches that came without them. A short request could name one record very
+/// Adds the records to batches that came without them, and joins the batches of each body. A short request could name one record very
 /// often, so it gets no more of them than the site has.
 fn bodies_of(
     site: &GatewayState,
-    batches: Vec<(RowSet, SentBatch)>,
+    bodies: Vec<(RowSet, Vec<(Span, SentBatch)>)>,
 ) -> Option<Vec<(RowSet, Vec<u8>)>> {
     let mut added_bytes = 0;
-    let whole = |(set, batch)| {
+    let mut whole = |(span, batch)| {
         let is_whole = matches!(batch, SentBatch::Whole(_));
         let body = site.recent_records.body_of(batch)?;
         added_bytes += if is_whole { 0 } else { body.len() };
-        (added_bytes <= MAX_RECENT_BYTES).then_some((set, body))
+        (added_bytes <= MAX_ADDED_BYTES).then_some((span, body))
     };
-    batches.into_iter().map(whole).collect()
+    let join = |(set, batches): (_, Vec<_>)| {
+        Some((set, bundle::join(batches.into_iter().map(&mut whole).collect::<Option<_>>()?)))
+    };
+    bodies.into_iter().map(join).collect()
 }
 
 /// Returns the audit log's line for a keeper's message.

@@ -44,7 +44,7 @@ pub(crate) async fn run(cluster: &Cluster, mut rng: Rng) -> Result<(), &'static 
         disks.back_up();
         let lost_disks = Cell::new(0);
         let round = async {
-            add_surplus(cluster, &mut rng).await;
+            add_surplus(cluster, &bodies, &mut rng).await;
             strike_during_deletion(disks, &bodies, &lost_disks).await;
             until_all_have_caught_up(cluster).await?;
             disks.behind.clear();
@@ -103,11 +103,11 @@ async fn until_five_copies(cluster: &Cluster, bodies: &[Digest]) -> Result<(), &
 }
 
 /// Restarts about half of the sites with all or some of the rows, as keepers that were replaced have them.
-async fn add_surplus(cluster: &Cluster, rng: &mut Rng) {
-    let (digests, mut rows) = (Inventory::published(cluster).await.bodies, BTreeMap::new());
+async fn add_surplus(cluster: &Cluster, digests: &[Digest], rng: &mut Rng) {
+    let mut rows = BTreeMap::new();
     for copy in cluster.member_sites().into_iter().map(|site| cluster.ledger_copy(site)) {
         let sets = copy.rows.row_sets().expect("memory is readable");
-        let held = copy.rows.bodies(&Vec::from_iter(digests.iter().copied()), usize::MAX);
+        let held = copy.rows.bodies(digests, usize::MAX);
         for body in held.expect("memory is readable").into_iter().flatten() {
             // The schedule has one scan, and no fault has changed its sites.
             rows.insert(LogEntry::body_digest(&body), (sets[0].0.clone(), body));

@@ -5,13 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use cofit_core::{RowCounts, SiteName, SiteSet, VariantIndex};
-use cofit_protocol::keeping::RowSet;
 use cofit_protocol::peer::RelayedRows;
 use cofit_protocol::site::{BatchPart, IterationBudget, Job};
 use cofit_protocol::{Batch, Certified, Selection};
 
 use super::{GroupMember, MemberId};
-use crate::keepers::NewBatch;
 use crate::relays::RelayedAttempt;
 use crate::sites::{
     AttemptHistory, Callback, CertifiedOutput, JobAttempts, JobFailure, UploadedBytes,
@@ -32,8 +30,8 @@ pub(super) struct JobPart {
 /// One member's outcome of a job.
 pub(super) struct FittedPart {
     pub id: MemberId,
-    /// The signed rows, as the ledger stores them.
-    pub body: Vec<u8>,
+    /// The signed rows.
+    pub batch: Certified<Batch>,
     pub counts: RowCounts,
     pub done: Vec<VariantIndex>,
     pub deferred: Vec<VariantIndex>,
@@ -42,8 +40,7 @@ pub(super) struct FittedPart {
 /// The outcome of an attempt. `Ok(None)` means that the job should run again.
 pub(super) type AttemptOutcome = Result<Option<Vec<FittedPart>>, JobFailure>;
 
-/// Runs the job once, at its `relay` or else in the current epoch of `sites`, and has its rows stored
-/// by their keepers.
+/// Runs the job once, at its `relay` or else in the current epoch of `sites`.
 pub(super) async fn attempt(
     coordinator: &Coordinator,
     sites: &SiteSet,
@@ -56,17 +53,11 @@ pub(super) async fn attempt(
     if let Some(first) = parts.iter().find_map(|part| part.variants.iter().next()) {
         crate::pause::point("batch", first).await;
     }
-    let fitted = match relay {
-        Some(relay) => fit_at_relay(coordinator, sites, parts, history, relay).await,
-        None => fit_here(coordinator, sites, parts, budget, history, on_few_rows_left).await?,
-    };
-    let Some((fitted, batches)) = fitted else { return Ok(None) };
-    coordinator.keepers.store(sites, &batches).await?;
-    Ok(Some(fitted))
+    match relay {
+        Some(relay) => Ok(fit_at_relay(coordinator, sites, parts, history, relay).await),
+        None => fit_here(coordinator, sites, parts, budget, history, on_few_rows_left).await,
+    }
 }
-
-/// Each member's outcome, and the batches that the keepers must store.
-type FittedJob = (Vec<FittedPart>, Vec<NewBatch>);
 
 async fn fit_here(
     coordinator: &Coordinator,
@@ -75,7 +66,7 @@ async fn fit_here(
     budget: IterationBudget,
     history: &mut AttemptHistory,
     on_few_rows_left: Callback,
-) -> Result<Option<FittedJob>, JobFailure> {
+) -> AttemptOutcome {
     let job = Job::Batch { parts: parts.iter().map(JobPart::on_wire).collect(), budget };
     let uploaded = UploadedBytes::default();
     let plans = parts.iter().map(|part| &*part.member.plan);
@@ -95,7 +86,7 @@ async fn fit_here(
         IterationBudget::NewtonRounds(max) => history.upload_bytes.len() >= max as usize,
         IterationBudget::UntilConverged => false,
     };
-    outcome?.map(|records| divide(sites, parts, records, may_defer)).transpose()
+    outcome?.map(|records| divide(parts, records, may_defer)).transpose()
 }
 
 /// Has a relay run the first pass. Its rows count only if the sites signed them under these very plans.
@@ -105,7 +96,7 @@ async fn fit_at_relay(
     parts: &[JobPart],
     history: &mut AttemptHistory,
     relay: RelayedAttempt,
-) -> Option<FittedJob> {
+) -> Option<Vec<FittedPart>> {
     let accept = |RelayedRows { records, signatures, mut site_bytes, round_bytes }| {
         let records = records.into_iter().map(|record| record.into_vec()).collect();
         let records = Certified::<Batch>::verify_job(records, &signatures, &coordinator.charter());
@@ -117,7 +108,7 @@ async fn fit_at_relay(
         if records.len() != parts.len() || !parts.iter().zip(&records).all(is_its) {
             return None;
         }
-        let fitted = divide(sites, parts, records, true).ok()?;
+        let fitted = divide(parts, records, true).ok()?;
         site_bytes.retain(|site, &mut bytes| sites.contains(site) && bytes <= MAX_RELAYED_BYTES);
         share_bytes(&site_bytes, parts);
         history.upload_bytes = round_bytes.into_iter().map(|bytes| bytes as usize).collect();
@@ -129,21 +120,11 @@ async fn fit_at_relay(
 
 /// Gives each member its record. They `may_defer` variants as in [`JobPart::fitted`].
 fn divide(
-    sites: &SiteSet,
     parts: &[JobPart],
     records: Vec<CertifiedOutput<Batch>>,
     may_defer: bool,
-) -> Result<FittedJob, JobFailure> {
-    let (mut fitted, mut batches) = (Vec::new(), Vec::new());
-    for (part, output) in parts.iter().zip(records) {
-        fitted.push(part.fitted(&output, may_defer)?);
-        if output.record.variants().next().is_some() {
-            let (scan, batch) = (&part.member.driver.scan, output.certified);
-            let set = RowSet::new(&scan.id, sites);
-            batches.push(NewBatch { set, submitted: scan.submitted, batch });
-        }
-    }
-    Ok((fitted, batches))
+) -> Result<Vec<FittedPart>, JobFailure> {
+    parts.iter().zip(records).map(|(part, output)| part.fitted(output, may_defer)).collect()
 }
 
 impl JobPart {
@@ -159,7 +140,7 @@ impl JobPart {
     /// They `may_defer` some only if the job can have exhausted its budget.
     fn fitted(
         &self,
-        CertifiedOutput { certified, record }: &CertifiedOutput<Batch>,
+        CertifiedOutput { certified, record }: CertifiedOutput<Batch>,
         may_defer: bool,
     ) -> Result<FittedPart, JobFailure> {
         let done: Vec<_> = record.variants().collect();
@@ -176,8 +157,7 @@ impl JobPart {
         {
             return Err(JobFailure::CheckFailed("the sites signed rows for other variants".into()));
         }
-        let (body, counts) = (certified.to_bytes(), record.counts());
-        Ok(FittedPart { id: self.id, body, counts, done, deferred })
+        Ok(FittedPart { id: self.id, batch: certified, counts: record.counts(), done, deferred })
     }
 }
 

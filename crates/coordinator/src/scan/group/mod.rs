@@ -1,9 +1,10 @@
 //! Runs the batches of many scans as scan groups: one job for a batch and all scans that need it.
 //!
 //! Each scan's driver registers with the [`scheduler`] of its site set, and waits for the outcome.
-//! The [`schedule`] decides what runs next. The scheduler runs those [`job`]s, and gives their rows
-//! to the [`publisher`].
+//! The [`schedule`] decides what runs next. The scheduler runs those [`job`]s, lets their rows wait in a
+//! [`gathering`], and gives them to their keepers and then to the [`publisher`].
 
+mod gathering;
 mod job;
 mod member;
 mod own_jobs;
@@ -12,7 +13,7 @@ mod schedule;
 mod scheduler;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 
 use cofit_core::{Digest, RowCounts, SiteSet};
@@ -37,6 +38,8 @@ pub(crate) struct BatchSchedulers {
     last_failed_commit: Mutex<Option<tokio::time::Instant>>,
     /// The scans that have only deferred variants left.
     finishing: Mutex<BTreeSet<ScanId>>,
+    /// Whether short scans gather their batches too.
+    pub always_gathers: AtomicBool,
 }
 
 /// Keeps a scheduler's task running for as long as a scan is registered with it.

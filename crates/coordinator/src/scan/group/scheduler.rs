@@ -5,15 +5,17 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use cofit_core::{RowCounts, SiteSet};
+use cofit_core::{RowCounts, SiteSet, VariantIndex};
 use cofit_ledger::{Entry, LedgerError};
 use cofit_protocol::site::IterationBudget;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
+use super::gathering::{self, Bundle, Gathering, MIN_BATCHES_TO_GATHER};
 use super::job::{self, AttemptOutcome, FittedPart, JobPart};
 use super::own_jobs::OwnJobs;
 use super::publisher::{self, ScanEntries};
@@ -25,6 +27,9 @@ use crate::scan::throughput::{ProgressStats, ThroughputMeter};
 use crate::sites::{AttemptHistory, JobFailure};
 use crate::{Coordinator, lock};
 
+/// A commit ends after this many bytes, since all bundles of a pass fill at once, and other writes wait
+/// for it. The value is a choice.
+const MAX_COMMIT_BYTES: usize = 8 << 20;
 /// How often the scheduler reads the scans' priorities and the sites' worker threads.
 const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(500);
 /// How long an analyst's new scans wait for the next one's admission to end. A null fit at full size takes a
@@ -62,13 +67,50 @@ pub(super) struct Scheduler {
     attempts: JoinSet<(JobSerial, AttemptHistory, AttemptOutcome)>,
     /// Carries the jobs whose attempts have only a few rows left.
     nearly_finished: (mpsc::UnboundedSender<JobSerial>, mpsc::UnboundedReceiver<JobSerial>),
-    /// The jobs that wait for the next commit.
-    fitted: Vec<(JobSerial, Vec<FittedPart>)>,
-    /// The commit in progress. It returns its jobs, and the scans that it could not write.
-    commit: JoinSet<Committed>,
+    /// The jobs that have finished since the last look at the scans' gatherings.
+    fitted: Vec<FittedJob>,
+    /// The bundles that are on their way to their keepers.
+    storing: JoinSet<(Rows, Result<(), JobFailure>)>,
+    /// The bundles that wait for the next commit.
+    stored: Rows,
+    /// The commit in progress. It returns its rows, and the scans that it could not write.
+    commit: JoinSet<(Rows, Vec<(MemberId, LedgerError)>)>,
 }
 
-type Committed = (Vec<(JobSerial, Vec<FittedPart>)>, Vec<(MemberId, LedgerError)>);
+/// Bundles on their way to the ledger, with the jobs that made them due. Those jobs count towards the window
+/// meanwhile, so that slow keepers or a slow ledger apply backpressure.
+#[derive(Default)]
+struct Rows {
+    bundles: Vec<Bundle>,
+    jobs: Vec<FittedJob>,
+}
+
+impl Rows {
+    /// Takes as many bundles as one commit should hold. The jobs go with the last of them.
+    fn take_commit(&mut self) -> Self {
+        let mut bytes = 0;
+        let is_beyond = |bundle: &Bundle| {
+            let before = bytes;
+            bytes += bundle.body.size_bytes();
+            before >= MAX_COMMIT_BYTES
+        };
+        match self.bundles.iter().position(is_beyond) {
+            Some(count) => {
+                Self { bundles: self.bundles.drain(..count).collect(), jobs: Vec::new() }
+            }
+            None => std::mem::take(self),
+        }
+    }
+}
+
+/// A job whose batches have gone to their scans' gatherings.
+struct FittedJob {
+    serial: JobSerial,
+    /// For each part, its scan and the variants that it has deferred.
+    deferred: Vec<(MemberId, Vec<VariantIndex>)>,
+    /// The scans that have got rows.
+    advanced: Vec<MemberId>,
+}
 
 struct JoinedScan {
     member: Arc<GroupMember>,
@@ -77,6 +119,11 @@ struct JoinedScan {
     outcome: Outcome,
     /// Whether a job has fitted some of its rows, and so the sites have built its model.
     has_model: bool,
+    gathering: Gathering,
+    /// How many of its bundles are on their way to the ledger.
+    unwritten: usize,
+    /// What its driver is told once all of its rows are written, if it has left the schedule.
+    ending: Option<Result<(), RunError>>,
 }
 
 struct StartedJob {
@@ -116,6 +163,8 @@ impl Scheduler {
             attempts: JoinSet::new(),
             nearly_finished: mpsc::unbounded_channel(),
             fitted: Vec::new(),
+            storing: JoinSet::new(),
+            stored: Rows::default(),
             commit: JoinSet::new(),
         }
     }
@@ -132,6 +181,9 @@ impl Scheduler {
                 Some(committed) = self.commit.join_next() => {
                     output_of(committed).into_iter().for_each(|committed| self.end_commit(committed));
                 }
+                Some(stored) = self.storing.join_next() => {
+                    output_of(stored).into_iter().for_each(|stored| self.end_storing(stored));
+                }
                 // This comes before the attempt's end, so it is never taken for a later attempt's.
                 Some(job) = self.nearly_finished.1.recv() => self.schedule.note_few_rows_left(job),
                 Some(attempt) = self.attempts.join_next() => {
@@ -141,6 +193,7 @@ impl Scheduler {
                 }
             }
             if events.is_empty() {
+                self.start_storing();
                 while let Some(action) = self.schedule.poll(Instant::now()) {
                     self.act(action);
                 }
@@ -154,10 +207,19 @@ impl Scheduler {
             Event::Reserve(pass) => self.schedule.reserve(id, pass),
             Event::Join { member, work, counts, outcome } => {
                 let throughput = ThroughputMeter::start();
-                self.scans.insert(
-                    id,
-                    JoinedScan { member, counts, throughput, outcome, has_model: false },
-                );
+                let is_long = work.batches.len() >= MIN_BATCHES_TO_GATHER
+                    || self.coordinator.scans.schedulers.always_gathers.load(Relaxed);
+                let scan = JoinedScan {
+                    member,
+                    counts,
+                    throughput,
+                    outcome,
+                    has_model: false,
+                    gathering: Gathering::new(is_long, Instant::now()),
+                    unwritten: 0,
+                    ending: None,
+                };
+                self.scans.insert(id, scan);
                 self.schedule.join(id, work, Instant::now());
                 self.adjust();
             }
@@ -205,15 +267,34 @@ impl Scheduler {
                 let scan = self.scans.get(&id).map(|scan| scan.member.driver.scan.id.clone());
                 lock(&self.coordinator.scans.schedulers.finishing).extend(scan);
             }
-            Action::End(id, Ending::Finished) => self.end_scan(id, Ok(())),
+            Action::End(id, Ending::Finished) => self.end_when_written(id, Ok(())),
             Action::End(id, Ending::Failed(failure)) => self.end_scan(id, Err(failure.into())),
             Action::End(id, Ending::WithRefusals(failure)) => {
-                self.end_scan(id, Err(RunError::Job(JobFailure::OfVariants(failure.into()))));
+                self.end_when_written(
+                    id,
+                    Err(RunError::Job(JobFailure::OfVariants(failure.into()))),
+                );
             }
         }
     }
 
-    /// Removes a scan and tells its driver.
+    /// Ends a scan that has left the schedule, as soon as all of its rows are in the ledger.
+    fn end_when_written(&mut self, id: MemberId, outcome: Result<(), RunError>) {
+        self.scans.entry(id).and_modify(|scan| scan.ending = Some(outcome));
+        self.start_storing();
+        self.end_written_scans();
+    }
+
+    fn end_written_scans(&mut self) {
+        let is_written = |_: &_, scan: &mut JoinedScan| {
+            scan.ending.is_some() && scan.unwritten == 0 && scan.gathering.is_empty()
+        };
+        for (_, scan) in self.scans.extract_if(.., is_written) {
+            drop(scan.ending.map(|outcome| scan.outcome.send(outcome)));
+        }
+    }
+
+    /// Removes a scan and tells its driver. Any rows that it has gathered are computed again.
     fn end_scan(&mut self, id: MemberId, outcome: Result<(), RunError>) {
         self.schedule.leave(id);
         if let Some(scan) = self.scans.remove(&id) {
@@ -269,11 +350,8 @@ impl Scheduler {
         job.history = history;
         self.own_jobs.end(serial, matches!(outcome, Ok(Some(_))), Instant::now());
         let end = match outcome {
-            Ok(Some(fitted)) => {
-                for part in &fitted {
-                    self.scans.entry(part.id).and_modify(|scan| scan.has_model = true);
-                }
-                self.fitted.push((serial, fitted));
+            Ok(Some(parts)) => {
+                self.gather(serial, parts);
                 AttemptEnd::Fitted
             }
             Ok(None) if job.is_relayed => AttemptEnd::Returned,
@@ -287,65 +365,116 @@ impl Scheduler {
         self.schedule.end_attempt(serial, end, Instant::now());
     }
 
-    /// Starts to write the rows of all finished jobs, unless a commit is in progress.
-    fn start_commit(&mut self) {
-        if self.fitted.is_empty() || !self.commit.is_empty() {
-            return;
+    fn gather(&mut self, serial: JobSerial, parts: Vec<FittedPart>) {
+        let mut job = FittedJob { serial, deferred: Vec::new(), advanced: Vec::new() };
+        for mut part in parts {
+            job.deferred.push((part.id, std::mem::take(&mut part.deferred)));
+            let Some(scan) = self.scans.get_mut(&part.id) else { continue };
+            scan.has_model = true;
+            if !part.done.is_empty() {
+                job.advanced.push(part.id);
+                scan.gathering.add(part, Instant::now());
+            }
         }
-        let mut jobs = std::mem::take(&mut self.fitted);
-        let mut by_scan = BTreeMap::<_, Vec<_>>::new();
-        for part in jobs.iter_mut().flat_map(|(_, parts)| parts).filter(|p| !p.done.is_empty()) {
-            by_scan.entry(part.id).or_default().push(part);
-        }
-        let entries = |(id, parts)| Some(self.scans.get_mut(&id)?.entries(id, parts));
-        let scans = by_scan.into_iter().filter_map(entries).collect();
-        let coordinator = self.coordinator.clone();
-        self.commit.spawn(async move { (jobs, publisher::publish(&coordinator, scans).await) });
+        self.fitted.push(job);
     }
 
-    fn end_commit(&mut self, (jobs, failures): Committed) {
-        let now = Instant::now();
+    /// Gives the bundles that are due to their keepers. If there are none, the finished jobs leave the window.
+    fn start_storing(&mut self) {
+        let (now, mut bundles) = (Instant::now(), Vec::new());
+        for scan in self.scans.values_mut() {
+            for parts in scan.gathering.take_due(scan.ending.is_some(), now) {
+                bundles.push(Bundle::new(&scan.member, &self.sites, parts));
+                scan.unwritten += 1;
+            }
+        }
+        let rows = Rows { bundles, jobs: std::mem::take(&mut self.fitted) };
+        if rows.bundles.is_empty() {
+            return self.release(rows.jobs);
+        }
+        let (coordinator, sites) = (self.coordinator.clone(), self.sites.clone());
+        self.storing.spawn(async move {
+            let outcome = gathering::store(&coordinator, &sites, &rows.bundles).await;
+            (rows, outcome)
+        });
+    }
+
+    fn end_storing(&mut self, (rows, outcome): (Rows, Result<(), JobFailure>)) {
+        let Err(failure) = outcome else {
+            self.stored.bundles.extend(rows.bundles);
+            return self.stored.jobs.extend(rows.jobs);
+        };
+        rows.bundles.iter().for_each(|it| self.end_scan(it.id, Err(failure.clone().into())));
+        self.release(rows.jobs);
+    }
+
+    /// Starts to write the bundles that their keepers have stored, unless a commit is in progress.
+    fn start_commit(&mut self) {
+        if self.stored.bundles.is_empty() || !self.commit.is_empty() {
+            return;
+        }
+        let mut rows = self.stored.take_commit();
+        let mut by_scan = BTreeMap::<_, Vec<_>>::new();
+        rows.bundles
+            .iter_mut()
+            .for_each(|bundle| by_scan.entry(bundle.id).or_default().push(bundle));
+        let entries = |(id, bundles)| Some(self.scans.get_mut(&id)?.entries(id, bundles));
+        let scans = by_scan.into_iter().filter_map(entries).collect();
+        let coordinator = self.coordinator.clone();
+        self.commit.spawn(async move { (rows, publisher::publish(&coordinator, scans).await) });
+    }
+
+    fn end_commit(&mut self, (rows, failures): (Rows, Vec<(MemberId, LedgerError)>)) {
         if failures.iter().any(|(_, error)| matches!(error, LedgerError::Unavailable(_))) {
+            let now = Instant::now();
             *lock(&self.coordinator.scans.schedulers.last_failed_commit) = Some(now);
             self.schedule.note_failed_commit(now);
         }
         failures.into_iter().for_each(|(id, error)| self.end_scan(id, Err(error.into())));
-        for (&id, scan) in &self.scans {
-            let mut parts = jobs.iter().flat_map(|(_, parts)| parts);
+        for bundle in rows.bundles {
+            self.scans.entry(bundle.id).and_modify(|scan| scan.unwritten -= 1);
+        }
+        self.release(rows.jobs);
+        self.end_written_scans();
+    }
+
+    /// Lets jobs leave the window. Their rows are written, or gathered for a later bundle.
+    fn release(&mut self, jobs: Vec<FittedJob>) {
+        for (&id, scan) in self.scans.iter().filter(|_| !jobs.is_empty()) {
             let advances = &mut lock(&scan.member.driver.advances);
-            if parts.any(|part| part.id == id && part.counts.total() > 0) {
+            if jobs.iter().any(|job| job.advanced.contains(&id)) {
                 advances.own += 1;
             } else if !self.schedule.has_job(id) {
                 advances.in_queue += 1;
             }
         }
-        for (serial, parts) in jobs {
+        for FittedJob { serial, deferred, .. } in jobs {
             let Some(job) = self.jobs.get(&serial) else { continue };
-            let deferred = parts.into_iter().map(|part| (part.id, part.deferred));
-            self.schedule.end_commit(serial, deferred, &job.history.upload_bytes, now);
+            self.schedule.end_commit(serial, deferred, &job.history.upload_bytes, Instant::now());
         }
     }
 }
 
 impl JoinedScan {
-    /// Moves the rows out of `parts` and into ledger entries, with the scan's progress as their note.
-    fn entries(&mut self, id: MemberId, parts: Vec<&mut FittedPart>) -> ScanEntries {
+    /// Makes a ledger entry of each of `bundles`, with the scan's progress as its note.
+    fn entries(&mut self, id: MemberId, bundles: Vec<&mut Bundle>) -> ScanEntries {
         let driver = &self.member.driver;
-        parts.iter().for_each(|part| self.counts += part.counts);
-        let variants_per_second = self.throughput.count(parts.iter().map(|p| p.done.len()).sum());
+        bundles.iter().for_each(|bundle| self.counts += bundle.counts);
+        let variants_per_second =
+            self.throughput.count(bundles.iter().map(|bundle| bundle.variants.len()).sum());
         let bytes_up = lock(&driver.uploaded).clone();
         let note = ProgressStats { bytes_up, variants_per_second, counts: self.counts }
             .to_note(&driver.request().sites);
-        let entry = |part: &mut FittedPart| Entry::Batch {
+        let entry = |bundle: &mut Bundle| Entry::Batch {
             scan: driver.scan.id.0.clone(),
-            variants: std::mem::take(&mut part.done),
-            body: std::mem::take(&mut part.body),
+            variants: std::mem::take(&mut bundle.variants),
+            body: bundle.body.to_bytes(),
             note: note.clone(),
         };
         ScanEntries {
             id,
             member: self.member.clone(),
-            entries: parts.into_iter().map(entry).collect(),
+            entries: bundles.into_iter().map(entry).collect(),
         }
     }
 }

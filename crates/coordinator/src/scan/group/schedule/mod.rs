@@ -3,7 +3,7 @@
 //! [`Schedule`] is a state machine with no task, link, ledger or clock. Its methods take events and
 //! the time, and [`Schedule::poll`] returns what to do next. It keeps one [`pass`] over the genome
 //! for each freeze, and starts as many jobs as the [`window`] allows. A job counts towards the window
-//! until its rows are in the ledger, so that a slow ledger applies backpressure.
+//! until its rows are in the ledger or gathered for a later entry, so that a slow ledger applies backpressure.
 //!
 //! No variant holds up another:
 //!
@@ -248,7 +248,7 @@ impl Schedule {
         }
     }
 
-    /// Notes that a job's rows are in the ledger, apart from each member's `deferred` variants.
+    /// Notes that a job's rows are in the ledger or gathered, apart from each member's `deferred` variants.
     /// `round_bytes` has the size of a site's upload in each round.
     pub(super) fn end_commit(
         &mut self,
