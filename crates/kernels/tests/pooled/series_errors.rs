@@ -1,7 +1,7 @@
 //! Compares a rare variant's last two reads in the shared pass. The totals that they give differ by the
 //! sites' errors in the earlier one.
 
-use cofit_core::sum::{LocalSum, local_sums};
+use cofit_core::sum::{Fields, Forecast, LocalSum, local_sums};
 use cofit_core::{DisclosureThresholds, SecureSum};
 use cofit_kernels::PreparedDesign;
 use cofit_regression::{
@@ -56,10 +56,8 @@ async fn errors(cohort: &PooledCohort, mut sum: LocalSum) -> Vec<f64> {
     errors
 }
 
-/// This is an open bug: see `journal/bugs/rounds-differ-by-one-sites-error.md`.
-#[test]
-#[should_panic(expected = "one site's error")]
-fn two_rounds_do_not_differ_by_one_sites_error() {
+/// Returns a cohort whose rare variants all have large effects.
+fn cohort() -> PooledCohort {
     let (rng, sizes) = (&mut fastrand::Rng::with_seed(1), &[3000, 1000, 1000, 500, 500]);
     let shape = CohortShape { sizes, covariates: 0, case_rate: Some(0.01), site_intercepts: true };
     let mut cohort = PooledCohort::new(shape, rng);
@@ -67,6 +65,68 @@ fn two_rounds_do_not_differ_by_one_sites_error() {
         let dosage = |y: &f64| f64::from(rng.f64() < 0.01 + 0.2 * y);
         cohort.variants.push(cohort.outcome.iter().map(dosage).collect());
     }
+    cohort
+}
+
+/// A secure sum that counts the fine series. Only those have numbers of over a million units.
+struct CountingSeries(LocalSum, usize);
+
+impl SecureSum for CountingSeries {
+    fn site_count(&self) -> usize {
+        self.0.site_count()
+    }
+
+    fn site_index(&self) -> usize {
+        self.0.site_index()
+    }
+
+    async fn sum_i64(&mut self, mine: Vec<i64>) -> Vec<i64> {
+        self.0.sum_i64(mine).await
+    }
+
+    async fn sum_fields(&mut self, mine: Fields) -> Vec<i64> {
+        let is_fine = |(own, forecast): (i64, Forecast)| {
+            matches!(forecast, Forecast::Near { kind: ..50, .. }) && own.abs() > 1 << 20
+        };
+        self.1 += usize::from(mine.iter().any(is_fine));
+        self.0.sum_fields(mine).await
+    }
+
+    async fn sum_f64(&mut self, mine: Vec<f64>) -> Vec<f64> {
+        self.0.sum_f64(mine).await
+    }
+}
+
+/// Returns the number of fine series of each variant.
+async fn fine_series(cohort: &PooledCohort, mut sum: LocalSum) -> Vec<usize> {
+    let samples = cohort.samples_at(sum.site_index());
+    let (columns, (_folder, store)) = (columns_of(cohort, &samples), &store_of(cohort, &samples));
+    let model = SiteModel::new(&fit_null(&columns, &mut sum).await.unwrap(), &columns);
+    let design = PreparedDesign::new(model.design().clone());
+    let mut workers = TaskRecorder { store, design, tasks: Vec::new() };
+    let (rules, budget) = (DisclosureThresholds::default(), IterationBudget::UntilConverged);
+    let (mut sum, mut counts) = (CountingSeries(sum, 0), Vec::new());
+    for variant in 0..VARIANTS as u32 {
+        fit_batch(&model, &rules, &[variant], budget, &mut sum, &mut workers).await.unwrap();
+        counts.push(std::mem::take(&mut sum.1));
+    }
+    counts
+}
+
+#[test]
+fn a_far_row_is_seldom_opened_finely_twice() {
+    let cohort = cohort();
+    let runs = local_sums(5).into_iter().map(|sum| fine_series(&cohort, sum));
+    let counts = block_on(join_all(runs)).remove(0);
+    let [once, more] = [1..2, 2..9].map(|it| counts.iter().filter(|&n| it.contains(n)).count());
+    assert!(once > VARIANTS / 2 && more <= VARIANTS / 10, "{once} once and {more} more often");
+}
+
+/// This is an open bug: see `journal/bugs/rounds-differ-by-one-sites-error.md`.
+#[test]
+#[should_panic(expected = "one site's error")]
+fn two_rounds_do_not_differ_by_one_sites_error() {
+    let cohort = cohort();
     let sites = block_on(join_all(local_sums(5).into_iter().map(|sum| errors(&cohort, sum))));
     // This allows 1e-5 for the rounding of the totals.
     let is_one_sites = |&variant: &usize| {

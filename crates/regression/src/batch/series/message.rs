@@ -241,7 +241,7 @@ impl Upload {
     /// Starts the message of the round with this number. `key` is the site's secret for the scan.
     pub(super) fn new(scan: &Scan, key: Digest, round: usize, rows: usize) -> Self {
         let seed = Digest::of("cofit series round", &(key, round as u64));
-        let most = if scan.is_linear { 2 + scan.shared } else { 5 + PATH_TERMS * scan.shared };
+        let most = if scan.is_linear { 2 + scan.shared } else { 6 + PATH_TERMS * scan.shared };
         Self { fields: Fields::with_capacity(rows * most), seed, dither: Dither::new(seed, most) }
     }
 

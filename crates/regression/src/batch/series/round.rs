@@ -25,8 +25,10 @@ const MIN_SHARE_OF_GUESS: f64 = 0.01;
 pub(super) struct Finding {
     /// The estimate without its p-value, if the public errors allow one.
     pub candidate: Option<Estimate>,
+    /// Whether the sites count their objections, as they do for a candidate and after any aim but the first.
+    pub has_vote: bool,
     /// Whether this site's errors are too large for that estimate, and only the count of such sites is opened.
-    /// After an aim, it says whether they would be, and is never sent.
+    /// After an aim, it says whether they would be.
     pub objects: bool,
     /// Whether the variant may be collinear, or the totals say nothing about it.
     pub needs_projection: bool,
@@ -83,12 +85,12 @@ pub(super) fn advance(
         maximum.move_paths(&mut series);
 
         let mut vouches = [true; LANES];
-        if scan.columns > 0 && (round == 0 || budget.is_candidate.contains(&true)) {
+        let is_aiming = block.each(|fit| fit.is_aiming);
+        if scan.columns > 0 && [is_aiming, budget.is_candidate].as_flattened().contains(&true) {
             rows.load(&block, &buffers.replies);
             let position = maximum.locate(scan, (&block, &rows), &series, round);
             let (mut errors, gradient) = bound::errors(scan, &rows.scalars, &position);
-            let mut wire_noise =
-                Lanes::ZERO.where_else(block.each(|fit| fit.is_aiming), wire_noise);
+            let mut wire_noise = Lanes::ZERO.where_else(is_aiming, wire_noise);
             if keeps_path.contains(&true) {
                 let (bounds, moved) = kept_path::own_errors(scan, (&block, &rows), &maximum);
                 add_bounds(
@@ -98,9 +100,7 @@ pub(super) fn advance(
                 );
             }
             let is_near = gradient.keeps_weights(scan, wire_noise);
-            if round > 0 || scan.is_linear {
-                add_unsent(&mut errors, sent, maximum.t, round);
-            }
+            add_unsent(&mut errors, sent, maximum.t, round, is_aiming);
             let is_small =
                 budget.allows(&errors, Lanes::of(&block, |fit| scan.share(fit.is_at_point)));
             vouches = from_fn(|i| {
@@ -132,6 +132,7 @@ pub(super) fn advance(
             let looks_separated = maximum.looks_separated[lane];
             findings.push(Finding {
                 candidate: budget.is_candidate[lane].then_some(estimate),
+                has_vote: budget.is_candidate[lane] || is_aiming[lane] && round > 0,
                 objects: !vouches[lane],
                 needs_projection: is_faint || budget.is_ill_conditioned[lane],
                 looks_separated,
@@ -170,10 +171,16 @@ fn add_bounds(
     *moved += distance.where_else(chosen, 0.0);
 }
 
-/// Adds the part of this site's scalar polynomial that it did not send.
+/// Adds the part of this site's scalar polynomial that a series did not send.
 #[inline(always)]
-fn add_unsent(errors: &mut [Errors; 3], sent: &Sent, t: Lanes, round: usize) {
-    let mut unsent = sent.unsent;
+fn add_unsent(
+    errors: &mut [Errors; 3],
+    sent: &Sent,
+    t: Lanes,
+    round: usize,
+    is_aiming: [bool; LANES],
+) {
+    let mut unsent = sent.unsent.each(|term| Lanes::ZERO.where_else(is_aiming, term));
     if round == 0 {
         unsent[0] = Lanes::ZERO;
     }

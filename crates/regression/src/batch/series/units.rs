@@ -72,20 +72,20 @@ impl Units {
         if !is_first {
             let least_z = ((beta - step) / se).max(0.7 * min_z_from_gain(se, Lanes::splat(3.0)));
             let unit = gain_tolerance(least_z) * (0.7 / SIGMAS / root_sites);
-            scalars[0] = Lanes::ZERO.where_else(is_aiming, unit * f64::from(scan.uses_gain));
+            scalars[0] =
+                (aimed_score * step).where_else(is_aiming, unit) * f64::from(scan.uses_gain);
         }
 
         // The square of a vector's noise must be small, and so must its product with the vector.
         let length = step.max(0.3 * beta);
         let noise = (in_score / (root_sites * length.max(se))).sqrt() * (2.0 / noise_length(scan));
-        // Far from the null fit, the next point must be closer.
-        let far = (se.where_else(is_aiming, 0.5 * beta) / 0.03).squared().min(64.0);
+        // Far from the null fit, the next point must be closer. A finer aim would spare no read, and would show more
+        // of the sites' errors.
+        let far = Lanes::ZERO.where_else(is_aiming, (0.5 * beta / 0.03).squared().min(64.0));
         let noise = noise / (1.0 + curved * far);
         let by_square = [noise * length, noise, 0.5 * noise / length];
         let size = Lanes::of(fits, |fit| fit.path_error) * information.sqrt();
         let (values, slopes) = (powers::<PATH_TERMS>(step, 0), powers::<PATH_TERMS>(step, 1));
-        // An aim's vectors are nearly as fine as a series' of the same length, so that the series can keep its path.
-        let in_aim = (1.0 + far).min(4.0);
         let keeps_path = fits.each(|fit| fit.kept_path.is_some());
         let vectors = from_fn(
             #[inline(always)]
@@ -96,7 +96,7 @@ impl Units {
                     in_score / (size * (count * values[power]).max(lean * in_information));
                 match is_first && power == 0 || scan.is_linear && power == 2 {
                     true => Lanes::ZERO,
-                    false => (in_aim * by_square[power]).where_else(
+                    false => by_square[power].where_else(
                         is_aiming,
                         Lanes::ZERO.where_else(keeps_path, by_product.min(by_square[power])),
                     ),
