@@ -20,6 +20,8 @@ The factor of 16 is a choice, and was not tuned. Its price is that a Firth row o
 A rerun on fewer sites gives no row to a variant that it would withhold, which looks like a deferral. The coordinator tells them apart by counting:
 a job that ended before its budget has deferred nothing.
 
+Most hard rows now [stay in their first job](rounds-and-bytes.md#hard-rows-stay-in-their-job), so these stages serve Firth's fits and about one other row in 30,000.
+
 ## Other scans
 
 A job of deferred variants now has one scan. The scans lose shared reads of those few variants, which we did not measure apart. Each scan may always have one job at each stage,

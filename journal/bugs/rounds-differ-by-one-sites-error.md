@@ -8,16 +8,16 @@
 
 **Cause.** A polynomial is exact only at its own point, and one site's carriers can have most of the terms that it leaves out.
 
-**Fix.** None has been tried. Rare variants could skip the shared pass, or each site could add noise that grows with its error bound. The first would cost CPU, and the second rounds.
+**Fix.** It is only narrower. A far row now aims again before it is opened finely, which cut the rows with two fine totals by three quarters or more, and an aim's vectors are coarser. [The attempts](../rounds-and-bytes.md#two-rounds-that-differ-by-one-sites-error) include those that failed. Exact Newton-Raphson rounds have the same fault.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** A job takes about one more round.
 
-**Test.** `two_rounds_do_not_differ_by_one_sites_error` in `crates/kernels/tests/pooled` is expected to fail. It compares the workers' reads, and does not decode the totals.
+**Test.** `two_rounds_do_not_differ_by_one_sites_error` in `crates/kernels/tests/pooled` is expected to fail. It compares the workers' reads, and does not decode the totals. `a_far_row_is_seldom_opened_finely_twice` checks the part that is fixed.
 
 ## Known issue: One site's data, rank 40
 
 **Two rounds of a rare variant's fit can differ by one site's approximation error,** which weakly follows its score.
 
-**Meanwhile.** Pass `--full-newton`, which is slower.
+**Meanwhile.** Scan a rare trait only at common variants.
 
 **Shown by.** `two_rounds_do_not_differ_by_one_sites_error` in `crates/kernels`
