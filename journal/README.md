@@ -22,6 +22,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [fair-shares](fair-shares.md) | How do several analysts share one pass, without one waiting for another's week? |
 | [shared-pass](shared-pass.md) | How do scans share their reading, and how much is in flight? |
 | [thread-scaling](thread-scaling.md) | What keeps a worker's threads busy, and what does a gateway cost? |
+| [starting-a-week](starting-a-week.md) | What do admission, models and designs cost the largest gateway before the first row? |
 | [site-timeout](site-timeout.md) | When is a site lost, and not merely slow? |
 | [transport](transport.md) | Why frames over TLS, and not gRPC? |
 | [flagging-credible-sets](flagging-credible-sets.md) | What can be said of a set whose causal variant may be withheld, or absent at some sites? |

@@ -88,3 +88,38 @@ covariates, so sending and keeping those once should cure both. That has not bee
 
 Once [small stores' requests shared slots](lone-scans.md), the model of the slow site missed its limit of a tenth over the ideal time. It had listed no people, so it got the
 deep queues of a small store with the long tasks of a large one. It now lists 200,000. A small store with several workers and long tasks may therefore lose more to a slow worker than it did. We have not measured that.
+
+## A vanished worker
+
+At full size each lost worker stopped the whole week, for 85 to 290 s. Jobs that needed its chunks waited at the gateway, and soon filled the window.
+
+- **Stripe the shards by job.** A job of four batches has 16 chunks, so it touches a given shard always at a site of up to 16 workers, and 43% of the time at 37. Stripes of 16 chunks would cure that.
+  But a job would then run on one worker, and the window would have to hold several jobs for each of them, which is four times the memory. Every stored shard would change too. Not built.
+- **Hand jobs back, and probe.** It needs no further message, but parks whole jobs, which is all of them at a small site.
+- **Tell the coordinator which chunks are missing** (chosen). It leaves their variants out of new jobs, whatever the layout. A running job is handed back only once a fit really waits for such a chunk,
+  so one that has done its reads finishes. The coordinator learns how the site has divided its store.
+
+A worker whose disk hangs while its link lives does not count as missing. Its site would then owe no answer, and so would never time out.
+
+**Rebuilding.** A stand-in already encoded each chunk whole, to verify it, and then threw it away. It now writes it beside its store. The copies are in no index, so no freeze, repair or stored format knows of them.
+Chunks were dealt round robin, which moved nearly all of them whenever a second worker came or went. They are now dealt by rendezvous hashing.
+
+| workers' CPU, with one of two VCF shards of 6,800 people, in single runs | both shards | first scan without | next scan |
+|---|---|---|---|
+| before | 0.39 s | 3.76 s | 4.14 s |
+| with rebuilt chunks | 0.46 s | 1.94 s | 0.36 s |
+
+The first scan gains too, since its later visits read the copy. Rebuilding in the background was not built: a pass reads each chunk anyway, and idle workers have reading ahead to do. Rebuilt chunks are not read ahead.
+
+A second person read this for wrong dosages, without running it, and found none. They found that a deletion could remove a file that was being written, that one full disk stopped a chunk's rebuilding for good, and that a read in
+flight could leave its copy after the holder's return. The store now keeps the list of wanted chunks under a lock, and tries a full disk again after five minutes.
+
+## The scheduler's own cost
+
+With 37 workers, the task that assigns work took a quarter of a core at full size. For every event it asked each worker about each queued chunk, by a binary search among 1,900 digests. A bitmap of chunk numbers now answers
+first, and loans are considered at most every 20 ms.
+
+The model of the slow site shows little of this. Over 200 virtual seconds with 70,000 chunks, the whole test took 3.97, 3.99 and 4.37 s before, 3.37, 3.52 and 3.96 s with the bitmap, and 3.58, 3.50 and 4.19 s with both.
+Its workers read nothing ahead, it has no deferred rows, and its inventories stay in the processor's cache. The interval gains nothing there, and stays only because it bounds the cost.
+
+A worker now takes a chunk's first reads with its counts for any number of scans. So the first reads go to whoever counted, and are lent only if that worker is overdue.

@@ -1,0 +1,46 @@
+# What a week's start costs the largest gateway
+
+**The problem.** At full size the week's first rows came after 110 s. Plans ended at 33 s and models at 44 s. The rest went into sending 3.4 GB of designs to 37 workers, and preparing them there.
+
+The local figures are of a site of 195,000 people among five, with the week's 30 scans and own PCs, on a machine with three to five times as many busy threads as cores. Wall times there mean little.
+
+## A wrong guess
+
+We expected the models, which were built under one lock, to be most of the gateway's share. They took 8 of its 59 CPU seconds. Admission and the null fits took 51, and a third of that was in two small checks.
+
+| in the first profile | share of admission and plans | change |
+|---|---|---|
+| the check of the column for sex read it once for each of 11 labels, for every scan, on admission's one thread | 18% | It reads it once. |
+| the search for codes for missing values sorted every covariate several times a scan | 14% | A histogram proves that a continuous covariate has none. The verdicts are the same. |
+
+Together they took admission and plans from 51.2, 63.1 and 61.5 s to 39.0, 45.6 and 42.5 s, in alternating runs.
+
+## Models
+
+A job built its members' models one after the other, and all other jobs waited for the same one. It now starts a task for each, of which four compute at once. A long scan's model goes to the workers as soon as it is built.
+The CPU is unchanged, at 7 to 9 s. We did not measure the wall time on an idle machine.
+
+A model's profile is flat: its Gram matrices and own fit 48%, the ancestry 18%, and loading its columns 10%. The ancestry is now computed once for all scans.
+
+## Designs
+
+| bytes for each person and worker | before | now |
+|---|---|---|
+| 11 covariates | 88 | about 21 |
+| the ancestry's 8 orthonormal columns | 65 | under 0.1 |
+| a binary trait, with who is analysed | 9 | under 0.6 |
+| a quantitative trait | 9 | 2.1 |
+
+The figures now are from a test's site of 17,000 people. Phenotypes are short decimals, which Pcodec stores near their entropy. Real PCs have about six digits, and will take a byte more each; those of `--site-pcs` have all their digits, and hardly shrink.
+The gateway checks each vector's round trip. Orthonormal columns do not compress, so a worker computes them from the covariates that it has anyway, and compares their digest with the gateway's.
+
+One byte for a binary outcome came first, and left 255 of 423 bytes for the week. Pcodec replaced it.
+
+## A restart
+
+After a kill, the gateway above needed 10 CPU seconds until the next rows: 1.3 to read its phenotypes, and the rest for 30 models. Workers keep their designs, and are sent them again all the same.
+A worker could list what it still has. But it may drop a spare before the gateway names it, and the designs are now a tenth of their former size, so that was not built.
+
+## What is left
+
+Admission runs on one thread. Each scan's separated people are found in its admission, and again in its plan. The null fits are flat, with Gram matrices at 9%.
