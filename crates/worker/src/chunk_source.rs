@@ -3,7 +3,7 @@
 //!
 //! A chunk from the files is kept beside the store if the disk has room, so the files are read only once.
 
-use std::sync::mpsc::{self, SendError};
+use std::sync::mpsc::{self, RecvTimeoutError, SendError};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -14,8 +14,8 @@ use super::messages::PinnedChunk;
 use crate::BoxError;
 use cofit_importer::StoreImporter;
 
-/// The files stay open for this long after their last use. Opening them takes a pass over all
-/// variants, and their index takes memory.
+/// The files stay open for this long after their last use, and while a chunk is still to be rebuilt. Opening
+/// them takes a pass over all variants, and their index takes memory.
 const MAX_UNUSED_TIME: Duration = Duration::from_secs(300);
 
 type Request = (ChunkRequest, mpsc::Sender<Result<Chunk, String>>);
@@ -69,6 +69,16 @@ impl ChunkSource {
         }
     }
 
+    /// Deletes the rebuilt chunks that are no longer wanted, and opens the files unless all these `chunks` have been
+    /// rebuilt. This blocks the thread, which for a long variant list can be minutes.
+    pub(crate) fn prepare_to_stand_in(&self, chunks: &[PinnedChunk]) -> Result<(), String> {
+        self.store.delete_unwanted_rebuilt();
+        match chunks.iter().find(|chunk| !self.store.has_rebuilt(chunk.digest)) {
+            Some(&chunk) => self.read(chunk, &[]).map(drop).map_err(|error| error.to_string()),
+            None => Ok(()),
+        }
+    }
+
     fn send(&self, importer: &Arc<StoreImporter>, request: Request) {
         let mut sender = self.requests.lock().expect("no holder panicked");
         let Err(SendError(request)) = sender.send(request) else { return };
@@ -78,8 +88,15 @@ impl ChunkSource {
         let (importer, store) = (importer.clone(), self.store.clone());
         std::thread::spawn(move || {
             tracing::warn!("opening the genotype files, to stand in for an absent worker");
-            let waiting = &mut requests;
-            let waiting = std::iter::from_fn(move || waiting.recv_timeout(MAX_UNUSED_TIME).ok());
+            let (waiting, own) = (&mut requests, &*store);
+            let waiting = std::iter::from_fn(move || {
+                loop {
+                    match waiting.recv_timeout(MAX_UNUSED_TIME) {
+                        Err(RecvTimeoutError::Timeout) if !own.has_rebuilt_all() => {}
+                        received => return received.ok(),
+                    }
+                }
+            });
             let served = importer.read_on_request(&store, waiting, |reply, chunk| {
                 drop(reply.send(chunk.map_err(|error| error.to_string())));
             });

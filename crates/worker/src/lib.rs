@@ -36,7 +36,7 @@ use tokio::task::JoinSet;
 use self::activity::Activity;
 use self::context::{RequestKind, WorkerContext};
 use self::designs::Designs;
-use self::messages::{FOREIGN_STORE, ToWorker, WorkerHello};
+use self::messages::{FOREIGN_STORE, ToWorker, WorkerHello, WorkerResponse};
 use self::read_ahead::ReadAhead;
 use self::store_watch::StoreWatch;
 use cofit_importer::StoreImporter;
@@ -250,10 +250,14 @@ impl Worker {
                     }
                     continue;
                 }
-                ToWorker::StandIn(digests) => {
-                    let store = context.source.store.clone();
-                    store.want_rebuilt(digests);
-                    running.spawn(run_blocking(move || store.delete_unwanted_rebuilt()));
+                ToWorker::StandIn(request, chunks) => {
+                    context.source.store.want_rebuilt(chunks.iter().map(|it| it.digest).collect());
+                    let (context, sender) = (context.clone(), sender.clone());
+                    running.spawn(async move {
+                        let ready =
+                            run_blocking(move || context.source.prepare_to_stand_in(&chunks));
+                        sender.send(&WorkerResponse::without_outputs(request, ready.await));
+                    });
                     continue;
                 }
                 ToWorker::Release(chunk) => {

@@ -145,8 +145,9 @@ pub enum ToWorker {
     /// Asks, before a freeze, whether the worker's store is that of its present inputs. The response has
     /// no outputs, or says what is wrong. A worker whose store has been replaced closes the link instead.
     CheckStore(RequestId),
-    /// Gives the digests of the chunks for which the worker now stands in. It deletes any others that it has rebuilt.
-    StandIn(Vec<Digest>),
+    /// Names the chunks for which the worker is to stand in. It deletes any others that it has rebuilt, and
+    /// responds without outputs once it can read these at once.
+    StandIn(RequestId, Vec<PinnedChunk>),
 }
 
 /// Says whether somebody is waiting for a task's result. Each kind has its own queue at the gateway,
@@ -245,6 +246,18 @@ pub struct WorkerResponse {
     pub read_ahead: Option<Range<u32>>,
     /// Whether the time since the last response shows the worker's speed, which reading ahead prevents.
     pub shows_speed: bool,
+}
+
+impl WorkerResponse {
+    /// Answers a request that only succeeds or fails.
+    pub fn without_outputs(request: RequestId, outcome: Result<(), String>) -> Self {
+        Self {
+            request,
+            outputs: outcome.map(|()| Vec::new()),
+            read_ahead: None,
+            shows_speed: false,
+        }
+    }
 }
 
 /// The result of one task or query.

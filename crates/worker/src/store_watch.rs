@@ -56,13 +56,7 @@ impl StoreWatch {
         let checked =
             run_blocking(move || importer.map_or(Ok(()), |it| it.check_before_freeze())).await;
         if self.is_unchanged().await {
-            let outputs = checked.map(|()| Vec::new()).map_err(String::from);
-            gateway.send(&WorkerResponse {
-                request,
-                outputs,
-                read_ahead: None,
-                shows_speed: false,
-            });
+            gateway.send(&WorkerResponse::without_outputs(request, checked.map_err(String::from)));
         }
     }
 

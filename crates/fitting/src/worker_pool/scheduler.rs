@@ -258,7 +258,7 @@ impl Scheduler {
                 self.last_id += 1;
                 let request = RequestId(self.last_id);
                 let answers = self.workers.values_mut().map(|it| it.check_store(request)).collect();
-                let has_stand_ins = self.workers.values().any(|it| !it.stands_in_for.is_empty());
+                let has_stand_ins = self.workers.values().any(WorkerState::is_stand_in);
                 drop(reply.send((answers, has_stand_ins)));
             }
         }
@@ -314,14 +314,22 @@ impl Scheduler {
     /// case it has published the capacity.
     fn review_stand_ins(&mut self, now: Instant) -> bool {
         let known = self.manifest.borrow().clone();
-        let Some(manifest) = self.stand_ins.review(&mut self.workers, known, now) else {
-            return false;
-        };
-        if self.unread_chunks(&manifest).is_empty() {
-            self.manifest.send_if_modified(|known| known.replace(manifest).is_none());
+        self.last_id += 1;
+        let has_changed =
+            self.stand_ins.review(&mut self.workers, known, RequestId(self.last_id), now);
+        if has_changed {
+            self.publish_stand_ins();
+        }
+        has_changed
+    }
+
+    /// Publishes the capacity after the stand-ins have changed, and their manifest if it is the first.
+    fn publish_stand_ins(&self) {
+        let shared = self.stand_ins.shared.clone().filter(|_| self.manifest.borrow().is_none());
+        if let Some(manifest) = shared.filter(|it| self.unread_chunks(it).is_empty()) {
+            self.manifest.send_replace(Some(manifest));
         }
         self.publish_capacity();
-        true
     }
 
     /// Returns the numbers of the chunks that no worker with this version of the genotypes can read.
@@ -515,6 +523,16 @@ impl Scheduler {
             return drop(reply.send(response.outputs.map(drop).inspect_err(|problem| {
                 tracing::warn!("the site declines a freeze: worker {} {problem}", state.name);
             })));
+        }
+        if let Some((_, chunks)) = state.preparing_for.take_if(|it| it.0 == response.request) {
+            match response.outputs {
+                Ok(_) => state.stands_in_for = chunks,
+                Err(error) => {
+                    tracing::warn!(worker = worker.0, "a request to a worker failed: {error}");
+                    state.pause_standing_in(now);
+                }
+            }
+            return self.publish_stand_ins();
         }
         let Some(group) = state.finish(&response, now) else { return };
         let outputs = response.outputs.and_then(|outputs| self.check(&group, outputs));

@@ -4,7 +4,7 @@
 //! store. It verifies each against the manifest, so standing in changes no result. It keeps the chunk on its
 //! own disk until the absent worker returns, so a chunk should stay with one stand-in.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +18,7 @@ use super::manifest::SiteManifest;
 use super::worker_state::WorkerState;
 use cofit_importer::worker_link::WorkerId;
 use cofit_transport::blocking::run_blocking;
-use cofit_worker::messages::ToWorker;
+use cofit_worker::messages::{PinnedChunk, RequestId};
 
 /// Others stand in up to this long after the workers have changed. Most restarts are quicker, and
 /// opening the files takes a pass over all variants. The value is a choice.
@@ -32,7 +32,9 @@ pub(super) struct StandIns {
     /// The last manifest that shards covered, also if that was before a restart. Without it the digests
     /// of an absent worker's chunks would be unknown.
     remembered: Option<Arc<SiteManifest>>,
-    /// The file that keeps it.
+    /// The manifest whose chunks were last shared out.
+    pub shared: Option<Arc<SiteManifest>>,
+    /// The file that keeps the remembered one.
     path: PathBuf,
     writing: JoinSet<()>,
     /// The workers as they were last seen.
@@ -46,7 +48,7 @@ impl StandIns {
     pub(super) fn new(path: PathBuf) -> Self {
         let kept = std::fs::read(&path).ok().and_then(|it| SiteManifest::from_stored(&it).ok());
         let (remembered, writing) = (kept.map(Arc::new), JoinSet::new());
-        Self { remembered, path, writing, seen: Vec::new(), due: None }
+        Self { remembered, shared: None, path, writing, seen: Vec::new(), due: None }
     }
 
     /// Remembers a manifest that shards cover.
@@ -65,15 +67,16 @@ impl StandIns {
     }
 
     /// Shares out the chunks of the site's `manifest`, or else of the remembered one, if the workers
-    /// have changed. Returns that manifest if it has done so.
+    /// have changed. Returns whether it has done so, in messages with the id `request`.
     ///
     /// A worker that returns gets its chunks back at once. Others take over only after a delay.
     pub(super) fn review(
         &mut self,
         workers: &mut BTreeMap<WorkerId, WorkerState>,
         manifest: Option<Arc<SiteManifest>>,
+        request: RequestId,
         now: Instant,
-    ) -> Option<Arc<SiteManifest>> {
+    ) -> bool {
         let abilities = |(&id, it): (_, &WorkerState)| (id, !it.is_hung(now), it.can_stand_in(now));
         let present = Vec::from_iter(workers.iter().map(abilities));
         let has_changed = std::mem::replace(&mut self.seen, present) != self.seen;
@@ -81,17 +84,20 @@ impl StandIns {
         if has_changed && !is_due {
             self.due.get_or_insert(now + STAND_IN_DELAY);
         }
-        let is_under_way = workers.values().any(|worker| !worker.stands_in_for.is_empty());
+        let is_under_way = workers.values().any(WorkerState::is_stand_in);
         if !(is_due || has_changed && is_under_way) {
-            return None;
+            return false;
         }
-        let manifest = manifest.or_else(|| self.remembered.clone())?;
-        share_out(workers, &manifest, now);
-        for worker in workers.values().filter(|it| !it.is_hung(now)) {
-            let digests = worker.stands_in_for.iter().map(|chunk| chunk.digest).collect();
-            worker.sender.send(&ToWorker::StandIn(digests));
+        let Some(manifest) = manifest.or_else(|| self.remembered.clone()) else { return false };
+        let mut shares = share_out(workers, &manifest, now);
+        for (id, worker) in workers {
+            match worker.is_hung(now) {
+                true => (worker.stands_in_for, worker.preparing_for) = Default::default(),
+                false => worker.ask_to_stand_in(request, shares.remove(id).unwrap_or_default()),
+            }
         }
-        Some(manifest)
+        self.shared = Some(manifest);
+        true
     }
 }
 
@@ -100,34 +106,39 @@ impl StandIns {
 ///
 /// The method is weighted rendezvous hashing (Thaler and Ravishankar 1998) on the workers' names. So a chunk
 /// moves only if its stand-in leaves or a new one wins it, also across restarts.
-fn share_out(workers: &mut BTreeMap<WorkerId, WorkerState>, manifest: &SiteManifest, now: Instant) {
-    workers.values_mut().for_each(|worker| worker.stands_in_for.clear());
-    let mut responsive = Vec::from_iter(workers.values_mut().filter(|it| !it.is_hung(now)));
+fn share_out(
+    workers: &BTreeMap<WorkerId, WorkerState>,
+    manifest: &SiteManifest,
+    now: Instant,
+) -> BTreeMap<WorkerId, BTreeSet<PinnedChunk>> {
+    let mut shares = BTreeMap::<_, BTreeSet<_>>::new();
+    let mut responsive = Vec::from_iter(workers.iter().filter(|(_, it)| !it.is_hung(now)));
     let identity = manifest.identity();
-    responsive.retain(|it| it.store.agrees_with(&identity));
+    responsive.retain(|(_, it)| it.store.agrees_with(&identity));
     let mut lacking = manifest.chunks().to_vec();
-    lacking.retain(|chunk| !responsive.iter().any(|it| it.stores(*chunk)));
-    responsive.retain(|it| it.can_stand_in(now));
+    lacking.retain(|chunk| !responsive.iter().any(|(_, it)| it.stores(*chunk)));
+    responsive.retain(|(_, it)| it.can_stand_in(now));
     let (chunks, count) = (lacking.len(), responsive.len());
     if chunks == 0 || count == 0 {
-        return;
+        return shares;
     }
     tracing::warn!(
         "no worker that answers has {chunks} of the chunks, so {count} others read them from the \
          genotype files, which is slower the first time; start the absent worker again"
     );
     let word = |digest: Digest| u64::from_le_bytes(digest.0.as_chunks().0[0]);
-    let seeds = responsive.iter().map(|it| word(Digest::of("cofit stand-in", &it.name)));
+    let seeds = responsive.iter().map(|(_, it)| word(Digest::of("cofit stand-in", &it.name)));
     let seeds = Vec::from_iter(seeds);
     for chunk in lacking {
         let key = word(Digest::of_bytes("cofit stand-in's chunk", &chunk.number.to_le_bytes()));
         let score = |index: usize| {
             // An odd factor and the leading bits of the product make a multiply-shift hash.
             let uniform = (seeds[index] | 1).wrapping_mul(key) as f64 / u64::MAX as f64;
-            uniform.ln() / f64::from(responsive[index].threads)
+            uniform.ln() / f64::from(responsive[index].1.threads)
         };
         let scores = (0..count).map(|index| (score(index), index));
         let (_, best) = scores.max_by(|a, b| a.0.total_cmp(&b.0)).expect("there is a stand-in");
-        responsive[best].stands_in_for.insert(chunk);
+        shares.entry(*responsive[best].0).or_default().insert(chunk);
     }
+    shares
 }

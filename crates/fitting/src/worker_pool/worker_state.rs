@@ -67,6 +67,8 @@ pub(super) struct WorkerState {
     pub borrowed: BorrowedChunks,
     /// The chunks of absent workers that it reads from the genotype files.
     pub stands_in_for: BTreeSet<PinnedChunk>,
+    /// The request with which it was last given such chunks, and those, until it says that it can read them.
+    pub preparing_for: Option<(RequestId, BTreeSet<PinnedChunk>)>,
     /// The time from which it may be asked to stand in, if it has the files.
     stands_in_from: Option<Instant>,
     pub requests: BTreeMap<RequestId, InFlightRequest>,
@@ -128,6 +130,7 @@ impl WorkerState {
             failures: BTreeMap::new(),
             borrowed: BorrowedChunks::default(),
             stands_in_for: BTreeSet::new(),
+            preparing_for: None,
             stands_in_from: hello.has_files.then_some(now),
             meter: SpeedMeter::default(),
             is_slow: false,
@@ -246,6 +249,19 @@ impl WorkerState {
     /// Returns whether the worker has the genotype files, and has not lately failed to read them.
     pub(super) fn can_stand_in(&self, now: Instant) -> bool {
         self.stands_in_from.is_some_and(|from| from <= now)
+    }
+
+    /// Returns whether the worker stands in for any chunk, or is preparing to.
+    pub(super) fn is_stand_in(&self) -> bool {
+        !self.stands_in_for.is_empty() || self.preparing_for.is_some()
+    }
+
+    /// Gives the worker these chunks to stand in for, in place of any others. The new ones count only once it has
+    /// answered `request`. No fit waits while it opens the files, since the coordinator can put those off.
+    pub(super) fn ask_to_stand_in(&mut self, request: RequestId, chunks: BTreeSet<PinnedChunk>) {
+        self.stands_in_for.retain(|chunk| chunks.contains(chunk));
+        self.sender.send(&ToWorker::StandIn(request, chunks.iter().copied().collect()));
+        self.preparing_for = (chunks != self.stands_in_for).then_some((request, chunks));
     }
 
     /// Notes that the worker has failed to read a chunk from the genotype files.

@@ -71,6 +71,17 @@ impl Store {
         *self.rebuilt.wanted.lock() = digests.into_iter().collect();
     }
 
+    /// Returns whether there is a copy of the chunk with this digest. It may be damaged.
+    pub fn has_rebuilt(&self, digest: Digest) -> bool {
+        self.rebuilt_path(digest).exists()
+    }
+
+    /// Returns whether there is a copy of every wanted chunk.
+    pub fn has_rebuilt_all(&self) -> bool {
+        let wanted = self.rebuilt.wanted.lock().clone();
+        wanted.into_iter().all(|digest| self.has_rebuilt(digest))
+    }
+
     /// Deletes the rebuilt chunks that are not wanted. This blocks the thread.
     pub fn delete_unwanted_rebuilt(&self) {
         let _deleting = self.rebuilt.folder_lock.write();

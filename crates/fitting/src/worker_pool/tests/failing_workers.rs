@@ -92,8 +92,8 @@ async fn stand_ins_share_a_lost_shard_evenly_and_keep_their_shares_when_another_
         for [_, link] in &mut links[..3] {
             let mut share = BTreeSet::new();
             while let Ok(message) = timeout(Duration::ZERO, link.receiver.recv()).await {
-                if let ToWorker::StandIn(digests) = message.unwrap() {
-                    share = BTreeSet::from_iter(digests);
+                if let ToWorker::StandIn(_, chunks) = message.unwrap() {
+                    share = BTreeSet::from_iter(chunks);
                 }
             }
             shares.push(share);
@@ -145,6 +145,27 @@ async fn a_first_read_goes_to_the_worker_that_has_counted_its_chunk_unless_that_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lost_shard_counts_as_missing_until_its_stand_in_has_opened_the_files() {
+    let pool = start_pool();
+    let [_near, mut link] = join(&pool, 0, shard(0, 2, 4), true);
+    let _dead = join(&pool, 1, shard(1, 2, 4), true);
+    drop(pool.events.send(PoolEvent::Left(WorkerId(1))));
+    for succeeds in [false, true] {
+        let request = loop {
+            match link.receiver.recv().await.unwrap() {
+                ToWorker::StandIn(request, chunks) if !chunks.is_empty() => break request,
+                _ => {}
+            }
+        };
+        sleep(HOUR / 6).await;
+        assert_eq!(pool.missing_chunks().borrow().chunks, [1, 3]);
+        respond(&pool, 0, request, succeeds);
+    }
+    sleep(Duration::from_millis(1)).await;
+    assert!(pool.missing_chunks().borrow().chunks.is_empty() && *pool.capacity().borrow() == 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stand_in_gets_the_chunks_again_on_which_it_has_failed() {
     let pool = start_pool();
     let [_near, mut link] = join(&pool, 0, shard(0, 2, 4), true);
@@ -153,7 +174,13 @@ async fn a_stand_in_gets_the_chunks_again_on_which_it_has_failed() {
     let site = pool.clone();
     tokio::spawn(async move {
         for count in 0.. {
-            let (request, _) = next_query(&mut link).await;
+            let request = loop {
+                match link.receiver.recv().await.unwrap() {
+                    ToWorker::StandIn(request, _) => respond(&site, 0, request, true),
+                    ToWorker::Describe(request, ..) => break request,
+                    _ => {}
+                }
+            };
             respond(&site, 0, request, count >= 2);
             // The second failure comes when the worker no longer stands in.
             sleep(Duration::from_secs(1)).await;
