@@ -55,7 +55,7 @@ pub(in crate::batch) async fn recode(
     let called = Vec::from_iter(kept.iter().flat_map(|(column, own)| {
         [0, 1, 2].map(|genotype| {
             let dosage = [0.0, column.weightless.genotypes[genotype]];
-            let weightless = WeightlessSums { dosage, ..column.weightless };
+            let weightless = WeightlessSums { dosage, ..*column.weightless };
             Passed {
                 variant: column.variant,
                 own: own[genotype],

@@ -42,9 +42,9 @@ pub(super) struct Series {
     pub paths: Vec<[Lanes; PATH_TERMS]>,
 }
 
-/// What a site keeps of a block's message until the totals arrive.
+/// What a site keeps of a block's message until the totals arrive. It computes the units again, since a
+/// gateway holds millions of such rows.
 pub(super) struct Sent {
-    pub units: Units,
     /// The coefficients of the scalar polynomial that were not sent.
     pub unsent: [Lanes; GAIN_TERMS],
     /// Whether the row's numbers were in range, and so were not replaced by random ones.
@@ -186,7 +186,7 @@ impl Series {
                 }
             }
         }
-        Sent { units, unsent, is_in_range }
+        Sent { unsent, is_in_range }
     }
 
     /// Takes the totals of a block's first `rows` lanes off the front of `totals`. A row for which some

@@ -6,7 +6,7 @@
 use super::fit::{Block, SeriesFit};
 use super::lanes::{Each, LANES, Lanes, from_fn};
 use super::scan::Scan;
-use crate::task::{PackedRow, SCALARS, degrees, numbers_per_row, unpack_rows};
+use crate::task::{EXACT_SCALARS, PackedRow, SCALARS, degrees, numbers_per_row, unpack_rows};
 use crate::{Expansion, GAMMA_TERMS, PackedExpansions, Task};
 
 /// The replies to one batch's reads so far. There are none at a site that analyses nobody.
@@ -65,6 +65,13 @@ impl BlockExpansions {
             let own = &mut rows.wanted[SCALARS + vector * scan.columns..][..scan.basis.own];
             own.iter_mut().skip(1).for_each(|is_wanted| *is_wanted = false);
         }
+        rows
+    }
+
+    /// Also leaves out the bounds and deviations, which no message needs.
+    pub(super) fn for_messages(scan: &Scan) -> Self {
+        let mut rows = Self::for_rounds(scan);
+        rows.wanted[EXACT_SCALARS..SCALARS].fill(false);
         rows
     }
 

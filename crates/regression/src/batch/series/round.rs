@@ -46,7 +46,7 @@ pub(super) fn message(
     round: usize,
 ) -> (Fields, Vec<Sent>) {
     let (mut upload, mut series) = (Upload::new(scan, key, round, fits.len()), Series::new(scan));
-    let mut rows = BlockExpansions::for_rounds(scan);
+    let mut rows = BlockExpansions::for_messages(scan);
     let mut sent = Vec::with_capacity(fits.len().div_ceil(LANES));
     for fits in fits.chunks(LANES) {
         let block = block_of(fits);
@@ -69,10 +69,11 @@ pub(super) fn advance(
     let (mut totals, mut findings) = (totals.iter().copied(), Vec::with_capacity(fits.len()));
     for (fits, sent) in fits.chunks_mut(LANES).zip(sent) {
         let block = block_of(fits);
-        series.receive(fits.len(), &sent.units, &mut totals);
+        let units = Units::new(scan, &block, round == 0);
+        series.receive(fits.len(), &units, &mut totals);
         series.load_paths(&block, buffers);
         let maximum = Maximum::new(scan, &block, &series);
-        let (mut wire, mut wire_noise) = sent.units.errors(scan, maximum.t, &series.vectors);
+        let (mut wire, mut wire_noise) = units.errors(scan, maximum.t, &series.vectors);
         let keeps_path = block.each(|fit| fit.kept_path.is_some());
         if keeps_path.contains(&true) {
             let units =
@@ -113,7 +114,7 @@ pub(super) fn advance(
 
         let gain = shifted(maximum.gain, maximum.t);
         let noise = wire[1].variance.sqrt() / maximum.information;
-        let aim_units = [sent.units.vectors[1], sent.units.vectors[2]];
+        let aim_units = [units.vectors[1], units.vectors[2]];
         let may_keep_path = match round == 0 && !scan.is_linear && scan.shared > 0 {
             true => kept_path::suffices(scan, (&maximum, &series), aim_units),
             false => [false; LANES],
@@ -149,7 +150,7 @@ pub(super) fn advance(
             }
             (fit.beta, fit.se, fit.information) = (beta, se, maximum.information.0[lane]);
             fit.gain = gain.each(|term| term.0[lane]);
-            forecast(scan, fit, t, noise.0[lane], &sent.units, lane);
+            forecast(scan, fit, t, noise.0[lane], &units, lane);
             fit.kept_path = may_keep_path[lane].then(|| aim_units.each(|all| all.0[lane]));
             fit.aimed_choice = (may_keep_path[lane] && !vouches[lane])
                 .then(|| kept_path::aimed_choice(scan, &rows, lane));

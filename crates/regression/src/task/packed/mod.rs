@@ -16,7 +16,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::packer::Packer;
 use self::section::Section;
-pub(crate) use self::words::{OWN_TANGENT_ERROR, SCALARS, cut, degrees, numbers_per_row};
+pub(crate) use self::words::{
+    EXACT_SCALARS, OWN_TANGENT_ERROR, SCALARS, cut, degrees, numbers_per_row,
+};
 use self::words::{SCORE, read_words};
 use super::expansion::VECTORS;
 use super::{Expansions, GAMMA_TERMS, Task, Work};

@@ -25,7 +25,7 @@ const OWN_TANGENT_BYTES: u8 = 3;
 pub(crate) const OWN_TANGENT_ERROR: f64 =
     f64::EPSILON * (1u64 << (64 - 8 * OWN_TANGENT_BYTES)) as f64;
 /// The scalars that travel whole come first in a row: β, the score and φ.
-const EXACT_SCALARS: usize = 2 + PHI_TERMS;
+pub(crate) const EXACT_SCALARS: usize = 2 + PHI_TERMS;
 /// The place in a row of the score.
 pub(super) const SCORE: usize = 1;
 /// The place in a row of φ's second coefficient, which is -Σ w h² / 2.
