@@ -111,7 +111,10 @@ Chunks were dealt round robin, which moved nearly all of them whenever a second 
 
 The first scan gains too, since its later visits read the copy. Rebuilding in the background was not built: a pass reads each chunk anyway, and idle workers have reading ahead to do. Rebuilt chunks are not read ahead.
 
-A second person read this for wrong dosages, without running it, and found none. They found that a deletion could remove a file that was being written, that one full disk stopped a chunk's rebuilding for good, and that a read in
+**Opening the files** takes a pass over all variants. At first a stand-in's chunks counted as readable meanwhile, so their jobs filled the window again, and the stand-ins' requests became overdue.
+We saw this by reading, since synthetic shards at full size have no files. The chunks now stay missing until the stand-in has read one of them, and the files stay open until all are rebuilt.
+
+A second person read the rebuilding for wrong dosages, without running it, and found none. They found that a deletion could remove a file that was being written, that one full disk stopped a chunk's rebuilding for good, and that a read in
 flight could leave its copy after the holder's return. The store now keeps the list of wanted chunks under a lock, and tries a full disk again after five minutes.
 
 ## The scheduler's own cost
