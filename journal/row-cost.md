@@ -79,3 +79,46 @@ Over half of what is left is in vector loops, and second reads with Newton-Raphs
 **A gateway's roofline** is about 1.5 µs a row with own PCs, by estimate: 0.3 to receive and decrypt 550 bytes, 0.4 for four passes over a kilobyte of state in memory, 0.2 for the series, 0.25 for masks, tags and hashes of
 27 fields, 0.15 for the p-value and the published digits, and 0.2 for the rounds' system calls. In the profile the series has 30%, the sums 12%, the link 8%, other waking of threads 10% and the allocator 7%.
 Signatures, saved rounds and keepers have 1 to 2% each.
+
+## Under the default policy, after the gate's shares
+
+The gate's shares and votes had brought a gateway to 20 µs a row. This profile is of `c44578dc`, at 14 sites, 62,000 people and 20,480 variants, with the week's scans and own PCs. The mean gateway took 13.0 to 14.6 µs there, on a busy Zen 5.
+
+| part | share |
+|---|---|
+| the series, of which unpacking the workers' replies four times is half | 18% |
+| narrow sums, masks, tags and saved rounds | 16% |
+| links, with TLS | 8% |
+| Newton-Raphson, which so few people need more often | 8% |
+| the task that assigns work | 6% |
+| decoding the workers' replies | 4% |
+| the audit log, and the look at the withdrawal list before each upload | 3% |
+
+Only two things are passed by every row in turn. The task that assigns work takes 0.8 µs a row, which is a sixth of a core at 200,000 rows a second. The link to the coordinator takes less. So neither binds.
+
+### Fields
+
+`cargo run --release -p cofit-masking --example fields` gives a field's cost at one of 14 sites. These are three alternating runs on a busy machine, with the C library's allocator, and include the example's own checks.
+
+| ns a field | before | after |
+|---|---|---|
+| votes | 59, 86, 58 | 37, 37, 34 |
+| a series' terms | 54, 61, 51 | 47, 48, 42 |
+| the two in turn | 52, 56, 49 | 57, 60, 52 |
+| adding a series at the coordinator | 4.9, 6.4, 4.8 | 3.8, 3.8, 2.7 |
+
+Four changes gave that together, and none changes a byte. Forecasts are pushed into the arrays that the sum uses, and proved ranges are kept as runs. A round is saved from the limbs in which its total came, and not packed again.
+The checksum's coefficients are computed in vectors. And packed limbs are added without a chain of carries. Runs cost more where the sorts alternate, which only rare rows' messages do.
+
+A field's floor is about 10 ns, of which the two tags take 7. They are 64 sums over random halves, since a tag in a ring of 2^w catches a flipped top bit only half of the time.
+Masked vector additions would be quicker only for fields of up to 32 bits, which the checksums exceed, and would gain a hundredth of a gateway's time. Not built.
+
+### A large sum's three rounds
+
+Sending the wrapped blocks with the next step would save two of a job's rounds. At 0.7 ms each and 61,000 rows a job, that is 0.02 µs a row, by estimate. And a row whose totals came a step late would fall out of step with its scan,
+since the next step's fields depend on them. Not built.
+
+### Memory
+
+A row that waits for its aim's total takes about 1,160 bytes, by its types' sizes: 504 for its fit, 144 for what it has sent, 300 for its task and packed reply, 150 for its fields, and the rest for its counts and path.
+The units of its fields are now computed again when the total arrives, and columns without weightless people share their zeros. That saves 128 bytes. The window's number of rows still decides a gateway's memory.

@@ -54,7 +54,7 @@ fn epochs() -> Vec<Epoch> {
 fn sum(epochs: &mut [Epoch], job: u64, pattern: Pattern) -> [Duration; 2] {
     let value = |place: usize| match pattern(place) {
         Forecast::Near { .. } => (place * 7919 % 101) as i64 - 50,
-        _ => (place % 3 == 0).into(),
+        _ => place.is_multiple_of(3).into(),
     };
     let values = Vec::from_iter((0..FIELDS_PER_SCAN).map(value));
     let (start, mut adding) = (Instant::now(), Duration::ZERO);
