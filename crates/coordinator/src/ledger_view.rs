@@ -51,7 +51,7 @@ pub(crate) enum LedgerEvent {
     Ended(ScanId, TerminalStatus),
     /// An analyst cancelled, resumed or reprioritised a scan, with a release up to 0.2.0.
     Controlled(ScanId, ScanControl),
-    /// A scan is now waiting for exactly these sites.
+    /// A scan is now waiting for exactly these sites, with a release up to 0.4.0.
     Waiting(ScanId, Vec<SiteWait>),
     /// The sites made a freeze with a release whose freezes admit no new scans.
     FrozenByEarlierRelease,
@@ -82,6 +82,8 @@ pub(crate) enum LedgerEvent {
     Planned(ScanPlanned, FitDefinition),
     /// These scans go on, since their sites are back. Each has the sequence number of the end that this undoes.
     SitesReturned(Vec<(ScanId, u64)>),
+    /// Each of these scans is now waiting for exactly these sites.
+    WaitingTogether(Vec<ScanId>, Vec<SiteWait>),
 }
 
 /// What an event says about a plan.
@@ -680,10 +682,17 @@ impl ScanRegistry {
                     scan.apply_control(sequence, *request, charter);
                 }
             }
-            LedgerEvent::Waiting(scan, waits) => self.update(&scan, |scan| {
-                scan.wait_growth.note(sequence, &waits);
-                scan.waits = waits;
-            }),
+            LedgerEvent::Waiting(scan, waits) => self.set_waits(sequence, &[scan], &waits),
+            LedgerEvent::WaitingTogether(scans, waits) => self.set_waits(sequence, &scans, &waits),
+        }
+    }
+
+    fn set_waits(&mut self, sequence: u64, scans: &[ScanId], waits: &[SiteWait]) {
+        for scan in scans {
+            self.update(scan, |scan| {
+                scan.wait_growth.note(sequence, waits);
+                scan.waits = waits.into();
+            });
         }
     }
 

@@ -171,7 +171,7 @@ impl Coordinator {
                 if *silence >= limit {
                     return SiteFault::Silent(site.clone(), limit);
                 }
-                *owed = now.debts(|debts| debts.to_scan(request, sites));
+                *owed = now.debts(|debts| debts.to_scans(|it| *it == request, sites));
             }
         }
     }

@@ -19,11 +19,12 @@ use cofit_protocol::{
 use super::failure_detector::FailureDetector;
 use super::freeze_cache::CachedFreeze;
 use super::observation::Advances;
+use super::own_watch::OwnWatch;
 use super::throughput::ProgressStats;
 use super::upgrade::end_of_earlier_scan;
-use super::waits::{LiveWaits, SiteWait, WaitCause, WaitRecorder};
+use super::waits::{LiveWaits, SiteWait, WaitCause};
 use crate::ledger_view::{LedgerEvent, RegisteredScan, TerminalStatus};
-use crate::sites::{JobFailure, SharedJobContext, TICK, UploadedBytes};
+use crate::sites::{JobFailure, SharedJobContext, UploadedBytes};
 use crate::{Coordinator, lock};
 
 const LEDGER_RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -48,7 +49,7 @@ pub(super) struct ScanDriver {
     /// The sites that already kept the scan waiting with their silence when this driver started, for as long
     /// as their workers answer nothing.
     pub silent_from_before: Mutex<Vec<SiteName>>,
-    live_waits: LiveWaits,
+    pub live_waits: LiveWaits,
 }
 
 /// The reason that a scan stopped running on one site set.
@@ -244,17 +245,14 @@ impl ScanDriver {
     }
 
     async fn run(self: Arc<Self>) -> Result<TerminalStatus, LedgerError> {
-        let (waits, timeout) = (lock(&self.live_waits).clone(), self.request().site_timeout);
-        let published = self.count_published().await?;
-        let mut detector = FailureDetector::new(&self.request().sites, timeout, &waits, published);
-        let mut recorder = WaitRecorder::new(self.scan.waits.clone(), timeout);
-        let (mut retry_pause, mut charter) = (None, self.coordinator.charter());
+        let mut watch = OwnWatch::new(&self).await?;
+        let mut retry_pause = None;
         loop {
-            let Some(sites) = self.site_set(&detector) else {
-                return self.conclude(self.describe_losses(&detector)).await;
+            let Some(sites) = self.site_set(&watch.detector) else {
+                return self.conclude(self.describe_losses(&watch.detector)).await;
             };
             self.is_planned.store(false, Relaxed);
-            let mut advances = self.advances(&sites);
+            watch.begin_attempt(&sites);
             let attempt = async {
                 let was_declined = retry_pause.is_some();
                 if let Some(pause) = retry_pause.take() {
@@ -266,20 +264,10 @@ impl ScanDriver {
             let site_set_changes = async {
                 // Nearly always no site is lost, and the site set need not be worked out each tick.
                 let (is_whole, mut is_amended) = (sites == self.request().sites, false);
-                while (is_whole && !is_amended && !detector.has_losses())
-                    || self.site_set(&detector).as_ref() == Some(&sites)
+                while (is_whole && !is_amended && !watch.detector.has_losses())
+                    || self.site_set(&watch.detector).as_ref() == Some(&sites)
                 {
-                    let census = self.coordinator.site_connections.next_census().await;
-                    let newest = self.coordinator.charter();
-                    detector.note_advances(&sites, &mut advances, self.advances(&sites));
-                    detector.tick(self.observe(&sites, &census));
-                    let before = std::mem::replace(&mut charter, newest);
-                    is_amended = !Arc::ptr_eq(&before, &charter) && before != charter;
-                    if is_amended {
-                        detector.excuse_disconnections();
-                    }
-                    // The next tick tries again, and the scan's own writes report a ledger error.
-                    self.record_waits(&detector, &mut recorder).await.ok();
+                    is_amended = watch.advance(&sites).await;
                 }
             };
             let outcome = tokio::select! {
@@ -287,10 +275,11 @@ impl ScanDriver {
                 outcome = attempt => outcome,
                 () = site_set_changes => continue,
             };
-            detector.note_advances(&sites, &mut advances, self.advances(&sites));
+            watch.end_attempt(&sites).await;
+            let detector = &mut watch.detector;
             match outcome {
                 // A site has just returned, and may be able to do what the others could not.
-                Ok(_) if self.site_set(&detector).is_some_and(|now| !now.is_subset(&sites)) => {}
+                Ok(_) if self.site_set(detector).is_some_and(|now| !now.is_subset(&sites)) => {}
                 Ok(None) => {
                     let (lost, rules) = (detector.describe(), self.describe_rules(&sites).await?);
                     return self.conclude(format!("{lost}. {rules}")).await;
@@ -319,13 +308,13 @@ impl ScanDriver {
                     tracing::warn!(scan = %self.scan.id, %site, "declined: {reason}");
                     retry_pause =
                         detector.decline(&site, WaitCause::Declined { reason, published });
-                    self.record_waits(&detector, &mut recorder).await?;
+                    watch.record_waits().await?;
                 }
                 Err(RunError::Job(JobFailure::Expired(site))) => {
                     let published = self.count_published().await?;
                     tracing::warn!(scan = %self.scan.id, %site, "declined: {REQUEST_EXPIRED}");
                     retry_pause = detector.decline(&site, WaitCause::Expired { published });
-                    self.record_waits(&detector, &mut recorder).await?;
+                    watch.record_waits().await?;
                 }
                 Err(RunError::Job(failure @ JobFailure::Stopped(..))) => {
                     self.wait_for_commit().await;
@@ -424,24 +413,6 @@ impl ScanDriver {
 
     pub(super) async fn count_published(&self) -> Result<u64, LedgerError> {
         Ok(self.coordinator.view.ledger.progress(&self.scan.id.0, u64::MAX).await?.published)
-    }
-
-    /// Records in the ledger which sites the scan is waiting for, if that is due. Call it once a
-    /// tick.
-    async fn record_waits(
-        &self,
-        detector: &FailureDetector,
-        recorder: &mut WaitRecorder,
-    ) -> Result<(), LedgerError> {
-        let (view, waits) = (&self.coordinator.view, detector.waits());
-        lock(&self.live_waits).clone_from(&waits);
-        if !recorder.is_due(&waits, TICK) {
-            return Ok(());
-        }
-        let event = LedgerEvent::Waiting(self.scan.id.clone(), waits.clone());
-        view.append(Some(&self.lease), vec![event.entry(None)]).await?;
-        recorder.mark_recorded(waits);
-        view.catch_up().await
     }
 
     /// Ends a scan whose genotypes `site` has given up for those of a newer freeze.

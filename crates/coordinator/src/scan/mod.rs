@@ -1,6 +1,7 @@
 //! Runs one scan, from its request in the ledger to its published rows.
 //!
-//! [`driver`] chooses the site set, with the help of [`observation`] and [`failure_detector`].
+//! [`driver`] chooses the site set, while [`own_watch`] or [`pass_watch`] gives each [`observation`] of the sites to a
+//! [`failure_detector`].
 //! [`plan`] has those sites admit the scan and fit its null model. [`batch_runner`] then hands its
 //! batches to [`group`], which runs and publishes them together with those of other scans. Last,
 //! [`heterogeneity`] has the sites test the leads on request, and [`quality`] has them check their data against the rows.
@@ -12,6 +13,8 @@ mod freeze_cache;
 mod group;
 mod heterogeneity;
 mod observation;
+mod own_watch;
+mod pass_watch;
 mod plan;
 mod plan_turns;
 mod quality;
@@ -34,6 +37,7 @@ pub(crate) struct SharedByScans {
     pub slots: Slots,
     plan_turns: plan_turns::PlanTurns,
     pub schedulers: group::BatchSchedulers,
+    watches: pass_watch::PassWatches,
     pub publications: throughput::PublicationTimes,
     heterogeneity_permits: heterogeneity::HeterogeneityPermits,
     quality_permits: quality::QualityPermits,

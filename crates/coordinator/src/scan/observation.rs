@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use cofit_core::{SiteName, SiteSet};
+use cofit_core::{Digest, SiteName, SiteSet};
 
 use super::driver::ScanDriver;
 use super::waits::WaitCause;
@@ -10,12 +10,16 @@ use crate::lock;
 use crate::sites::{Census, Queue, Receipt, SiteState};
 
 /// Counts the steps that a scan has taken. No fault undoes them, since they are in the ledger.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(super) struct Advances {
     /// The scan's admissions, plans and commits.
     pub own: usize,
     /// The commits of other scans, while this one waited behind them without a job.
     pub in_queue: usize,
+}
+
+impl Advances {
+    pub(super) const ONE: Self = Self { own: 1, in_queue: 0 };
 }
 
 /// The state of a scan's sites at one moment.
@@ -70,10 +74,15 @@ impl SiteActivity {
 }
 
 impl ScanDriver {
-    /// Counts the scan's steps while it runs on `running`. An admission that lacks some of these sites
+    /// Returns the scan's commits, and those that it has waited behind.
+    pub(super) fn commits(&self) -> Advances {
+        *lock(&self.advances)
+    }
+
+    /// Adds to `commits` the scan's other steps while it runs on `running`. An admission that lacks some of these sites
     /// does not count. It may reach the ledger after they have rejoined, and shows nothing about them.
-    pub(super) fn advances(&self, running: &SiteSet) -> Advances {
-        let Advances { own, in_queue } = *lock(&self.advances);
+    pub(super) fn advances(&self, running: &SiteSet, commits: Advances) -> Advances {
+        let Advances { own, in_queue } = commits;
         let registry = self.coordinator.view.registry.borrow();
         let scan = registry.scans.get(&self.scan.id);
         let steps = scan.map_or(0, |scan| {
@@ -85,7 +94,14 @@ impl ScanDriver {
 
     /// Observes all of the scan's sites while it runs on `running`. A site owes the scan its replies
     /// in the scan's own jobs or, if no site owes any, in the jobs that the scan waits behind.
-    pub(super) fn observe(&self, running: &SiteSet, census: &Census) -> Observation {
+    ///
+    /// A job is the scan's own if it has a scan for which `is_watched` holds.
+    pub(super) fn observe(
+        &self,
+        running: &SiteSet,
+        census: &Census,
+        is_watched: impl Fn(&Digest) -> bool,
+    ) -> Observation {
         let (requested, is_planned) = (&self.request().sites, self.is_planned.load(Relaxed));
         let is_reduced = running.len() < requested.len();
         let states = Vec::from_iter(requested.iter().map(|site| census.get(site)));
@@ -121,7 +137,7 @@ impl ScanDriver {
             for (site, state) in sites.iter_mut().zip(&states) {
                 let Some(state) = state.filter(|_| site.is_in_use) else { continue };
                 site.debts = state.debts(|debts| match queue {
-                    None => debts.to_scan(self.digest, running),
+                    None => debts.to_scans(&is_watched, running),
                     Some(queue) => debts.to_queue(queue),
                 });
             }

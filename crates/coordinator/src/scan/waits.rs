@@ -216,7 +216,8 @@ impl WaitRecorder {
         (self.since_record, self.differed_for) = (Duration::ZERO, Duration::ZERO);
     }
 
-    fn has_causes_of(&self, waits: &[SiteWait]) -> bool {
+    /// Returns whether the ledger has these sites and causes, whatever the times.
+    pub(super) fn has_causes_of(&self, waits: &[SiteWait]) -> bool {
         let recorded = self.recorded.iter().map(|wait| (&wait.site, &wait.cause));
         recorded.eq(waits.iter().map(|wait| (&wait.site, &wait.cause)))
     }

@@ -82,13 +82,17 @@ impl Debts {
         self.0.len() as u32
     }
 
-    /// Returns the replies that are owed to `scan` on `sites`, and those ahead of the oldest of them.
+    /// Returns the replies that are owed to the watched scans on `sites`, and those ahead of the oldest of them.
     /// A repeated round counts only if it is ahead, since a gateway whose workers hang can still
     /// answer it from the sums that it has kept.
-    pub(crate) fn to_scan(&self, scan: Digest, sites: &SiteSet) -> Vec<Receipt> {
+    pub(crate) fn to_scans(
+        &self,
+        is_watched: impl Fn(&Digest) -> bool,
+        sites: &SiteSet,
+    ) -> Vec<Receipt> {
         let is_own = |debt: &Debt| match &*debt.purpose {
             Purpose::Keys(of) => of == sites,
-            Purpose::Job { scans, .. } => scans.contains(&scan),
+            Purpose::Job { scans, .. } => scans.iter().any(&is_watched),
         };
         let Some(oldest) = self.0.values().find(|debt| is_own(debt)) else { return Vec::new() };
         self.receipts(|debt| debt.is_ahead_of(oldest) || (is_own(debt) && !debt.is_repeat))
@@ -126,13 +130,14 @@ mod tests {
         let (scan, queue) = (Digest::of("a scan", &()), Queue::Batches(sites.clone()));
         let job = |scans, queue| Arc::new(Purpose::Job { scans, queue });
         debts.insert(DebtId(11), AnyId(2), job(Vec::new(), Some(queue.clone())), false);
-        assert!(debts.to_scan(scan, &sites).is_empty());
+        assert!(debts.to_scans(|it| *it == scan, &sites).is_empty());
         debts.insert(DebtId(12), AnyId(3), job(vec![scan], Some(queue.clone())), false);
         debts.insert(DebtId(13), AnyId(4), job(Vec::new(), None), false);
         debts.insert(DebtId(14), AnyId(1), job(Vec::new(), None), false);
         debts.insert(DebtId(15), AnyId(5), job(vec![scan], Some(queue.clone())), false);
         assert!(debts.to_queue(&Queue::History).is_empty());
-        let (of_scan, of_queue) = (debts.to_scan(scan, &sites), debts.to_queue(&queue));
+        let (of_scan, of_queue) =
+            (debts.to_scans(|it| *it == scan, &sites), debts.to_queue(&queue));
         assert_eq!((of_scan.len(), of_queue.len()), (4, 2));
         debts.remove(DebtId(13)).unwrap().mark_answered();
         assert!(!of_scan.iter().chain(&of_queue).any(Receipt::is_answered));
@@ -149,7 +154,7 @@ mod tests {
             for (id, (exchange, is_repeat)) in (0..).zip(owed) {
                 debts.insert(DebtId(id), AnyId(exchange), job.clone(), is_repeat);
             }
-            let receipts = debts.to_scan(scan, &sites);
+            let receipts = debts.to_scans(|it| *it == scan, &sites);
             debts.remove(DebtId(answered)).unwrap().mark_answered();
             assert_eq!(receipts.iter().any(Receipt::is_answered), counts, "{answered}");
         }

@@ -40,7 +40,7 @@ pub(super) enum Debt {
 }
 
 /// What a site has cost the scan since the scan last advanced with it.
-#[derive(Default)]
+#[derive(Clone, Default, PartialEq)]
 pub(super) struct Account {
     /// The time that no reply cancels.
     pub lost_time: Duration,

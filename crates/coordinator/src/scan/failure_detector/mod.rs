@@ -28,6 +28,7 @@ const MIN_REJOIN_DELAY: Duration = MIN_RETRY_PAUSE;
 const RECONNECT_GRACE: Duration = Duration::from_secs(3);
 
 /// Tracks which of one scan's sites are lost.
+#[derive(Clone)]
 pub(super) struct FailureDetector {
     timeout: Duration,
     sites: BTreeMap<SiteName, SiteLiveness>,
@@ -35,7 +36,7 @@ pub(super) struct FailureDetector {
 }
 
 /// What the detector has observed of one site.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct SiteLiveness {
     now: SiteActivity,
     /// Whether the site has been ready at any time since the driver started.
@@ -46,6 +47,7 @@ struct SiteLiveness {
 }
 
 /// Describes a site that has timed out and not yet rejoined.
+#[derive(Clone)]
 struct Loss {
     cause: WaitCause,
     /// How long the site has been continuously ready since it was last away. A site that was lost
@@ -100,6 +102,28 @@ impl FailureDetector {
             if has_advanced && !still_owes && (is_ready || running.contains(name)) {
                 site.account = Account::default();
             }
+        }
+    }
+
+    /// Returns whether no site is owed or lost, and none has a past that could count against it.
+    pub(super) fn is_clear(&self) -> bool {
+        let is_clear = |site: &SiteLiveness| {
+            site.loss.is_none() && site.has_been_ready && site.account == Account::default()
+        };
+        self.has_observed && self.sites.values().all(is_clear)
+    }
+
+    /// Returns the most time that any site owes.
+    pub(super) fn longest_owed(&self) -> Duration {
+        self.sites.values().map(|site| site.account.owed()).max().unwrap_or_default()
+    }
+
+    /// Takes the accounts and the losses of the `other` detector, which has watched the same sites since this
+    /// one was [clear](Self::is_clear).
+    pub(super) fn continue_from(&mut self, other: &Self) {
+        for (site, other) in self.sites.values_mut().zip(other.sites.values()) {
+            (site.now, site.account) = (other.now.clone(), other.account.clone());
+            other.loss.iter().for_each(|loss| site.lose(loss.clone()));
         }
     }
 
