@@ -56,6 +56,8 @@ pub(super) struct Account {
     away_for: Duration,
     /// What is left of the pause after its last decline.
     pause: Duration,
+    /// For how much longer it counts as having just rejoined.
+    probation: Duration,
     /// Whether a reply was awaited throughout the last tick.
     is_awaited: bool,
     /// Whether the site has been asked for a reply since it last took a job further.
@@ -70,7 +72,11 @@ pub(super) struct Account {
 }
 
 fn is_unusual(wait: Duration, timeout: Duration) -> bool {
-    wait > MAX_USUAL_WAIT.min(timeout / 2)
+    wait > usual_wait(timeout)
+}
+
+fn usual_wait(timeout: Duration) -> Duration {
+    MAX_USUAL_WAIT.min(timeout / 2)
 }
 
 impl Account {
@@ -92,8 +98,14 @@ impl Account {
 
     /// Returns the account with which a lost site rejoins. It keeps its time, so that failing again costs
     /// no second timeout.
-    pub(super) fn carried_over(&self) -> Self {
-        Self { lost_time: self.owed(), ..Self::default() }
+    pub(super) fn carried_over(&self, timeout: Duration) -> Self {
+        Self { lost_time: self.owed(), probation: usual_wait(timeout), ..Self::default() }
+    }
+
+    /// Returns whether other scans' rows show that the site would serve this scan too. They say nothing about
+    /// a decline, nor about a site that has only just rejoined, whose restarts may let only short jobs through.
+    pub(super) fn is_cleared_by_others(&self) -> bool {
+        self.declined.is_none() && self.probation.is_zero()
     }
 
     pub(super) fn owed(&self) -> Duration {
@@ -150,6 +162,7 @@ impl Account {
         }
         self.away_for = if is_away { self.away_for + TICK } else { Duration::ZERO };
         self.pause = self.pause.saturating_sub(TICK);
+        self.probation = self.probation.saturating_sub(TICK);
     }
 
     /// Returns whether the site has owed for longer than `timeout`, and still does.

@@ -94,8 +94,7 @@ impl FailureDetector {
         }
         for (name, site) in self.sites.iter_mut().filter(|(_, site)| site.loss.is_none()) {
             let is_ready = site.now.unready.is_none();
-            // Other scans' rows show that the site works, but not that it accepts this scan.
-            let has_advanced = now.own != before.own || site.account.declined.is_none();
+            let has_advanced = now.own != before.own || site.account.is_cleared_by_others();
             // An admission and a plan need no workers, so they show nothing about those.
             let still_owes =
                 !site.has_been_ready || site.now.lasting_debt == Some(LastingDebt::Elsewhere);
@@ -247,7 +246,7 @@ impl SiteLiveness {
         if let Some(Loss { ready_for, .. }) = &mut self.loss {
             *ready_for = away.or(ready_for.map(|time| time + TICK));
             if *ready_for >= Some(MIN_REJOIN_DELAY * 4_u32.pow(self.losses.min(7) - 1)) {
-                (self.loss, self.account) = (None, self.account.carried_over());
+                (self.loss, self.account) = (None, self.account.carried_over(timeout));
             }
             return;
         }

@@ -131,6 +131,19 @@ fn restarts_between_advances_lose_nobody() {
 }
 
 #[test]
+fn other_scans_rows_clear_a_rejoined_site_only_once_it_has_stayed() {
+    for (ticks_back, losses) in [(10, [0, 2]), (40, [0, 1])] {
+        let mut fixture = Fixture::new(&[]);
+        fixture.interrupt_b(60);
+        fixture.wait(ticks_back);
+        assert!(!fixture.detector.has_losses());
+        fixture.advance(0, 1);
+        fixture.interrupt_b(1);
+        assert_eq!(fixture.losses(), losses);
+    }
+}
+
+#[test]
 fn a_hung_site_is_lost_or_named_although_another_restarts() {
     for (restarts, losses) in [(3, [1, 0]), (5, [0, 1])] {
         let mut fixture = Fixture::new(&[]);
