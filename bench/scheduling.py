@@ -133,17 +133,18 @@ def analysts(folder: Path) -> None:
 
 def waiting(folder: Path) -> None:
     with consortium(folder, threads=1, traits=TRAITS, variants=30_000) as cluster:
-        ids: list[str] = []
         no_batches = cluster.state / "pause-points/batch"
         for count in (30, TRAITS):
             no_batches.mkdir(parents=True)
-            ids += submit(cluster, range(len(ids), count), cluster.profile)
+            ids = submit(cluster, range(count), cluster.profile)
             running = -1
             while running != (running := count_running(cluster, ids)) or not running:
                 time.sleep(WINDOW_S)
+            shutil.rmtree(no_batches)
+            while sum(map(bool, published(cluster, ids))) < running:
+                time.sleep(0.5)
             others = [node for node in cluster.nodes() if node["name"] != ABSENT]
             with paused(cluster.node(name=ABSENT)["pid"]), Meter(others) as meter:
-                shutil.rmtree(no_batches)
                 before = count_entries(cluster)
                 time.sleep(3 * WINDOW_S)
                 entries = count_entries(cluster) - before
@@ -153,6 +154,8 @@ def waiting(folder: Path) -> None:
                 f"{meter.peak['coordinator'] / 1e6:.0f} MB, and logs {entries} entries",
                 flush=True,
             )
+            if count < TRAITS:
+                cluster.wait(ids[-1])
 
 
 def count_running(cluster: Cluster, ids: list[str]) -> int:

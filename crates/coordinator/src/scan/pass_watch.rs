@@ -28,8 +28,8 @@ use crate::sites::{Census, TICK};
 use crate::{Coordinator, lock};
 
 /// The most time for which a follower's wait may go uncounted. The value is a choice: each scan of the largest
-/// pass gets rows several times as often.
-const MAX_UNCOUNTED_TIME: Duration = Duration::from_secs(10);
+/// pass gets rows more often.
+const MAX_UNCOUNTED_TIME: Duration = Duration::from_secs(30);
 /// That time is also at most the site timeout divided by this.
 const UNCOUNTED_TIME_DIVISOR: u32 = 50;
 
