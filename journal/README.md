@@ -24,6 +24,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [thread-scaling](thread-scaling.md) | What keeps a worker's threads busy, and what does a gateway cost? |
 | [starting-a-week](starting-a-week.md) | What do admission, models and designs cost the largest gateway before the first row? |
 | [site-timeout](site-timeout.md) | When is a site lost, and not merely slow? |
+| [pass-watch](pass-watch.md) | How are a thousand running scans watched, and why does each keep its own lease? |
 | [transport](transport.md) | Why frames over TLS, and not gRPC? |
 | [flagging-credible-sets](flagging-credible-sets.md) | What can be said of a set whose causal variant may be withheld, or absent at some sites? |
 | [private-folders](private-folders.md) | How are people's data kept from a machine's other users, in existing installations too? |
