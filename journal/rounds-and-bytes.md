@@ -89,6 +89,9 @@ A second model attacked the bound with 1,280 rows of 15,000 people, with and wit
 | Noise in every coefficient, as large as the error at the longest likely step | Rejected on paper. A step is typically a third of that, so the noise would be 240 times the error, and most rare rows would be read once more. Later reads are already most of the work on `diverse`. |
 | Exact Newton-Raphson rounds | They have the same fault. [In numpy](../experiments/series-differences/newton.py), two scores and two informations left a term that was one site's in 12% of the test's rows, against 10% for fine series and none for coarse ones. |
 
+In the bug's own test, all 100 rows had two fine series, and none has now. Our first test expected most to have one, and failed: 53 go on to Newton-Raphson straight from an aim.
+The counts above leave out rows whose only fine series is followed by such rounds.
+
 What is left is the first aim of a far row, the verdicts that fail unforeseen, and Newton-Raphson. Any two exact values of a pooled likelihood give its higher derivatives, and one site's carriers can have most of those.
 Closing that needs every round to be opened in stages, each no finer than the error at its own maximum.
 

@@ -119,7 +119,8 @@ fn a_far_row_is_seldom_opened_finely_twice() {
     let runs = local_sums(5).into_iter().map(|sum| fine_series(&cohort, sum));
     let counts = block_on(join_all(runs)).remove(0);
     let [once, more] = [1..2, 2..9].map(|it| counts.iter().filter(|&n| it.contains(n)).count());
-    assert!(once > VARIANTS / 2 && more <= VARIANTS / 10, "{once} once and {more} more often");
+    // About half of these rows go on to Newton-Raphson from an aim, and have no fine series.
+    assert!(once > VARIANTS / 4 && more == 0, "{once} once and {more} more often");
 }
 
 /// This is an open bug: see `journal/bugs/rounds-differ-by-one-sites-error.md`.
