@@ -380,8 +380,9 @@ class TestPostgres(EitherKind):
         study.check_healing()
         assert len(study.set_aside()) == 1
 
-    def test_a_database_with_a_damaged_version_is_refilled(self, study):
-        study.alter("UPDATE watermark SET version = 4")
+    @pytest.mark.parametrize("version", [1, 4])
+    def test_a_database_with_a_damaged_version_is_refilled(self, study, version):
+        study.alter(f"UPDATE watermark SET version = {version}")
         study.check_healing()
         assert len(study.set_aside()) == 1
 

@@ -65,7 +65,13 @@ impl PostgresCopy {
         }
         let version = self.connection.row("SELECT version FROM cofit.watermark", &[], 0).await;
         match unless_damaged(version)?.map(|row| column(&row, 0)).transpose()? {
-            Some(1..SCHEMA_VERSION) => self.in_schema("cofit").await,
+            Some(version @ 1..SCHEMA_VERSION) => match self.in_schema("cofit").await? {
+                // No migration mends this, unlike a later version that damage has lowered.
+                copy if version == 1 && copy.version > 1 => {
+                    Err(unknown_version(&self.connection, version).await?)
+                }
+                copy => Ok(copy),
+            },
             Some(SCHEMA_VERSION) | None => Ok(self),
             Some(version) => Err(unknown_version(&self.connection, version).await?),
         }
