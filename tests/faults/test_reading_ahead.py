@@ -137,7 +137,7 @@ def test_a_withdrawal_beside_a_mistyped_one_drops_the_reads(cluster, workers):
 
 
 def test_reads_of_replaced_genotypes_are_not_used_for_the_same_design(tmp_path):
-    data = synth(tmp_path / "data", sites=3, people=1500, variants=20_000)
+    data = synth(tmp_path / "data", sites=3, people=1500, variants=60_000)
     stem, new = data / "sites/site01/genotypes", tmp_path / "reordered"
     header, *people = stem.with_suffix(".psam").read_text().splitlines(keepends=True)
     new.write_text("".join([header, *people[:40][::-1], *people[40:]]))
