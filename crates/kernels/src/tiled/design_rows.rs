@@ -72,7 +72,7 @@ pub(crate) struct DesignRows {
     /// The conditioning variants' dosages, with a zero for each sample that is not analysed.
     pub(super) conditioning: Vec<Vec<f64>>,
     pub(super) sources: Sources,
-    /// These rows are empty if the scan has no basis.
+    /// These rows are empty unless the scan is logistic and has a basis.
     singles: RowMatrix,
     doubles: RowMatrix,
     pub(super) moments: Moments,
@@ -87,7 +87,8 @@ impl DesignRows {
             basis.map_or_else(|| Sources::of_design(design), |it| Sources::of_basis(design, it));
         let (samples, width) = (design.analysed.len(), OWN_SOURCES + own.len());
         let width = width + usize::from(design.males.is_some());
-        let mut singles = RowMatrix::zeros::<f32>(samples, basis.map_or(0, |_| width + 1));
+        let probabilities = basis.filter(|_| design.family.is_binary()).map(|it| &it.probabilities);
+        let mut singles = RowMatrix::zeros::<f32>(samples, probabilities.map_or(0, |_| width + 1));
         let mut doubles = RowMatrix::zeros::<f64>(samples, width);
         let constant = basis.map_or(1.0, |basis| basis.columns[0][0]);
         for (index, sample) in (0..samples).filter(|&sample| design.analysed[sample]).enumerate() {
@@ -105,13 +106,8 @@ impl DesignRows {
                 row[width - 1] = 1.0 - 0.5 * males.indicator[index];
             }
 
-            let Some(SiteBasis { probabilities: [p, q], .. }) = basis else { continue };
-            let null_fit = match design.family {
-                Family::Logistic => {
-                    p[index].min(q[index]).max(MIN_PROBABILITY).copysign(row[NULL_FIT])
-                }
-                Family::Linear => outcome,
-            };
+            let Some([p, q]) = probabilities else { continue };
+            let null_fit = p[index].min(q[index]).max(MIN_PROBABILITY).copysign(row[NULL_FIT]);
             let short = singles.row_mut::<f32>(sample);
             let rounded = row.iter().map(|&value| (value as f32).clamp(f32::MIN, f32::MAX));
             short.iter_mut().zip(rounded).for_each(|(slot, value)| *slot = value);
@@ -187,7 +183,9 @@ impl DesignRows {
 
     /// Returns whether the rows of float32 may be used for sums.
     pub(super) fn suits_singles(&self) -> bool {
-        self.summary.weight >= MIN_SINGLE_WEIGHT && self.summary.longest * MIN_SINGLE_WEIGHT <= 1.0
+        self.family.is_binary()
+            && self.summary.weight >= MIN_SINGLE_WEIGHT
+            && self.summary.longest * MIN_SINGLE_WEIGHT <= 1.0
     }
 
     /// Returns the scan's own rows of the type `T`, and any shared ones.
@@ -217,7 +215,7 @@ impl DesignRows {
         std::hint::black_box(bits);
     }
 
-    /// Returns the samples' values at the null fit. Those beyond the store count as not analysed.
+    /// Returns the samples' values at a logistic null fit. Those beyond the store count as not analysed.
     #[inline(always)]
     pub(crate) fn samples<D: SimdVector<Real = f64>>(
         &self,
@@ -235,10 +233,7 @@ impl DesignRows {
         );
         let (null_fit, one) = (rounded + rest, D::of(1.0));
         let (p, sign) = (null_fit.abs(), (signed * D::of(f64::MAX)).max(D::of(-1.0)).min(one));
-        let (residual, weight) = match self.family {
-            Family::Linear => (null_fit, sign),
-            Family::Logistic => (sign * (null_fit.sign().max(D::zeroed()) - p), p * (one - p)),
-        };
+        let (residual, weight) = (sign * (null_fit.sign().max(D::zeroed()) - p), p * (one - p));
         let leverage = signed.abs() - D::of(self.constant * self.constant);
         NullSamples { sign, residual, weight, q_less_p: sign * (one - p - p), leverage }
     }

@@ -3,7 +3,7 @@
 //! Together they are far larger than a cache, so each function goes through them once, a block at a time.
 //! They use the widest vectors, without fused operations, and so give the same bits on any CPU.
 
-use super::{BLOCK, PackedTriangle, add_scaled, block_dot, vectorised};
+use super::{BLOCK, PackedTriangle, add_scaled, block_dot, block_dots, lanes, vectorised};
 
 /// A column is made orthonormal through the Gram matrix only if the terms of the result have at most this
 /// sum of squares. Derived: the first pass then leaves errors of about 1e-11, which the second removes.
@@ -68,8 +68,43 @@ pub(super) fn products(
 /// Adds the product of `values` with each column's block at `start` to one of the `sums`.
 #[inline(always)]
 fn add_dots(sums: &mut [f64], columns: &[Vec<f64>], start: usize, values: &[f64]) {
-    for (sum, column) in sums.iter_mut().zip(columns) {
+    let count = sums.len().min(columns.len());
+    let ((sums, last_sums), (fours, rest)) =
+        (sums[..count].as_chunks_mut::<4>(), columns[..count].as_chunks::<4>());
+    for (sums, columns) in sums.iter_mut().zip(fours) {
+        let parts: [f64; 4] =
+            block_dots(lanes::from_fn(|i| [&columns[i][start..], values]), values.len());
+        sums.iter_mut().zip(parts).for_each(|(sum, part)| *sum += part);
+    }
+    for (sum, column) in last_sums.iter_mut().zip(rest) {
         *sum += block_dot(&column[start..], values);
+    }
+}
+
+/// Adds each of the `terms`, which are a factor and a column, to the block of `target` that begins at `start`.
+/// A run of the target stays in registers meanwhile.
+#[inline(always)]
+fn add_terms<'a>(
+    target: &mut [f64],
+    start: usize,
+    terms: impl Iterator<Item = (f64, &'a Vec<f64>)> + Clone,
+) {
+    const RUN: usize = 64;
+    let (runs, rest) = target.as_chunks_mut::<RUN>();
+    let end = start + RUN * runs.len();
+    for (run, first) in runs.iter_mut().zip((start..).step_by(RUN)) {
+        let mut sums = *run;
+        for (factor, column) in terms.clone() {
+            let values: &[f64; RUN] =
+                column[first..].first_chunk().expect("it is as long as the target");
+            for i in 0..RUN {
+                sums[i] += factor * values[i];
+            }
+        }
+        *run = sums;
+    }
+    for (factor, column) in terms {
+        add_scaled(rest, factor, &column[end..]);
     }
 }
 
@@ -91,11 +126,8 @@ pub fn add_combinations(
         |block| {
             for (target, factors) in targets.iter_mut().zip(factors) {
                 let target = &mut target.as_mut()[block.clone()];
-                for (&factor, column) in factors.as_ref().iter().zip(columns) {
-                    if factor != 0.0 {
-                        add_scaled(target, factor, &column[block.start..]);
-                    }
-                }
+                let terms = factors.as_ref().iter().copied().zip(columns);
+                add_terms(target, block.start, terms.filter(|term| term.0 != 0.0));
             }
         },
     );
@@ -111,9 +143,11 @@ pub(crate) fn substitute_columns(factor: &PackedTriangle, columns: &mut [Vec<f64
             for i in 0..columns.len() {
                 let (earlier, rest) = columns.split_at_mut(i);
                 let column = &mut rest[0][block.clone()];
-                for (source, &part) in earlier.iter().zip(factor.row(i)) {
-                    add_scaled(column, -part, &source[block.clone()]);
-                }
+                add_terms(
+                    column,
+                    block.start,
+                    factor.row(i).iter().map(|part| -part).zip(&*earlier),
+                );
                 let scale = factor[(i, i)].recip();
                 for value in column {
                     *value *= scale;

@@ -36,25 +36,60 @@ pub fn dot(a: &[f64], b: &[f64]) -> f64 {
 }
 
 fn long_dot(a: &[f64], b: &[f64]) -> f64 {
-    a.chunks(BLOCK).zip(b.chunks(BLOCK)).map(|(a, b)| block_dot(a, b)).sum()
+    let length = a.len().min(b.len());
+    let [(a, a_rest), (b, b_rest)] = [a, b].map(|all| all[..length].as_chunks::<{ 4 * BLOCK }>());
+    let mut sum = -0.0;
+    vectorised(
+        #[inline(always)]
+        || {
+            for (a, b) in a.iter().zip(b) {
+                let pair = |block: usize| [&a[block * BLOCK..], &b[block * BLOCK..]];
+                for part in block_dots([pair(0), pair(1), pair(2), pair(3)], BLOCK) {
+                    sum += part;
+                }
+            }
+        },
+    );
+    a_rest.chunks(BLOCK).zip(b_rest.chunks(BLOCK)).fold(sum, |sum, (a, b)| sum + block_dot(a, b))
 }
 
 #[inline(always)]
 fn block_dot(a: &[f64], b: &[f64]) -> f64 {
-    let length = a.len().min(b.len());
-    let ((a, a_rest), (b, b_rest)) = (a[..length].as_chunks::<8>(), b[..length].as_chunks::<8>());
-    let mut lanes = [0.0; 8];
-    for (a, b) in a.iter().zip(b) {
-        for lane in 0..8 {
-            lanes[lane] += a[lane] * b[lane];
+    block_dots([[a, b]], a.len().min(b.len()))[0]
+}
+
+/// Returns the inner products of the first `length` entries of some pairs. They are taken side by side, so that
+/// no addition waits for the last.
+#[inline(always)]
+fn block_dots<const N: usize>(pairs: [[&[f64]; 2]; N], length: usize) -> [f64; N] {
+    let parts: [_; N] = lanes::from_fn(|i| pairs[i].map(|all| all[..length].as_chunks::<8>()));
+    let mut sums = [[0.0; 8]; N];
+    for step in 0..length / 8 {
+        for (sums, [(a, _), (b, _)]) in sums.iter_mut().zip(&parts) {
+            let (a, b) = (a[step], b[step]);
+            *sums = lanes::from_fn(|lane| sums[lane] + a[lane] * b[lane]);
         }
     }
-    lanes.iter().sum::<f64>() + a_rest.iter().zip(b_rest).map(|(a, b)| a * b).sum::<f64>()
+    // Without this barrier the compiler gives each lane of the sums a register of its own.
+    let sums = if N > 1 { std::hint::black_box(sums) } else { sums };
+    lanes::from_fn(|i| {
+        let [(_, a), (_, b)] = parts[i];
+        sums[i].iter().sum::<f64>() + a.iter().zip(b).map(|(a, b)| a * b).sum::<f64>()
+    })
 }
 
 /// Returns the sum of `values`, taken in blocks.
 pub fn total(values: &[f64]) -> f64 {
-    values.chunks(BLOCK).map(|block| block.iter().sum::<f64>()).sum()
+    let ((eights, rest), mut total) = (values.as_chunks::<{ 8 * BLOCK }>(), -0.0);
+    // Eight blocks are summed side by side, so that no addition waits for the last.
+    for blocks in eights {
+        let mut sums = [-0.0; 8];
+        for i in 0..BLOCK {
+            (0..8).for_each(|block| sums[block] += blocks[block * BLOCK + i]);
+        }
+        total = sums.iter().fold(total, |total, sum| total + sum);
+    }
+    rest.chunks(BLOCK).fold(total, |total, block| total + block.iter().sum::<f64>())
 }
 
 /// Returns the sum of numbers that are not negative, to within its last digit (Kahan's summation).
