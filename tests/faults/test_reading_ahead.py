@@ -1,9 +1,10 @@
 """What workers compute while they would otherwise wait, and what outlives their gateway."""
 
 import os
+import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -14,6 +15,7 @@ from e2e.settings import amend
 from oracle import Data, Scan, compare
 
 from .shards import WatchedSite, metrics_at
+from .test_export_files import mounted
 from .test_ledger_damage import wait_until_uploaded
 
 MODEL = ("--pheno", "disease", "--covar", "age,sex")
@@ -108,6 +110,22 @@ def test_damaged_reads_are_computed_again(cluster, workers, expected):
             for offset in range(300, spill.stat().st_size, 1000):
                 os.pwrite(file.fileno(), b"\x01", offset)
     cluster.wait(scan)
+    assert cluster.results(scan).read_text() == expected
+
+
+def test_reads_make_way_for_other_files(cluster, workers, expected, tmp_path):
+    worker = workers[0]
+    with mounted(tmp_path / "disk", "-t", "tmpfs", "-o", "size=16m", "tmpfs") as disk:
+        amend(cluster.config(worker.name), scratch=disk)
+        cluster.kill(worker.name)
+        cluster.start(worker.name)
+        with read_ahead(cluster, workers) as scan:
+            assert shutil.disk_usage(disk).used > 0
+            with suppress(OSError):
+                (disk / "filler").write_bytes(bytes(16 << 20))
+            filled = (disk / "filler").stat().st_size
+            until(lambda: shutil.disk_usage(disk).used <= filled + 4096, "the room to be freed")
+        cluster.wait(scan)
     assert cluster.results(scan).read_text() == expected
 
 

@@ -68,7 +68,7 @@ const LANE_PARTS: usize = 4;
 const FULL_LINK_PAUSE: Duration = Duration::from_millis(50);
 
 const UNKNOWN_DESIGN: &str = "the gateway named a design that it has not sent";
-/// How often the worker looks for spare designs to drop.
+/// How often the worker looks for spare designs to drop, and at its disk's room.
 const SPARES_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The settings of a worker, which [`Worker::run`] starts.
@@ -117,8 +117,9 @@ impl Worker {
     async fn keep_serving(&self, dialer: &dyn Dial, activity: &Activity) -> Infallible {
         let mut backoff = Backoff::new("gateway");
         let folder = self.scratch.as_ref().unwrap_or(&self.store).clone();
-        let designs =
-            Mutex::new(Designs::new(ReadAhead::new(folder, self.threads as usize).into()));
+        let designs = Mutex::new(Designs::new(
+            ReadAhead::new(folder, self.threads as usize, self.memory_bytes).into(),
+        ));
         let serving = async {
             let (mut idle_tasks, mut is_imported) = (JoinSet::new(), false);
             loop {
@@ -134,12 +135,19 @@ impl Worker {
                 designs.lock().drop_spares();
             }
         };
+        let making_way = async {
+            loop {
+                tokio::time::sleep(SPARES_CHECK_INTERVAL).await;
+                let read_ahead = designs.lock().read_ahead.clone();
+                run_blocking(move || read_ahead.make_way()).await;
+            }
+        };
         let scrubbing = async {
             if let Some(importer) = self.importer.clone() {
                 importer.keep_scrubbing().await;
             }
         };
-        tokio::join!(biased; serving, dropping_spares, scrubbing).0
+        tokio::join!(biased; serving, dropping_spares, making_way, scrubbing).0
     }
 
     /// Connects to the gateway, and answers its requests until the link fails. The `idle_tasks` go on

@@ -34,8 +34,8 @@ use crate::BoxError;
 /// The disk space of a site's workers together. Derived: it holds the 200 million rows that a site's workers
 /// read in a quarter of an hour at most, if they are to finish a week's scans in half an hour.
 const MAX_SITE_BYTES: u64 = 48_000_000_000;
-/// The disk space for each thread. The index of that much takes 140 MB of memory.
-const MAX_BYTES_PER_THREAD: u64 = 12_000_000_000;
+/// A worker's disk space is at most this many times its memory. The index then takes about a thirtieth of that.
+const MAX_DISK_PER_MEMORY_BYTE: u64 = 3;
 
 /// The limit on the carriers, some variants, and their counts.
 type Counts = (Option<u32>, Vec<VariantIndex>, Vec<DosageCounts>);
@@ -46,7 +46,7 @@ pub(super) struct ReadAhead {
     file: Mutex<Weak<SpillFile>>,
     scans: Mutex<BTreeMap<PartId, FollowedScan>>,
     pub share: Mutex<StoreShare>,
-    threads: usize,
+    max_bytes: u64,
     pub turns: Arc<Turns>,
 }
 
@@ -85,15 +85,15 @@ impl Drop for Claim {
 }
 
 impl ReadAhead {
-    /// Creates an empty one, whose file will be in `folder`.
-    pub(super) fn new(folder: PathBuf, threads: usize) -> Self {
+    /// Creates an empty one, whose file will be in `folder`, for a worker with these threads and this memory.
+    pub(super) fn new(folder: PathBuf, threads: usize, memory_bytes: usize) -> Self {
         let (file, scans) = Default::default();
         Self {
             folder,
             file,
             scans,
             share: Mutex::new(StoreShare::WHOLE),
-            threads,
+            max_bytes: MAX_DISK_PER_MEMORY_BYTE.saturating_mul(memory_bytes as u64),
             turns: Turns::new(threads).into(),
         }
     }
@@ -128,6 +128,16 @@ impl ReadAhead {
     /// Drops all results, and pauses every design.
     pub(super) fn clear(&self) {
         self.scans.lock().values_mut().for_each(|it| (it.progress, it.reads) = Default::default());
+    }
+
+    /// Drops all results if other files need their disk space. This blocks the thread.
+    pub(super) fn make_way(&self) {
+        let file = self.file.lock().upgrade();
+        if file.is_some_and(|file| file.is_in_the_way().unwrap_or(false)) {
+            tracing::info!("the disk is filling up, so the sums that were read ahead are dropped");
+            *self.file.lock() = Weak::new();
+            self.clear();
+        }
     }
 
     /// Notes where the scans of a request on `chunk` are.
@@ -167,7 +177,7 @@ impl ReadAhead {
         let file = self.open_file()?;
         let all = u64::from(store.variants.div_ceil(CHUNK_VARIANTS)) * share.count as u64;
         let own_bytes = MAX_SITE_BYTES / all.max(1) * store.chunks.len() as u64;
-        if !file.has_room(own_bytes.min(self.threads as u64 * MAX_BYTES_PER_THREAD))? {
+        if !file.has_room(own_bytes.min(self.max_bytes))? {
             return Ok(None);
         }
         let mut scans = self.scans.lock();

@@ -17,6 +17,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const BLOCK_BYTES: usize = 4096;
+/// The file stops growing at what the disk can still spare. Once it is this many times as large, others need the room.
+const MAX_SIZE_PER_SPARE_BYTE: u64 = 4;
 
 /// The file, which is divided into blocks.
 pub(super) struct SpillFile {
@@ -49,10 +51,21 @@ impl SpillFile {
 
     /// Returns whether the values take less than `max_bytes`, and less than the disk can still spare.
     pub(super) fn has_room(&self, max_bytes: u64) -> io::Result<bool> {
-        let spare = cofit_core::disk_room::spare_bytes(&rustix::fs::fstatvfs(&self.file)?);
+        let spare = self.spare_bytes()?;
         let blocks = self.blocks.lock();
         let used = (u64::from(blocks.count) - blocks.free.len() as u64) * BLOCK_BYTES as u64;
         Ok(used < max_bytes.min(spare))
+    }
+
+    /// Returns whether other files have since taken most of the disk's room. The file never shrinks.
+    pub(super) fn is_in_the_way(&self) -> io::Result<bool> {
+        let spare = self.spare_bytes()?;
+        Ok(u64::from(self.blocks.lock().count) * BLOCK_BYTES as u64 / MAX_SIZE_PER_SPARE_BYTE
+            > spare)
+    }
+
+    fn spare_bytes(&self) -> io::Result<u64> {
+        Ok(cofit_core::disk_room::spare_bytes(&rustix::fs::fstatvfs(&self.file)?))
     }
 
     /// Writes `value`. This blocks the thread.

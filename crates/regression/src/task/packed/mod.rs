@@ -28,7 +28,7 @@ use crate::{BasisSummary, DesignShape};
 const CACHE_LINE_WORDS: usize = 8;
 
 /// What the mean dosage, which centres the genotype column, changes in an expansion at the null fit.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Centring {
     /// What a mean of 1 adds to the tangent's first entry.
     tangent: f64,
@@ -152,14 +152,16 @@ impl PackedExpansions {
     }
 
     /// Makes the reply to a first read from replies to others of the same scan. Each comes with pairs of
-    /// one of its rows and the new row that this answers. Returns `None` if there are no replies.
+    /// one of its rows and the new row that this answers. Returns `None` if there are no replies, or if they are
+    /// centred differently.
     ///
     /// # Panics
     ///
     /// May panic unless each new row is named once.
     pub fn gather(replies: &[(&Self, &[(usize, usize)])]) -> Option<Self> {
-        let mut parts = Vec::new();
+        let (first, mut parts) = (replies.first()?.0, Vec::new());
         for &(reply, rows) in replies {
+            (reply.centring == first.centring).then_some(())?;
             let mut new_rows = vec![None; reply.rows()];
             rows.iter().for_each(|&(old, new)| new_rows[reply.slots[old] as usize] = Some(new));
             let mut new_rows = &new_rows[..];
@@ -170,7 +172,7 @@ impl PackedExpansions {
                 parts.push(PackedPart { section: section.select(&slots), rows });
             }
         }
-        replies.first().map(|(first, _)| Self::join(first.columns, first.centring, parts))
+        Some(Self::join(first.columns, first.centring, parts))
     }
 
     /// Makes them stand for a first read at a mean of zero, of the same scan as `other`.

@@ -84,8 +84,10 @@ fn rows_can_be_gathered_from_several_replies_and_are_centred_on_unpacking() {
     let part = Packer::default().pack(&all, &read(12, 0.0), &Vec::from_iter((0..12).rev()));
     let reversed = PackedExpansions::join(COLUMNS, centring, [part]);
     let plain = PackedExpansions::new(&all, &read(12, 0.0));
+    assert!(PackedExpansions::gather(&[(&reversed, &[(1, 0)]), (&plain, &[(4, 1)])]).is_none());
+    let alike = plain.clone().with_centring_of(&reversed);
     let gathered =
-        PackedExpansions::gather(&[(&reversed, &[(1, 0), (11, 2)]), (&plain, &[(4, 1)])]);
+        PackedExpansions::gather(&[(&reversed, &[(1, 0), (11, 2)]), (&alike, &[(4, 1)])]);
     let (found, mut wanted) =
         (gathered.unwrap().unpack(&read(3, 0.5)), plain.unpack(&read(12, 0.0)));
     for (row, source) in [10, 4, 0].into_iter().enumerate() {
