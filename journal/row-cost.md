@@ -110,7 +110,7 @@ Only two things are passed by every row in turn. The task that assigns work take
 Four changes gave that together, and none changes a byte. Forecasts are pushed into the arrays that the sum uses, and proved ranges are kept as runs. A round is saved from the limbs in which its total came, and not packed again.
 The checksum's coefficients are computed in vectors. And packed limbs are added without a chain of carries. Runs cost more where the sorts alternate, which only rare rows' messages do.
 
-A field's floor is about 10 ns, of which the two tags take 7. They are 64 sums over random halves, since a tag in a ring of 2^w catches a flipped top bit only half of the time.
+A field's floor is about 10 ns by estimate, and the two tags take 7 today. They are 64 sums over random halves, since a tag in a ring of 2^w catches a flipped top bit only half of the time.
 Masked vector additions would be quicker only for fields of up to 32 bits, which the checksums exceed, and would gain a hundredth of a gateway's time. Not built.
 
 ### A large sum's three rounds

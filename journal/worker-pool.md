@@ -99,6 +99,8 @@ At full size each lost worker stopped the whole week, for 85 to 290 s. Jobs that
 - **Tell the coordinator which chunks are missing** (chosen). It leaves their variants out of new jobs, whatever the layout. A running job is handed back only once a fit really waits for such a chunk,
   so one that has done its reads finishes. The coordinator learns how the site has divided its store.
 
+A gateway that restarts meanwhile takes the manifest that it remembers, if the remaining stores agree with it. At first it waited until every chunk could be read, and so stopped the week again.
+
 A worker whose disk hangs while its link lives does not count as missing. Its site would then owe no answer, and so would never time out.
 
 **Rebuilding.** A stand-in already encoded each chunk whole, to verify it, and then threw it away. It now writes it beside its store. The copies are in no index, so no freeze, repair or stored format knows of them.

@@ -198,7 +198,7 @@ impl WorkerPool {
     }
 
     /// Returns the site's latest manifest. It first waits until the workers have covered every
-    /// chunk once.
+    /// chunk once, which may have been before the gateway's restart.
     pub async fn manifest(&self) -> Arc<SiteManifest> {
         let mut manifest = self.manifest.clone();
         let known = manifest.wait_for(Option::is_some).await.ok().and_then(|c| c.clone());

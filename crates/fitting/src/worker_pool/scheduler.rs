@@ -324,9 +324,16 @@ impl Scheduler {
     }
 
     /// Publishes the capacity after the stand-ins have changed, and their manifest if it is the first.
+    ///
+    /// That one is remembered from before a restart. It may still lack chunks, as it did then, unless the workers'
+    /// stores disagree.
     fn publish_stand_ins(&self) {
         let shared = self.stand_ins.shared.clone().filter(|_| self.manifest.borrow().is_none());
-        if let Some(manifest) = shared.filter(|it| self.unread_chunks(it).is_empty()) {
+        let is_usable = |manifest: &Arc<SiteManifest>| match self.unread_chunks(manifest).len() {
+            0 => true,
+            unread => unread < manifest.chunks().len() && !*self.has_disagreement.borrow(),
+        };
+        if let Some(manifest) = shared.filter(is_usable) {
             self.manifest.send_replace(Some(manifest));
         }
         self.publish_capacity();

@@ -1,6 +1,7 @@
 //! Shows in virtual time what becomes of tasks whose workers fail or leave.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use cofit_protocol::site::MissingChunks;
@@ -8,7 +9,7 @@ use cofit_regression::{GroupWorkers, Partials, SampleGroup, Task, Work};
 use cofit_transport::Link;
 use tokio::time::{sleep, timeout};
 
-use super::model_site::{ModelSite, join, register_models, shard, start_pool};
+use super::model_site::{ModelSite, join, register_models, shard, start_pool, start_pool_in};
 use crate::worker_pool::WorkerPool;
 use crate::worker_pool::crashes::watch_crashes;
 use crate::worker_pool::scheduler::PoolEvent;
@@ -163,6 +164,24 @@ async fn a_lost_shard_counts_as_missing_until_its_stand_in_has_opened_the_files(
     }
     sleep(Duration::from_millis(1)).await;
     assert!(pool.missing_chunks().borrow().chunks.is_empty() && *pool.capacity().borrow() == 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_restarts_without_a_shard_goes_on_with_the_others_if_they_are_the_same() {
+    let folder = Arc::new(tempfile::tempdir().unwrap());
+    let before = start_pool_in(folder.clone());
+    let _links = [0, 1].map(|id| join(&before, id.into(), shard(id, 2, 4), false));
+    sleep(HOUR).await;
+    let mut changed = shard(0, 2, 4);
+    changed.chunks[1].1 = Default::default();
+    for (store, missing) in [(shard(0, 2, 4), vec![1, 3]), (changed, Vec::new())] {
+        let after = start_pool_in(folder.clone());
+        let _link = join(&after, 0, store, false);
+        sleep(HOUR).await;
+        assert_eq!(after.known_manifest().is_some(), !missing.is_empty());
+        assert_eq!(after.missing_chunks().borrow().chunks, missing);
+        assert_eq!(*after.capacity().borrow(), 0);
+    }
 }
 
 #[tokio::test(start_paused = true)]

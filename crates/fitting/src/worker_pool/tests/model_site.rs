@@ -94,8 +94,12 @@ pub(super) fn job_cost() -> Duration {
 
 /// Starts a pool without workers.
 pub(super) fn start_pool() -> WorkerPool {
+    start_pool_in(tempfile::tempdir().unwrap().into())
+}
+
+/// Does the same for a gateway that keeps its state in `folder`.
+pub(super) fn start_pool_in(folder: Arc<tempfile::TempDir>) -> WorkerPool {
     let (events, inbox) = mpsc::unbounded_channel();
-    let folder = tempfile::tempdir().unwrap();
     let scheduler = Scheduler::new(None, folder.path().join("manifest"), usize::MAX);
     let pool = scheduler.pool(events);
     tokio::spawn(async move {
