@@ -178,6 +178,26 @@ def test_only_the_rows_of_a_lost_shard_wait_for_it_and_not_beyond_the_timeout(tm
         assert cluster.results(scan).read_text() == whole
 
 
+def test_the_other_shards_rows_go_on_after_the_gateway_restarts(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=3000, variants=1000, format="bed")
+    with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=2) as cluster:
+        whole = cluster.scan(*MODEL).read_text()
+        site = WatchedSite(cluster, "site01", shards=[[0, 2], [1, 2]])
+        until((cluster.state / "state/site01-gateway/shards").exists, "the manifest to be saved")
+        (bed,) = (data / "sites/site01").glob("*.bed")
+        aside = bed.rename(tmp_path / "aside")
+        cluster.kill(site.workers[0])
+        cluster.kill("site01-gateway")
+        cluster.start("site01-gateway")
+        scan = cluster.submit(*MODEL)
+        until(lambda: cluster.scan_status(scan)["published"] >= len(of_odd_chunks(whole)), "rows")
+        assert partial_rows(cluster, scan) == of_odd_chunks(whole)
+        aside.rename(bed)
+        cluster.start(site.workers[0])
+        cluster.wait(scan)
+        assert cluster.results(scan).read_text() == whole
+
+
 def test_a_stand_in_whose_files_have_changed_gives_no_row(tmp_path):
     data = synth(tmp_path / "data", sites=3, people=3000, variants=1000, format="bed")
     with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=2) as cluster:
