@@ -105,6 +105,8 @@ So runs were within reach, and single variants had little left. We then let the 
 - **Frequencies in a block are one observation.** Adding them up cost a sound African site 0.15 to 0.33%, in whole haplotypes that had drifted. Dividing each by one plus its squared correlations cut that to 0.01%. A rare allele that ancestry cannot explain is exempt, or an isolated rare block passes.
 - **It cannot replace the rule for single variants,** which we had hoped to delete. In nine settings it caught at most 91% at the African site for the rule's 96%, and none without linkage.
 - **Its finds must not count as plain.** They then let in the likely variants, and a site of weak linkage lost 0.4%. Letting the model veto those left 0.3%.
+- **Its chances are too sure of a lone haplotype.** A fault test found that a sound synthetic site lost one block of five variants, at chances of 0.95 to 0.9997. So a site with finds in under three chunks now needs 0.99998, and that site lost nothing in 24 freezes.
+  That has a price where reversals are few: with 0.3% in runs of ten, the African array's catch fell from 88 to 48%, against 8% under the earlier rule.
 
 It replaces the merging of runs and its limit on doubtful ones. The table is from the crate's own code, run on the benchmark's cohorts without processes. Each cell has the reversals caught and the sound variants lost, before and now.
 The weights were chosen on the first six rows. The last three are of a seed that nothing was tuned on. The four other sites lost nothing in any run.
@@ -113,10 +115,10 @@ The weights were chosen on the first six rows. The last three are of a seed that
 |---|---|---|---|---|---|
 | 1000 Genomes, a sparse array | 0; 0 | 98%, 0.01%; 99%, 0.01% | 93%, 0.01%; 99%, 0.01% | 90%, 0.01%; 100%, 0.01% | 70%, 0.01%; 100%, 0.01% |
 | mice | 0; 0 | 100%, 0; 100%, 0 | 97%, 0; 100%, 0 | 97%, 0; 100%, 0 | 97%, 0; 100%, 0 |
-| the tests' site of weak linkage | 0; 0 | 8%, 0.06%; 75%, 0.06% | 4%, 0.09%; 84%, 0.09% | 5%, 0.05%; 96%, 0.05% | 14%, 0.14%; 96%, 0.17% |
-| East Asian array | 0; 0 | 96%, 0.04%; 97%, 0.04% | 83%, 0.08%; 97%, 0.05% | 42%, 0.10%; 99%, 0.03% | 18%, 0.02%; 100%, 0.03% |
+| the tests' site of weak linkage | 0; 0 | 8%, 0.06%; 75%, 0.06% | 4%, 0.09%; 84%, 0.09% | 5%, 0.05%; 93%, 0.05% | 14%, 0.14%; 86%, 0.17% |
+| East Asian array | 0; 0 | 96%, 0.04%; 97%, 0.04% | 83%, 0.08%; 97%, 0.05% | 42%, 0.10%; 99%, 0.03% | 18%, 0.02%; 98%, 0.03% |
 | African | 0.001%; 0.005% | 96%, 0.06%; 97%, 0.07% | 89%, 0.15%; 97%, 0.09% | 56%, 0.11%; 99%, 0.07% | 40%, 0.06%; 100%, 0.06% |
-| African array | 0; 0 | 76%, 0.18%; 76%, 0.18% | 44%, 0.18%; 78%, **0.21%** | 12%, 0.07%; 90%, 0.08% | 9%, 0.04%; 84%, 0.03% |
+| African array | 0; 0 | 76%, 0.18%; 76%, 0.18% | 44%, 0.18%; 78%, **0.21%** | 12%, 0.07%; 90%, 0.08% | 9%, 0.04%; 79%, 0.03% |
 | East Asian array, new seed | 0; 0 | 98%, 0.03%; 99%, 0.02% | 88%, 0.05%; 99%, 0.04% | 37%, 0.10%; 99%, 0.02% | 18%, 0.04%; 100%, 0.02% |
 | African, new seed | 0.002%; 0.002% | 97%, 0.06%; 98%, 0.06% | 93%, 0.15%; 97%, 0.06% | 53%, 0.14%; 100%, 0.06% | 39%, 0.06%; 100%, 0.05% |
 | African array, new seed | 0; 0 | 82%, 0.19%; 82%, 0.19% | 36%, 0.14%; 77%, 0.11% | 17%, 0.16%; 91%, **0.33%** | 16%, 0.11%; 98%, **0.21%** |

@@ -9,6 +9,8 @@
 //! Evidence is weighed as log odds. The weights were tuned on real and simulated cohorts: see
 //! `journal/reversed-alleles.md`.
 
+use std::collections::BTreeSet;
+
 use cofit_core::CHUNK_VARIANTS;
 
 use super::ballot::SecretLimits;
@@ -31,6 +33,10 @@ const LIKELY_THRESHOLDS: [f64; 2] = [2.2, 2.6];
 const MAX_LIKELY_PER_PLAIN: usize = 12;
 /// The chain's variants are reversed above a secret chance in this range.
 const CHAIN_THRESHOLDS: [f64; 2] = [0.88, 0.92];
+/// Drift now and then gives one haplotype such a chance. So this range applies instead, unless the chain
+/// finds reversals in as many chunks as follows.
+const LONE_CHAIN_THRESHOLDS: [f64; 2] = [0.999_98, 0.999_99];
+const MIN_CHUNKS_WITH_REVERSALS: usize = 3;
 /// Towards being plain, a contradiction counts in full at these log odds, and a weaker one in proportion.
 const STRONG_CONTRADICTION: f64 = 5.0;
 /// A frequency counts at most this much, since ancestry can now and then give any.
@@ -129,7 +135,11 @@ pub(super) fn find(
         }
     };
     let chances = linkage.chances(block, &classes);
-    let is_taken = (0..block.len()).map(|at| is_above(CHAIN_THRESHOLDS)(at, chances[at]));
+    let found = (0..block.len()).filter(|&at| is_above(CHAIN_THRESHOLDS)(at, chances[at]));
+    let chunks = BTreeSet::from_iter(found.map(|at| block[at].variant.index / CHUNK_VARIANTS));
+    let is_lone = chunks.len() < MIN_CHUNKS_WITH_REVERSALS;
+    let thresholds = if is_lone { LONE_CHAIN_THRESHOLDS } else { CHAIN_THRESHOLDS };
+    let is_taken = (0..block.len()).map(|at| is_above(thresholds)(at, chances[at]));
     let mut is_taken = Vec::from_iter(is_taken);
     // The chain's runs are turned round first. Its finds do not count as plain, since at a site of
     // weak linkage they would let in likely variants that are mostly sound.
