@@ -119,9 +119,9 @@ The weights were chosen on the first six rows. The last three are of a seed that
 | East Asian array | 0; 0 | 96%, 0.04%; 97%, 0.04% | 83%, 0.08%; 97%, 0.05% | 42%, 0.10%; 99%, 0.03% | 18%, 0.02%; 98%, 0.03% |
 | African | 0.001%; 0.005% | 96%, 0.06%; 97%, 0.07% | 89%, 0.15%; 97%, 0.09% | 56%, 0.11%; 99%, 0.07% | 40%, 0.06%; 100%, 0.06% |
 | African array | 0; 0 | 76%, 0.18%; 76%, 0.18% | 44%, 0.18%; 78%, **0.21%** | 12%, 0.07%; 90%, 0.08% | 9%, 0.04%; 79%, 0.03% |
-| East Asian array, new seed | 0; 0 | 98%, 0.03%; 99%, 0.02% | 88%, 0.05%; 99%, 0.04% | 37%, 0.10%; 99%, 0.02% | 18%, 0.04%; 100%, 0.02% |
+| East Asian array, new seed | 0; 0 | 98%, 0.03%; 99%, 0.02% | 88%, 0.05%; 99%, 0.04% | 37%, 0.10%; 99%, 0.02% | 18%, 0.04%; 98%, 0.02% |
 | African, new seed | 0.002%; 0.002% | 97%, 0.06%; 98%, 0.06% | 93%, 0.15%; 97%, 0.06% | 53%, 0.14%; 100%, 0.06% | 39%, 0.06%; 100%, 0.05% |
-| African array, new seed | 0; 0 | 82%, 0.19%; 82%, 0.19% | 36%, 0.14%; 77%, 0.11% | 17%, 0.16%; 91%, **0.33%** | 16%, 0.11%; 98%, **0.21%** |
+| African array, new seed | 0; 0 | 82%, 0.19%; 82%, 0.19% | 36%, 0.14%; 77%, 0.11% | 17%, 0.16%; 91%, **0.33%** | 16%, 0.11%; 88%, **0.21%** |
 
 **An African array that has reversed runs can lose more than the aim of 0.2%,** as the bold cells show. With 0.3% reversed singly it still catches only 57 to 61%.
 The model takes 256 states for each variant, in one pass at a sound site and four elsewhere. Before we stopped early at sound sites, the trials took 39 s for the old rule's 10.

@@ -21,6 +21,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Two scans can still differ in a few people at variants that others lack](few-people-with-calls.md)
 - [A site's own fill can show its allele frequency](fill-shows-sites-frequency.md)
 - [Four scans leave one person at the sites that carry a variant](four-scans-leave-one-carrier.md)
+- [A freeze of nine million variants takes sixteen minutes](freeze-takes-sixteen-minutes.md)
 - [Everyone less each privacy group can be one person](groups-leave-one-person.md)
 - [People of another ancestry hide nobody](hidden-by-other-ancestry.md)
 - [An import and an online verification need memory for every variant](import-and-verify-memory.md)
