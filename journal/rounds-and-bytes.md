@@ -30,7 +30,7 @@ So the bytes with own PCs and the rounds of a whole job miss their targets. All 
 A first pass now takes separated rows through up to twelve Newton-Raphson steps. It still defers them if the scan asks for Firth's fit, which takes dozens.
 Such a job has a tail of tiny rounds, so each gateway says when an eighth of the rows are left, frees their memory, and the coordinator gives the job's place to another.
 
-The simulation's only deferred row was a separated one. Most of its logistic scans now ask for Firth's fit, so that deferred jobs still meet faults.
+The simulation's only deferred row was a separated one. Most of its logistic scans now ask for Firth's fit, so that deferred jobs still meet faults. A second model read that change and found the tolerances kept, though only a quarter of those scans now check the log-F row.
 
 ## The gate
 
@@ -54,6 +54,7 @@ and opens only a coarser form of what was opened before. A single vote would not
 - The sites' weights travel as integers with the first counts. In the plan they would have saved a further 0.09 bytes, but the coordinator would have seen their totals.
 
 A test compares the verdicts with those of the exact terms, on 4,000 variants and traits whose variances span 34 powers of ten.
+Nobody else has yet attacked this gate, or the second aim below.
 
 ## A thinner series, and not one exchange
 
@@ -106,9 +107,13 @@ A row with own PCs still has about 17 fields. Their entropy is about 11 bytes in
 
 A job's bulk takes 15 rounds: eight for the gate, half of them for its exceptions, three for each narrow sum, and the verdict. The rest is the tail, in which each Newton-Raphson step takes a vote on ranges and then its totals.
 
+A look-up of 2,000 variants at 80 ms still takes 7.7 s with a model that has run before, against a target of 3 (`bench/look_up.py`, five runs on a very busy machine).
+In one of them the admission took 25 rounds and 2.2 s, and submitting and exporting 1.2 s. The five batches took 11 to 42 rounds, and the slowest 3.8 s, of which 2.3 s were its last few rows.
+So the batches alone cannot meet that target, and their tail is the largest part.
+
 | not built | why |
 |---|---|
-| A site that is out of range sends noise, in place of that vote | It would save about ten tiny rounds, or 0.3 µs a row at the coordinator (estimated). Noise must exceed the totals and yet not overflow, which only coarse units allow, and a mistake would open a sum without one site. |
+| A site that is out of range sends noise, in place of that vote | It would save about ten tiny rounds, or 0.3 µs a row at the coordinator and 0.9 s of a look-up (estimated). Noise must exceed the totals and yet not overflow, which only coarse units allow, and a mistake would open a sum without one site. |
 | The exceptions' gate beside the other rows' series | The exceptions are the rare variants, whose fits are the longest too. The job would end no sooner, and their reads would no longer share a visit. |
 | Newton-Raphson beside the later series | It would save about four rounds of the tail, and make the bulk wait for its reads. |
 | An aim for quantitative traits with many shared columns | It would save about 2 bytes a row with shared PCs (estimated), for twice the gateway's work on those rows. |
