@@ -68,6 +68,7 @@ def run_wave(cluster: Cluster, traits: list[str]) -> tuple[list[str], str]:
             states = Counter(scan["state"] for scan in scans if scan["id"] in wanted)
             reached = {
                 "admitted": count_checks(gateway) >= checks,
+                "first row": any(scan["published"] for scan in scans if scan["id"] in wanted),
                 "planned": not states["queued"],
                 "ended": not states["queued"] + states["running"],
             }

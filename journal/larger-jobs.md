@@ -31,6 +31,14 @@ It counts in full again if it has to restart, and while it waits for the ledger.
 We could have inferred the moment from the sizes of the rounds, without a message. But up to ten small rounds lie between large ones. A thread at each worker for the small requests gave 0 to 13% in a model without
 stragglers, and nothing once shares were given back, so it was not built.
 
+## What else narrowed the window
+
+The window counts a row for its expected upload, which was 60 bytes with own PCs and 100 with shared ones. But a gateway's memory goes to the sums over the site's columns, which are the same in both weeks, and
+uploads have since shrunk. So a week with shared columns had 1.0 million rows in flight for no reason. It now has 1.55 million. In the model with stragglers, 1.68 million gave 98,000 rows a second against 94,000
+at 0.55 ns a dosage, and 133,000 against 126,000 at 0.4. Its gateways will hold about as much as with own PCs, which we have not measured.
+
+A gateway that loses power also loses its unsynced rounds, so its jobs start again twice. That counted as a second fault, which narrows the window for a minute and costs 6 s in the model. It no longer does.
+
 ## The tail
 
 Deferred variants had seemed to make no progress until the end. By our arithmetic they did, at about 40 a second against the 250 that arose: 32 jobs of 512 variants made 440 requests to each slow worker for

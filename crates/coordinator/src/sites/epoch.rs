@@ -81,6 +81,8 @@ pub(crate) struct AttemptHistory {
     saved: Option<Resumption>,
     failed_checks: u32,
     busy_answers: u32,
+    /// Whether the last attempt ended only because a site had lost the rounds that it should have replayed.
+    pub could_not_resume: bool,
     overruns: JobOverruns,
     /// The size of one site's upload in each round so far, in bytes.
     pub upload_bytes: Vec<usize>,
@@ -245,6 +247,7 @@ impl EpochManager {
                 }
             },
         };
+        attempts.history.could_not_resume = matches!(error, ExchangeError::CannotResume);
         let failure = match error {
             ExchangeError::ConnectionClosed
             | ExchangeError::GaveWay

@@ -4,6 +4,10 @@ use cofit_core::Firth;
 
 use crate::{IterationBudget, NullModel};
 
+/// A shorter row counts as this long, since the coordinator's window also bounds the memory of a row's sums
+/// over the site's own columns.
+const MIN_ROW_BYTES: usize = 60;
+
 impl NullModel {
     /// Returns roughly how many bytes a site uploads for one row: in all of the short rounds together,
     /// or in one full Newton-Raphson round if the row needs those.
@@ -14,6 +18,7 @@ impl NullModel {
                 || !self.shortcuts
                 || self.firth == Firth::All);
         // A full round carries the score and a triangle of the information matrix, in 8-byte words.
-        48 + if needs_newton { 4 * (columns + 1) * (columns + 4) } else { 4 * columns }
+        let bytes = if needs_newton { 48 + 4 * (columns + 1) * (columns + 4) } else { 5 * columns };
+        bytes.max(MIN_ROW_BYTES)
     }
 }

@@ -354,7 +354,8 @@ impl Scheduler {
                 self.gather(serial, parts);
                 AttemptEnd::Fitted
             }
-            Ok(None) if job.is_relayed => AttemptEnd::Returned,
+            // Rounds that a site has lost are part of the fault that interrupted the job, and no second one.
+            Ok(None) if job.is_relayed || job.history.could_not_resume => AttemptEnd::Returned,
             Ok(None) => AttemptEnd::Interrupted,
             Err(JobFailure::LacksChunks(_)) => {
                 self.adjust();

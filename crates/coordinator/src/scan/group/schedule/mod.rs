@@ -90,8 +90,8 @@ pub(super) enum AttemptEnd {
     Fitted,
     /// The job should run again, as after its epoch has ended.
     Interrupted,
-    /// A relay did not finish the job, or a site lacks some of its chunks. That says nothing about this
-    /// coordinator's links.
+    /// A relay did not finish the job, or a site lacks some of its chunks or its saved rounds. That says
+    /// nothing about this coordinator's links.
     Returned,
     /// An immediate retry would not help.
     Failed(JobFailure),

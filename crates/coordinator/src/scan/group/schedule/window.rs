@@ -22,9 +22,8 @@ const RESTART_RECOVERY_TIME: Duration = Duration::from_secs(60);
 /// The restarts of jobs within this time have one cause. They all follow the closing of one link.
 const FAULT_DURATION: Duration = Duration::from_millis(500);
 
-/// No job starts while each site is expected to upload this much for those in flight. That is 64
-/// batches of thirty scans with twelve covariates. With the shortest rows it is two million rows, for
-/// which a gateway needs about 1.5 GB.
+/// No job starts while each site is expected to upload this much for those in flight. That is about a
+/// hundred batches of thirty scans, or 1.7 million rows, for which a gateway needs about 1.5 GB.
 pub(super) const MAX_BYTES_IN_FLIGHT: usize = 96 << 20;
 /// The factor by which uploads are taken to exceed their estimate, until some have been seen. A small
 /// cohort's rows need more rounds: thirty scans of 20,000 people sent 4.5 times the estimate.
