@@ -66,4 +66,4 @@ model and sends it to its workers as soon as the plan exists. A small consortium
 ## Two faults that were found by reading
 
 A job of several batches that wrapped around the genome's end listed a scan's parts out of order, which a site rejects. And a scan was reviewed after each part of a job, so one whose last job deferred a variant
-only in a later part ended as `incomplete`. Both concerned only passes of up to four scans, and each has a test now.
+only in a later part ended as `incomplete`. Both concerned only passes of up to four scans, and [are fixed](bugs/jobs-of-several-batches.md).

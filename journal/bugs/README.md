@@ -406,6 +406,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [An interrupted backup could later set witnessed entries aside](interrupted-backup-sets-aside-witnessed.md)
 - [An interrupted repair left an empty ledger that checked as sound](interrupted-repair-says-sound.md)
 - [Repeating an interrupted `scan submit` can run the scan twice](interrupted-submit-runs-twice.md)
+- [A job of several batches was rejected, or ended its scan early](jobs-of-several-batches.md)
 - [A job never finished while sites kept restarting](jobs-outlast-epochs.md)
 - [After a site joined, every trait was held on the other group](joining-site-holds-group-scans.md)
 - [A site that joins a reduced scan skips the check of the trait's coding](joining-site-skips-coding-check.md)
