@@ -94,13 +94,16 @@ impl Vectorised for &mut AsideSums<'_> {
     /// Adds the listed samples to every row.
     fn run<V: SimdVector<Real = f32>>(self) {
         let AsideSums { tasks, group, fits, sums, aside, factors } = self;
-        for (rows, sums) in group.readers.iter().zip(sums) {
+        for (reader, (rows, sums)) in group.readers.iter().zip(sums).enumerate() {
+            let upcoming =
+                group.readers.get(reader + 1).map(|rows| &*tasks[rows[0].0.request].scan.rows);
             let scan = tasks[rows[0].0.request].scan;
             scan.rows.fetch(aside.batches.iter().map(|batch| &batch.samples));
             for (&(row, lane), sums) in rows.iter().zip(sums) {
                 let batches = aside.of(lane);
                 let row = AsideRow {
                     rows: &scan.rows,
+                    upcoming,
                     mean: tasks[row.request].points[row.row].mean,
                     intercept: f64::from(fits[lane].intercept)
                         / f64::from(group.records[lane].denominator),
@@ -122,6 +125,8 @@ impl Vectorised for &mut AsideSums<'_> {
 /// One row's samples that are set aside, in one stretch.
 struct AsideRow<'a> {
     rows: &'a DesignRows,
+    /// The next scan's rows, which are prefetched.
+    upcoming: Option<&'a DesignRows>,
     mean: f64,
     /// The intercept of the variant's regression, in dosages.
     intercept: f64,
@@ -156,6 +161,9 @@ impl AsideRow<'_> {
         let (mut phi, mut bounds, mut totals, mut largest) =
             ([zero; 5], [zero; 3], [zero; POWERS], zero);
         for (batch, factors) in self.batches.iter().zip(factors) {
+            if let Some(upcoming) = self.upcoming {
+                upcoming.prefetch_own(&batch.samples);
+            }
             let NullSamples { sign, residual, weight, q_less_p, leverage } =
                 self.rows.samples::<D>(&batch.samples);
             let dosage = cast::<_, D>(batch.filled).mul_add(D::of(self.mean), cast(batch.dosages));

@@ -26,8 +26,6 @@ const ROUNDER: f64 = 1.5 * (1u64 << 52) as f64;
 /// The type of a plane's or a column's values, in the order of their size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Precision {
-    /// Bytes, for only one sample of each run. That sample is drawn in secret, and stands for the run.
-    SampledByte,
     /// A column's bytes are signed, and a plane's are not.
     Byte,
     /// Signed 16-bit integers.
@@ -42,7 +40,6 @@ impl Precision {
     /// Returns the size of one block of a column.
     pub(super) const fn block_bytes(self) -> usize {
         match self {
-            Self::SampledByte => RUNS,
             Self::Byte => BLOCK,
             Self::Word => 2 * BLOCK,
             Self::Single => 4 * BLOCK,
@@ -51,7 +48,7 @@ impl Precision {
     }
 
     pub(super) const fn is_byte(self) -> bool {
-        matches!(self, Self::SampledByte | Self::Byte)
+        matches!(self, Self::Byte)
     }
 }
 
@@ -182,7 +179,7 @@ impl Columns {
         let (largest, total) = sizes(values);
         let format = self.layout[place.1].0;
         let step = match format {
-            Format::Values(Precision::Byte | Precision::SampledByte) => largest / MAX_BYTE_STEPS,
+            Format::Values(Precision::Byte) => largest / MAX_BYTE_STEPS,
             // The second limit keeps a block's sum of products within an `i32`.
             Format::Values(Precision::Word) => (largest / MAX_WORD_STEPS)
                 .max(total / (f64::from(i32::MAX) / plane_top - (BLOCK + 1) as f64)),
@@ -203,12 +200,10 @@ impl Columns {
             (integers[sample], values[sample]) =
                 (rounded.to_bits() as i16, (rounded - ROUNDER) * step);
         }
-        if let Format::Values(precision) = format
-            && precision.is_byte()
-        {
+        if format == Format::Values(Precision::Byte) {
             let mut bytes = [0; BLOCK];
             bytes.iter_mut().zip(&integers).for_each(|(byte, &integer)| *byte = integer as i8);
-            self.store(place, &bytes[..precision.block_bytes()], step);
+            self.store(place, &bytes, step);
         } else {
             self.store(place, &integers, step);
         }

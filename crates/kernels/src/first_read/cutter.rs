@@ -68,13 +68,13 @@ impl<V: Register> PlaneCutter<V> {
         }
     }
 
-    /// Writes one block's planes to `buffer`. The variants are register number `register` of `span`.
+    /// Writes one block's planes to `buffer`, and its part of the `sampled` one. The variants are register number `register` of `span`.
     pub(super) fn cut(
         &mut self,
         ancestry: &PreparedAncestry,
         (span, register, block): (&DecodedSpan, usize, usize),
         has_fractions: bool,
-        (pairs, buffer): (&mut [V], &mut [V]),
+        (pairs, buffer, sampled): (&mut [V], &mut [V], &mut [V]),
     ) {
         let pairs = pairs.first_chunk_mut().expect("there is room for the codes");
         let buffer: &mut Buffer<V> =
@@ -94,7 +94,7 @@ impl<V: Register> PlaneCutter<V> {
             (_, true) => Self::regress::<true, true>,
         };
         regress(self, (ancestry, block), pairs, buffer);
-        self.cut_optional(&ancestry.blocks[block], buffer);
+        self.cut_optional((&ancestry.blocks[block], block), buffer, sampled);
         self.cut_powers(&ancestry.blocks[block], buffer);
     }
 
@@ -195,7 +195,12 @@ impl<V: Register> PlaneCutter<V> {
     }
 
     /// Cuts those of the other planes that are wanted.
-    fn cut_optional(&self, samples: &SampleBlock, buffer: &mut Buffer<V>) {
+    fn cut_optional(
+        &self,
+        (samples, block): (&SampleBlock, usize),
+        buffer: &mut Buffer<V>,
+        sampled: &mut [V],
+    ) {
         V::enabled(
             #[inline(always)]
             || {
@@ -230,12 +235,13 @@ impl<V: Register> PlaneCutter<V> {
                             buffer[RESIDUALS + run * RUN + usize::from(samples.drawn[run]) % RUN];
                     }
                     let cubes = times(times(drawn, drawn), drawn);
+                    let place = block % RUN * (RUNS / 4) + number;
                     round::<V, SAMPLED_PLANE>(
                         cubes,
                         scales[SAMPLED_PLANE],
                         dithers,
-                        number,
-                        buffer,
+                        place,
+                        sampled,
                     );
                 }
             },
@@ -285,7 +291,7 @@ fn round<V: Register, const PLANE: usize>(
     scale: V,
     dithers: [V; 4],
     number: usize,
-    buffer: &mut Buffer<V>,
+    buffer: &mut [V],
 ) {
     let (plane, offset) = const { (ROUNDED_PLANES[PLANE], Plane::Rounded(PLANE).slot().offset) };
     for i in 0..4 {

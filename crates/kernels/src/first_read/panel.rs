@@ -208,12 +208,10 @@ pub(super) trait Operand {
     }
 }
 
-/// Bytes, of which a block has this many.
-pub(super) struct Bytes<const COUNT: usize>;
+pub(super) struct Bytes;
 
-impl<const COUNT: usize> Operand for Bytes<COUNT> {
-    const PRECISION: Precision =
-        if COUNT == BLOCK { Precision::Byte } else { Precision::SampledByte };
+impl Operand for Bytes {
+    const PRECISION: Precision = Precision::Byte;
     type Item = u32;
 
     fn convert(_: &[u8], _: f64, _: &mut [u8]) {
@@ -231,17 +229,15 @@ impl<const COUNT: usize> Operand for Bytes<COUNT> {
     }
 }
 
-/// Words, likewise.
-pub(super) struct Words<const COUNT: usize>;
+pub(super) struct Words;
 
-impl<const COUNT: usize> Operand for Words<COUNT> {
-    const STEPS: usize = COUNT / 2;
+impl Operand for Words {
     const PRECISION: Precision = Precision::Word;
     type Item = u32;
 
     #[inline(always)]
     fn convert(from: &[u8], _: f64, to: &mut [u8]) {
-        map_block::<COUNT, _, _>(from, to, |byte: i8| i16::from(byte));
+        map_block(from, to, |byte: i8| i16::from(byte));
     }
 
     #[inline(always)]
@@ -268,7 +264,7 @@ impl Operand for Singles {
     fn convert(from: &[u8], step: f64, to: &mut [u8]) {
         let scale = step.recip();
         let weight = |residual: f64| (residual.abs() * (1.0 - residual.abs()) * scale) as f32;
-        map_block::<BLOCK, _, _>(from, to, weight);
+        map_block(from, to, weight);
     }
 
     #[inline(always)]
@@ -296,7 +292,7 @@ impl Operand for Doubles {
 
     #[inline(always)]
     fn convert(from: &[u8], _: f64, to: &mut [u8]) {
-        map_block::<BLOCK, _, _>(from, to, |byte: i8| f64::from(byte));
+        map_block(from, to, |byte: i8| f64::from(byte));
     }
 
     #[inline(always)]
@@ -321,12 +317,8 @@ impl Operand for Doubles {
 }
 
 #[inline(always)]
-fn map_block<const COUNT: usize, A: Pod, B: Pod>(
-    from: &[u8],
-    to: &mut [u8],
-    convert: impl Fn(A) -> B,
-) {
-    let (from, to) = (&cast_slice(from)[..COUNT], &mut cast_slice_mut(to)[..COUNT]);
+fn map_block<A: Pod, B: Pod>(from: &[u8], to: &mut [u8], convert: impl Fn(A) -> B) {
+    let (from, to) = (&cast_slice(from)[..BLOCK], &mut cast_slice_mut(to)[..BLOCK]);
     to.iter_mut().zip(from).for_each(|(to, &from)| *to = convert(from));
 }
 
@@ -353,7 +345,7 @@ mod tests {
             };
             let plane = draw(BLOCK * V::LANES, MAX_SHORT_WORD as i16);
             let columns = [(); 4].map(|()| draw(BLOCK, MAX_SHORT_WORD as i16 - 1));
-            let panel = Panel::<Words<BLOCK>, 4> {
+            let panel = Panel::<Words, 4> {
                 values: columns.each_ref().map(Aligned::view),
                 steps: [&1.0; 4],
                 upcoming: &[std::ptr::null(); PREFETCH_STREAMS],

@@ -47,13 +47,14 @@ pub(super) const ROUNDED_PLANES: [RoundedPlane; 10] = [
     RoundedPlane { power: 4, is_signed: false, precision: Precision::Word },
     RoundedPlane { power: 5, is_signed: true, precision: Precision::Byte },
     RoundedPlane { power: 6, is_signed: false, precision: Precision::Byte },
-    RoundedPlane { power: 3, is_signed: true, precision: Precision::SampledByte },
+    RoundedPlane { power: 3, is_signed: true, precision: Precision::Byte },
 ];
 /// The plane of h in bytes, which has a shift for each variant.
 pub(super) const RANGED_PLANE: usize = 1;
 /// The plane that holds only what h² has beyond the square of one dosage.
 pub(super) const EXCESS_PLANE: usize = 2;
-/// The plane that has one sample of each run.
+/// The plane that has one sample of each run, which is drawn in secret and stands for the run. One of its blocks
+/// holds the draws of [`RUN`](super::columns::RUN) blocks, so it lies in a buffer of its own.
 pub(super) const SAMPLED_PLANE: usize = 9;
 
 /// How one variant's h fits in the rounded planes.
@@ -118,6 +119,10 @@ impl Plane {
         all
     };
 
+    pub(super) fn is_sampled(self) -> bool {
+        self == Self::Rounded(SAMPLED_PLANE)
+    }
+
     /// Returns where the plane lies in the buffer of one register of variants.
     #[inline(always)]
     pub(super) const fn slot(self) -> PlaneSlot {
@@ -127,12 +132,15 @@ impl Plane {
             Self::Codes => (0, Precision::Double),
             Self::Fractions => (float, Precision::Double),
             Self::Squares => (2 * float, Precision::Single),
+            Self::Rounded(SAMPLED_PLANE) => (0, ROUNDED_PLANES[SAMPLED_PLANE].precision),
             Self::Rounded(number) => (3 * float + number * word, ROUNDED_PLANES[number].precision),
         };
         PlaneSlot { offset, precision, has_short_words: matches!(precision, Precision::Word) }
     }
 }
 
-/// The number of registers that hold all planes of one register of variants.
+/// The number of registers that hold one register of variants' planes, but for the sampled one.
 pub(super) const PLANE_REGISTERS: usize =
-    Plane::Rounded(ROUNDED_PLANES.len() - 1).slot().offset + BLOCK / 2 + 1;
+    Plane::Rounded(SAMPLED_PLANE - 1).slot().offset + SAMPLED_REGISTERS;
+/// The number that hold the sampled one.
+pub(super) const SAMPLED_REGISTERS: usize = BLOCK / 2 + 1;

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use bytemuck::{cast_slice, cast_slice_mut};
 
-use super::columns::{BLOCK, Columns, Format, Precision, RUNS};
+use super::columns::{BLOCK, Columns, Format, Precision};
 use super::panel::{
     Bytes, Doubles, MAX_PANEL_COLUMNS, MAX_STRIP_REGISTERS, Operand, PREFETCH_STREAMS, Panel,
     Singles, Strip, Words, halves_product,
@@ -151,16 +151,8 @@ impl<'a> Product<'a> {
         self.halves_offset = None;
         for number in 0..self.panels.len() {
             match self.panels[number].0.precision {
-                Precision::SampledByte if V::MULTIPLIES_BYTES => {
-                    self.add_any::<V, Bytes<RUNS>>(number, planes)
-                }
-                Precision::SampledByte => self.add_any::<V, Words<RUNS>>(number, planes),
-                Precision::Byte if V::MULTIPLIES_BYTES => {
-                    self.add_any::<V, Bytes<BLOCK>>(number, planes)
-                }
-                Precision::Byte | Precision::Word => {
-                    self.add_any::<V, Words<BLOCK>>(number, planes)
-                }
+                Precision::Byte if V::MULTIPLIES_BYTES => self.add_any::<V, Bytes>(number, planes),
+                Precision::Byte | Precision::Word => self.add_any::<V, Words>(number, planes),
                 Precision::Single => self.add_any::<V, Singles>(number, planes),
                 Precision::Double => self.add_any::<V, Doubles>(number, planes),
             }

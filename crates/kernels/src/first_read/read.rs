@@ -92,7 +92,7 @@ fn read<V: Register>(
                         ancestry,
                         (span, register, block),
                         has_fractions,
-                        (pairs.view_mut(), buffer),
+                        (pairs.view_mut(), buffer, sums.sampled_plane(sweep.start + register)),
                     );
                 }
                 let planes = Planes {

@@ -9,7 +9,7 @@ use cofit_regression::{BasisSummary, Design, SiteBasis};
 use super::ancestry::PreparedAncestry;
 use super::columns::{BLOCK, Columns, Dither, RUN, RUNS, block_dot, sizes};
 use super::places::Places;
-use super::planes::{Plane, ROUNDED_PLANES, SAMPLED_PLANE};
+use super::planes::{Plane, ROUNDED_PLANES};
 use super::recipe::{Sum, Term, mean_derivatives, recipe};
 use crate::simd::register::Register;
 use crate::small_matrix::SmallMatrix;
@@ -18,8 +18,8 @@ use crate::tiled::DesignRows;
 /// Everything that the first read needs of one logistic scan.
 pub(crate) struct ScanColumns {
     pub(super) ancestry: Arc<PreparedAncestry>,
-    /// The columns of all terms.
-    pub(super) columns: Columns,
+    /// The columns of all terms but a sampled one, and then its columns.
+    pub(super) columns: [Columns; 2],
     /// The terms of the scan's recipe, in its order.
     pub(super) terms: Vec<TermColumns>,
     pub(super) summary: BasisSummary,
@@ -49,13 +49,16 @@ impl ScanColumns {
         rows: Arc<DesignRows>,
     ) -> Self {
         let ancestry = PreparedAncestry::shared(&design.ancestry);
-        let (mut terms, mut formats) = (Vec::new(), Vec::new());
+        let (mut terms, mut formats) = (Vec::new(), [Vec::new(), Vec::new()]);
         for term in recipe(design) {
+            let formats = &mut formats[usize::from(term.plane.is_sampled())];
             let builder = TermBuilder::new(term, formats.len(), basis.columns.len());
             formats.resize(builder.result.columns.end, term.format);
             terms.push(builder);
         }
-        let mut columns = Columns::zeros(formats.into_iter(), design.analysed.len());
+        let ([all, sampled], samples) = (formats.map(Vec::into_iter), design.analysed.len());
+        let mut columns =
+            [Columns::zeros(all, samples), Columns::zeros(sampled, samples.div_ceil(RUN))];
         let mut ancestry_coordinates = vec![vec![0.0; basis.columns.len()]; ancestry.columns()];
         let (mut dither, mut places) = (Dither::new(&design.dither_key, "columns"), Places::new());
         let mut block = BasisBlock::new(basis);
@@ -67,7 +70,19 @@ impl ScanColumns {
                     block.gather(basis, &places);
                     let drawn = &ancestry.blocks[number].drawn;
                     for term in &mut terms {
-                        term.add_block((number, &block, drawn), &mut columns, &mut dither);
+                        if !term.result.term.plane.is_sampled() {
+                            term.take(&block);
+                            term.round((number, 1), &mut columns[0], &mut dither);
+                            continue;
+                        }
+                        term.draw((number, &block), drawn);
+                        if (number + 1).is_multiple_of(RUN) || (number + 1) * BLOCK >= samples {
+                            term.round(
+                                (number / RUN, number % RUN + 1),
+                                &mut columns[1],
+                                &mut dither,
+                            );
+                        }
                     }
                     for (column, sums) in
                         design.ancestry.columns.iter().zip(&mut ancestry_coordinates)
@@ -92,7 +107,7 @@ impl ScanColumns {
 
     /// Returns the memory that the scan takes, with its share of what it has in common with others.
     pub(super) fn memory_bytes(&self) -> usize {
-        let own = self.columns.blocks.len();
+        let own = self.columns.iter().map(|it| it.blocks.len()).sum::<usize>();
         own + self.ancestry.memory_bytes() / Arc::strong_count(&self.ancestry)
     }
 }
@@ -180,27 +195,42 @@ impl TermBuilder {
         }
     }
 
+    /// Takes the exact columns of the next block.
     #[inline(always)]
-    fn add_block(
-        &mut self,
-        (number, block, drawn): (usize, &BasisBlock, &[u8; RUNS]),
-        all: &mut Columns,
-        dither: &mut Dither,
-    ) {
+    fn take(&mut self, block: &BasisBlock) {
+        for (entry, values) in self.rounded.iter_mut().enumerate() {
+            block.column(self.result.term.sum, entry, values);
+        }
+        self.result.squared_steps.push(0.0);
+    }
+
+    /// Takes only the samples that are `drawn` from the block with this `number`.
+    #[inline(always)]
+    fn draw(&mut self, (number, block): (usize, &BasisBlock), drawn: &[u8; RUNS]) {
+        let [mut values, mut squares] = [[0.0; BLOCK]; 2];
+        for (entry, draws) in self.rounded.iter_mut().enumerate() {
+            block.column(self.result.term.sum, entry, &mut values);
+            squares.iter_mut().zip(&values).for_each(|(sum, value)| *sum += value * value);
+            let draws = &mut draws[number % RUN * RUNS..];
+            draws.fill(0.0);
+            for (run, &drawn) in drawn.iter().enumerate() {
+                draws[run] = RUN as f64 * values[run * RUN + usize::from(drawn)];
+            }
+        }
+        // A draw is like a rounding whose step is the range of what it may give. That is `RUN` times the
+        // distance between two of the run's products, whose square is at most twice the sum of theirs.
+        self.result.squared_steps.push((2 * RUN * RUN) as f64 * sizes(&squares).0);
+    }
+
+    /// Rounds what has been taken from the last so many `blocks` of samples, into block `number` of the columns.
+    #[inline(always)]
+    fn round(&mut self, (number, blocks): (usize, usize), all: &mut Columns, dither: &mut Dither) {
         let TermColumns { term, columns, totals, squared_steps, .. } = &mut self.result;
         let top =
             if let Plane::Rounded(plane) = term.plane { ROUNDED_PLANES[plane].top() } else { 0.0 };
-        let (mut largest_step, mut squares) = (0.0f64, [0.0; BLOCK]);
+        let mut largest_step = 0.0f64;
         for (entry, sum) in totals.iter_mut().enumerate() {
             let rounded = &mut self.rounded[entry];
-            block.column(term.sum, entry, rounded);
-            if term.plane == Plane::Rounded(SAMPLED_PLANE) {
-                squares.iter_mut().zip(&*rounded).for_each(|(sum, value)| *sum += value * value);
-                for (place, &drawn) in drawn.iter().enumerate() {
-                    rounded[place] = RUN as f64 * rounded[place * RUN + usize::from(drawn)];
-                }
-                rounded[RUNS..].fill(0.0);
-            }
             let step = all.set((number, columns.start + entry), rounded, top, dither);
             largest_step = largest_step.max(step);
             *sum += block_dot(rounded, &[1.0; BLOCK]);
@@ -208,10 +238,9 @@ impl TermBuilder {
                 self.gram[(entry, other)] += block_dot(&self.rounded[entry], &self.rounded[other]);
             }
         }
-        // A draw is like a rounding whose step is the range of what it may give. That is `RUN` times the
-        // distance between two of the run's products, whose square is at most twice the sum of theirs.
-        let drawing = (2 * RUN * RUN) as f64 * sizes(&squares).0;
-        squared_steps.push(largest_step * largest_step + drawing);
+        for square in squared_steps.iter_mut().rev().take(blocks) {
+            *square += largest_step * largest_step;
+        }
     }
 
     fn finish(self) -> TermColumns {

@@ -1,9 +1,9 @@
 //! Keeps a group's running sums: the product of the planes with all its scans' columns, and the planes'
 //! sums of squares, from which the rounding errors' variances follow.
 
-use super::columns::BLOCK;
+use super::columns::{BLOCK, RUN};
 use super::cutter::PlaneCutter;
-use super::planes::{Plane, ROUNDED_PLANES};
+use super::planes::{Plane, ROUNDED_PLANES, SAMPLED_REGISTERS};
 use super::product::{Planes, Product};
 use super::recipe::TERMS;
 use super::scan::ScanColumns;
@@ -18,7 +18,10 @@ pub(super) struct GroupSums<'a> {
     lanes: usize,
     blocks: usize,
     product: Product<'a>,
-    /// The first column in `product` of each scan's terms.
+    /// The sampled plane of each register of variants, and its product.
+    sampled_planes: Aligned,
+    sampled: Product<'a>,
+    /// The first column of each scan's terms, in one of those products.
     first_columns: Vec<[usize; TERMS]>,
     /// The product of the fractions with each scan's residuals.
     fractions: Product<'a>,
@@ -47,7 +50,7 @@ impl<'a> GroupSums<'a> {
         lanes: usize,
         spare: &mut Vec<Aligned>,
     ) -> Self {
-        let (mut product, mut fractions) = (Product::new(lanes), Product::new(lanes));
+        let [mut product, mut sampled, mut fractions] = [lanes; 3].map(Product::new);
         let mut first_columns = vec![[0; TERMS]; scans.len()];
         for plane in Plane::ALL {
             let all = (0..scans.len())
@@ -57,9 +60,13 @@ impl<'a> GroupSums<'a> {
             );
             let columns = || {
                 terms.iter().map(|&(scan, term)| {
-                    (&scans[scan].columns, scans[scan].terms[term].columns.clone())
+                    (
+                        &scans[scan].columns[usize::from(plane.is_sampled())],
+                        scans[scan].terms[term].columns.clone(),
+                    )
                 })
             };
+            let product = if plane.is_sampled() { &mut sampled } else { &mut product };
             for (&(scan, term), first) in terms.iter().zip(product.push(plane.slot(), columns())) {
                 first_columns[scan][term] = first;
             }
@@ -67,19 +74,39 @@ impl<'a> GroupSums<'a> {
                 fractions.push(Plane::Fractions.slot(), columns());
             }
         }
-        let (product, fractions) = (product.start(spare), fractions.start(spare));
+        let [product, sampled, fractions] = [product, sampled, fractions].map(|it| it.start(spare));
+        let mut sampled_planes = spare.pop().unwrap_or_default();
+        sampled_planes.grow::<u32>(lanes * SAMPLED_REGISTERS);
         let (blocks, mut energies) =
             (scans[0].ancestry.samples.div_ceil(BLOCK), spare.pop().unwrap_or_default());
         energies.grow::<f32>(lanes * ENERGIES * blocks);
         let noises = Aligned::zeros::<f64>(TERMS * lanes);
-        Self { scans, lanes, blocks, product, first_columns, fractions, energies, noises }
+        Self {
+            scans,
+            lanes,
+            blocks,
+            product,
+            sampled_planes,
+            sampled,
+            first_columns,
+            fractions,
+            energies,
+            noises,
+        }
     }
 
     /// Gives the memory back.
     pub(super) fn finish(self, spare: &mut Vec<Aligned>) {
         spare.push(self.energies);
+        spare.push(self.sampled_planes);
         self.fractions.finish(spare);
+        self.sampled.finish(spare);
         self.product.finish(spare);
+    }
+
+    /// Returns the buffer for one register's sampled plane.
+    pub(super) fn sampled_plane<V: Register>(&mut self, register: usize) -> &mut [V] {
+        &mut self.sampled_planes.view_mut()[register * SAMPLED_REGISTERS..][..SAMPLED_REGISTERS]
     }
 
     /// Adds one block, whose planes `cutters` have just cut.
@@ -90,6 +117,12 @@ impl<'a> GroupSums<'a> {
         has_fractions: bool,
     ) {
         self.product.add(planes);
+        if (planes.block + 1).is_multiple_of(RUN) || planes.block + 1 == self.blocks {
+            // What lies beyond the last sample is arbitrary, and meets columns of zeros.
+            let (stride, registers) = (SAMPLED_REGISTERS, planes.registers.clone());
+            let buffers = &self.sampled_planes.view::<V>()[registers.start * stride..];
+            self.sampled.add(&Planes { buffers, stride, block: planes.block / RUN, registers });
+        }
         if has_fractions {
             self.fractions.add(planes);
         }
@@ -113,9 +146,15 @@ impl<'a> GroupSums<'a> {
                 *noise = weighted_sum::<V>(energies, &term.squared_steps);
             }
         }
+        let products = std::array::from_fn(|term| {
+            let is_sampled =
+                self.scans[scan].terms.get(term).is_some_and(|it| it.term.plane.is_sampled());
+            if is_sampled { &self.sampled } else { &self.product }
+                .sums(self.first_columns[scan][term])
+        });
         ScanSums {
             lanes: self.lanes,
-            products: self.first_columns[scan].map(|first| self.product.sums(first)),
+            products,
             fractions: self.fractions.sums(scan),
             noises: self.noises.view(),
         }

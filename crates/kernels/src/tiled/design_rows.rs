@@ -215,6 +215,12 @@ impl DesignRows {
         std::hint::black_box(bits);
     }
 
+    /// Asks for what [`fetch`](Self::fetch) will load.
+    #[inline(always)]
+    pub(crate) fn prefetch_own(&self, samples: &[u32; BATCH]) {
+        self.singles.prefetch(&samples.map(|sample| sample.min(self.singles.samples)));
+    }
+
     /// Returns the samples' values at a logistic null fit. Those beyond the store count as not analysed.
     #[inline(always)]
     pub(crate) fn samples<D: SimdVector<Real = f64>>(
