@@ -77,6 +77,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [fewer-products](fewer-products.md) | What is left to gain at the largest site, and why are shared PCs dearer? |
 | [counts-by-subtraction](counts-by-subtraction.md) | How can thirty scans share the counts of a variant, when each has other people? |
 | [finer-planes](finer-planes.md) | Why were rare imputed variants read twice, and what does cutting the planes cost? |
+| [first-read-roofline](first-read-roofline.md) | What stands between the first read and its roofline? |
 | [review-of-recipes](review-of-recipes.md) | Do the thinner recipes keep the promises, and where did float64 not? |
 | [reduced-scans](reduced-scans.md) | How often can a scan not go on without a lost group, and what does that cost later ones? |
 | [small-leaks](small-leaks.md) | Which of the known gaps could be closed simply? |
