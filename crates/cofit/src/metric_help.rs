@@ -73,7 +73,7 @@ const METRICS: &[(&str, &[(&str, &str)])] = &[
             ("cofit_worker_designs_dropped_total", "The models dropped to stay within `memory_mb`"),
             (
                 "cofit_worker_reads_ahead_total",
-                "The chunks read ahead, by `stage`: `made` or `used`",
+                "The chunks read ahead, by `stage`: `made`, and then `used` from the disk or `awaited` by a request before they were done",
             ),
             ("cofit_worker_read_ahead_bytes", "The disk space of the chunks read ahead"),
             (

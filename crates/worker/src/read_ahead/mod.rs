@@ -304,7 +304,11 @@ impl ReadAhead {
         let (enough, variants, counts): Counts = match &*stored {
             ChunkRead::Claimed(_) => return None,
             ChunkRead::Stored { counts, .. } => counts.read()?,
-            ChunkRead::Awaited(counts) => counts.clone(),
+            ChunkRead::Awaited(counts) => {
+                metrics::counter!("cofit_worker_reads_ahead_total", "stage" => "awaited")
+                    .increment(1);
+                counts.clone()
+            }
         };
         let of = |variant| Some(counts[variants.binary_search(variant).ok()?]);
         let counts = task.variants().iter().map(of).collect::<Option<_>>()?;

@@ -11,12 +11,14 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use cofit_core::Digest;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use twox_hash::XxHash3_128;
 
 const BLOCK_BYTES: usize = 4096;
+/// A chunk's first read fits in this with a dozen columns.
+const USUAL_VALUE_BYTES: usize = 8 * BLOCK_BYTES;
 /// The file stops growing at what the disk can still spare. Once it is this many times as large, others need the room.
 const MAX_SIZE_PER_SPARE_BYTE: u64 = 4;
 
@@ -37,11 +39,7 @@ pub(super) struct Spilled {
     file: Arc<SpillFile>,
     blocks: Vec<u32>,
     length: usize,
-    checksum: Digest,
-}
-
-fn checksum(bytes: &[u8]) -> Digest {
-    Digest::of_bytes("cofit spilled value", bytes)
+    checksum: u128,
 }
 
 impl SpillFile {
@@ -70,8 +68,9 @@ impl SpillFile {
 
     /// Writes `value`. This blocks the thread.
     pub(super) fn write(self: &Arc<Self>, value: &impl Serialize) -> io::Result<Spilled> {
-        let mut bytes = postcard::to_stdvec(value).map_err(io::Error::other)?;
-        let (length, checksum) = (bytes.len(), checksum(&bytes));
+        let bytes = Vec::with_capacity(USUAL_VALUE_BYTES);
+        let mut bytes = postcard::to_extend(value, bytes).map_err(io::Error::other)?;
+        let (length, checksum) = (bytes.len(), XxHash3_128::oneshot(&bytes));
         // The system would read a block before it overwrote a part of it.
         bytes.resize(length.next_multiple_of(BLOCK_BYTES), 0);
         let blocks = self.allocate(bytes.len() / BLOCK_BYTES);
@@ -93,7 +92,8 @@ impl Spilled {
     pub(super) fn read<T: DeserializeOwned>(&self) -> Option<T> {
         let (file, mut bytes) = (&self.file.file, vec![0; self.blocks.len() * BLOCK_BYTES]);
         self.extents().try_for_each(|(part, at)| file.read_exact_at(&mut bytes[part], at)).ok()?;
-        let intact = Some(&bytes[..self.length]).filter(|bytes| checksum(bytes) == self.checksum);
+        let intact = Some(&bytes[..self.length])
+            .filter(|bytes| XxHash3_128::oneshot(bytes) == self.checksum);
         postcard::from_bytes(intact?).ok()
     }
 

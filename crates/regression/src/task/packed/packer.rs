@@ -82,6 +82,8 @@ impl Packer {
         rows: &[usize],
     ) -> PackedPart {
         let columns = expansions.columns();
+        let words = rows.len().div_ceil(LANES) * numbers_per_row(columns);
+        self.words.resize(self.words.len().max(words), [0; LANES]);
         let mut numbers = vec![Lanes::ZERO; SCALARS + VECTORS * columns];
         let mut block = Expansion::<Lanes, [u8; LANES]>::default();
         for (first, rows) in (0..).step_by(LANES).zip(rows.chunks(LANES)) {
