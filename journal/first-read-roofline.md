@@ -19,6 +19,23 @@ Two programs were therefore compared while they shared one core.
 
 The sampled plane's products had only eight steps, so starting and finishing them took most of their time. They now need no precision of their own, which removed a case from the panels.
 
+## Sparse records with many carriers
+
+The store lists a record's samples up to one in 16, a limit that was derived from bytes. A listed sample costs each scan a cache miss, so the fullest of those records cost more than dense ones. They now go through the planes.
+Such a record must not have its carriers [set aside](finer-planes.md), or it would pay both ways. An earlier trial lacked that exception, and was rejected.
+
+| counts and first reads, µs a row, in pairs that shared one core | limit of 16 | new limit |
+|---|---|---|
+| the week, one in 24 | 65.1 | 63.3 |
+| the week, **one in 32** | 66.9 | 62.0 |
+| the week, one in 48 | 66.3 | 61.5 |
+| the week with AVX2, one in 32 | 155.2 | 153.8 |
+| the week at 4,500 people, one in 32 | 2.78, 2.88, 2.89 | 2.67, 2.81, 2.83 |
+| a lone scan with 10% cases, one in 32 | 304, 306, 308 | 312, 312, 314 |
+
+**A lone scan is 2% slower,** since it has no other scan to share the planes with. The limit cannot follow the group, because the bits would then do so too.
+The largest site reads 9.2% of the week's rows again, for 8.8%, which cost about 0.4 µs in single runs. No row changed its status, and none was over 1.0e-7 from the first program's.
+
 ## What was not built
 
 These are estimates, as shares of the largest site's kernels in the week with own PCs.

@@ -22,10 +22,11 @@ const MAX_RARE_MEAN: f64 = 1.0 / 64.0;
 const MAX_KEPT_DOSAGE: f64 = 1.0 / 8.0;
 
 /// Returns the least and the greatest code that the planes hold, if a record with this `mean` code is rare.
+/// A sparse record is in the planes only because it lists too many samples to add them one by one.
 pub(super) fn kept_codes(record: &DenseRecord, mean: f64) -> Option<[u16; 2]> {
     let (one, two) = (f64::from(record.denominator), 2 * record.denominator);
     let most = (MAX_KEPT_DOSAGE * one) as u16;
-    let is_rare = mean.min(2.0 * one - mean) <= MAX_RARE_MEAN * one && !record.has_fractions();
+    let is_rare = mean.min(2.0 * one - mean) <= MAX_RARE_MEAN * one && record.has_dense_codes();
     is_rare.then(|| if mean < one { [0, most] } else { [two - most, two] })
 }
 

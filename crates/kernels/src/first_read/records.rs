@@ -5,7 +5,7 @@
 //! take the same path, and only the fractions need more.
 
 use cofit_core::VariantIndex;
-use cofit_genotypes::{Chunk, FloatDecoder, MISSING, QuantisedDecoder};
+use cofit_genotypes::{Chunk, Dosages, FloatDecoder, MISSING, QuantisedDecoder};
 
 use super::columns::BLOCK;
 use crate::simd::register::{Aligned, MAX_REGISTER_LANES, Register};
@@ -21,7 +21,11 @@ const PREFETCH_RECORDS: usize = 4;
 /// The code of a dosage of 1 in a record of floats.
 const FLOAT_DENOMINATOR: u16 = 16384;
 
-/// A variant whose record is dense.
+/// A sparse record of codes is read as a dense one if it lists more than one sample in this many. Tuned for speed,
+/// in `journal/first-read-roofline.md`: each listed sample costs each scan a cache miss.
+const MIN_SAMPLES_PER_LISTED: usize = 32;
+
+/// A variant whose record is dense, or is read as if it were.
 #[derive(Clone)]
 pub(super) struct DenseRecord<'a> {
     decoder: Decoder<'a>,
@@ -38,13 +42,49 @@ pub(super) struct DenseRecord<'a> {
 enum Decoder<'a> {
     Codes(QuantisedDecoder<'a>),
     Floats(FloatDecoder<'a>),
+    Listed(ListDecoder<'a>),
+}
+
+/// Spreads the codes of a sparse record over all samples.
+#[derive(Clone)]
+struct ListDecoder<'a> {
+    chunk: &'a Chunk,
+    variant: VariantIndex,
+    /// The record, from the first call on.
+    list: Option<Dosages>,
+    /// The number of samples that are decoded, and of the listed ones among them.
+    decoded: (usize, usize),
+}
+
+impl ListDecoder<'_> {
+    fn next_codes(&mut self, to: &mut [u16]) -> Option<()> {
+        if self.list.is_none() {
+            self.chunk.decode(self.variant, self.list.insert(Dosages::default())).ok()?;
+        }
+        let Some(Dosages::Sparse { base, indices, codes, .. }) = &self.list else { return None };
+        let (first, taken) = &mut self.decoded;
+        to.fill(*base);
+        for (&sample, &code) in indices[*taken..].iter().zip(&codes[*taken..]) {
+            let Some(place) = to.get_mut((sample as usize).wrapping_sub(*first)) else { break };
+            (*place, *taken) = (code, *taken + 1);
+        }
+        *first += to.len();
+        Some(())
+    }
 }
 
 impl<'a> DenseRecord<'a> {
-    /// Starts decoding a variant. Returns `None` if its record is sparse, absent or malformed.
+    /// Starts decoding a variant. Returns `None` if its record lists few samples, or is absent or malformed.
     pub(super) fn of(chunk: &'a Chunk, variant: VariantIndex) -> Option<Self> {
         let (denominator, decoder) = match chunk.quantised_decoder(variant) {
             Some(decoder) => (decoder.denominator(), Decoder::Codes(decoder)),
+            None if chunk.denominator(variant).is_some() => {
+                let (listed, denominator) =
+                    (chunk.differing_count(variant)?, chunk.denominator(variant)?);
+                (listed * MIN_SAMPLES_PER_LISTED > chunk.sample_count() as usize).then_some(())?;
+                let decoder = ListDecoder { chunk, variant, list: None, decoded: (0, 0) };
+                (denominator, Decoder::Listed(decoder))
+            }
             None if chunk.sparse_floats(variant).is_some() => return None,
             None => (FLOAT_DENOMINATOR, Decoder::Floats(chunk.float_decoder(variant)?)),
         };
@@ -60,6 +100,11 @@ impl<'a> DenseRecord<'a> {
 
     pub(super) fn has_fractions(&self) -> bool {
         matches!(self.decoder, Decoder::Floats(_))
+    }
+
+    /// Returns whether the store has a code for every sample.
+    pub(super) fn has_dense_codes(&self) -> bool {
+        matches!(self.decoder, Decoder::Codes(_))
     }
 
     fn prefetch(&self, samples: usize) {
@@ -106,6 +151,10 @@ impl DecodedSpan {
             });
             match &mut records[row].decoder {
                 Decoder::Codes(decoder) => {
+                    decoder.next_codes(codes)?;
+                    fractions.into_iter().chain(remainders).for_each(|all| all.fill(0.0));
+                }
+                Decoder::Listed(decoder) => {
                     decoder.next_codes(codes)?;
                     fractions.into_iter().chain(remainders).for_each(|all| all.fill(0.0));
                 }
