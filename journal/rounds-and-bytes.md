@@ -54,7 +54,7 @@ and opens only a coarser form of what was opened before. A single vote would not
 - The sites' weights travel as integers with the first counts. In the plan they would have saved a further 0.09 bytes, but the coordinator would have seen their totals.
 
 A test compares the verdicts with those of the exact terms, on 4,000 variants and traits whose variances span 34 powers of ten.
-Nobody else has yet attacked this gate, or the second aim below.
+A second model read the counts of carriers, the coarse total and its vote, and the second aim below, and found no changed verdict and nothing opened of one site. It ran nothing, and did not read the adding of the weights or the margin for the residuals.
 
 ## A thinner series, and not one exchange
 
