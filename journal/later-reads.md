@@ -4,14 +4,14 @@ Second reads, Newton-Raphson rounds and projections took most of the largest sit
 
 ## Why rows are read again
 
-We fitted 768 variants of each week at all 14 sites, and repeated the largest site's verdict at the aim with some inputs of the bound set to zero. *Forced* rows are read again by every site, for their large `BETA` or `SE`.
+We fitted 1,024 variants of each week at all 14 sites, and repeated the largest site's verdict at the aim with some inputs of the bound set to zero. *Forced* rows are read again by every site, for their large `BETA` or `SE`.
 
 | rows with own PCs | all | forced | others read again | without the planes' rounding | without the norm of Σ w'h zz' | without the tails of φ and Γ |
 |---|---|---|---|---|---|---|
 | `hard`, common traits, MAF over 5% | 11,458 | 46 | 1,269 | 701 | 561 | 1,255 |
 | `hard`, rare traits, MAF over 5% | 4,051 | 132 | 1,586 | 1,520 | 802 | 1,535 |
-| `diverse`, common traits, MAF under 1% | 5,303 | 1,475 | 2,616 | 713 | 2,589 | 2,600 |
-| `diverse`, rare traits, MAF under 1% | 1,763 | 1,390 | 331 | 258 | 324 | 320 |
+| `diverse`, common traits, MAF under 1% | 5,303 | 1,475 | 2,616 | 713 | 2,590 | 2,600 |
+| `diverse`, rare traits, MAF under 1% | 1,763 | 1,390 | 331 | 258 | 324 | 325 |
 
 So there are three kinds. The third line's rounding led to [finer planes](finer-planes.md). A common variant with a `BETA` of 0.03 to 0.12 fails by several terms at once, so no one cheap sum spares it. And a rare variant's `BETA` is beyond any series.
 Those two kinds must be read again, and the changes below make the reads cheaper.
@@ -58,7 +58,7 @@ On `diverse` those loops are three quarters of the second reads' time, and the r
 The aim was to visit only a rare variant's carriers in every second read. One prototype had summed the residues' terms of degree three once, with the matrix Σ w'e zz'. That takes 105 products, as much as a second read, and most rows have only one second read.
 [We built](../experiments/later-reads/series-in-the-residues.patch) a cheaper form. It takes those terms at the read's own point, in 60 operations and without an exponential, and bounds the rest by Hölder's inequality. The bound is derived in the patch.
 
-It served 2,755 of the 4,278 reads of everybody that had no estimate of Γ, and no row moved by over 8e-8. But **second reads fell by only 4%,** from 0.60 and 0.64 ns to 0.58 and 0.60 on one core, and failed verdicts rose from 440 to 650.
+It served 2,755 of the 4,278 reads of everybody that had no estimate of Γ, and no row moved by over 8e-8. But **second reads fell by only 4%,** from 0.60 and 0.64 ns to 0.58 and 0.60 on one core, and the rows that needed a third read rose from 418 to 653.
 A poorly imputed variant has ten to twenty times as many people beyond a residue as it has true carriers, and each costs about five people in order. The rows must also be loaded twice. The verdicts failed at a `BETA` of 0.2 to 0.5, probably for the part of Γ that was only bounded, whose product would take 12 more operations.
 
 ## What else failed, or was not built
