@@ -38,7 +38,9 @@ A visit to everybody picks their codes out of the decoded block, eight at a time
 On `diverse` no dosage is a whole number, so a rare variant has no short list of carriers, and every later read visited everybody. Two kinds of them were in float64, at three to six times the cost of float32.
 
 - **A second read with a large `BETA` or `SE`** now takes only the people with more than a residue in float64. The others are read in float32, by the same kernel, and the allowance for that goes into the row's slack. It needs no series, so it has no radius.
-  It served 787 of 806 such reads. Between the two runs the rows that went on to Newton-Raphson rose from 163 to 174, and we did not find out whether this slack did that.
+  It served 787 of 806 such reads. **It costs some failed verdicts:** two rare traits on `diverse` had 93.0 later reads for 100 rows where they had 92.3, and a few more rows went on to Newton-Raphson.
+  We wrongly blamed the slack of φ, and then that of Γ. The cause is the bound on the change in Σ w zz', which now adds the carriers' falling weights to the others' rising ones.
+  [Keeping the two signs apart](../experiments/later-reads/net-weight-change.patch) gave 92.4. It came too late to be attacked, and should land next.
 - **Newton-Raphson measured the residues' part 3.3 times a row,** and two thirds of those measurements only guided the fit towards its maximum. They are now estimates in float32, without the information on the covariates. What is published still follows from a measurement in float64.
 
 **Two tests failed on the way.** The first estimate forgot a missing call whose fill was itself as small as a residue.
@@ -47,6 +49,25 @@ A scan of everybody could have met that before, but the tests' scans all lacked 
 
 **The attack.** A reviewer read these three changes for ways in which a list and a kernel could disagree on who has only a residue, and for errors in the score that a row keeps. There was no find, and no new case was run.
 Four more hostile kinds of cohort with residues then gave 3,456 rows at 60,000 people, of which none was wrong. The worst error was 1.4e-7.
+
+## What the changes gain
+
+These are µs a row at the largest site, in `crates/kernels/examples/replay` with 1,024 variants and own PCs. The programs shared one core of a busy Emerald Rapids, and each figure is the range of three turns.
+*Before* has the kernels of `c0e1b6ed`, and *after* is `ba109bf9`. *Between* is the latter with the lists of analysed people and both uses of residues switched off, on the same tasks.
+So from before to between is the loss's gain, and on `diverse` also that of the finer planes. From between to after is the lists' gain on `hard`, and the residues' on `diverse`.
+
+| | second reads: before | between | after | Newton-Raphson: before | between | after | all kernels, after over before |
+|---|---|---|---|---|---|---|---|
+| `hard` | 133–135 | 63–67 | 52–54 | 14 | 15–16 | 13 | 0.52–0.56 |
+| the same with AVX2 | 188–191 | | 70–75 | 20 | | 18–19 | 0.59–0.60 |
+| `diverse` | 228–260 | 126–138 | 115–126 | 51–55 | 52–53 | 36–37 | 0.56–0.61 |
+| the same with AVX2 | 367–378 | | 168–173 | 77–78 | | 49–50 | 0.58–0.61 |
+| `borealis`, shared PCs | 45–47 | | 23–24 | 1.0 | | 1.6 | 0.71–0.73 |
+| a lone scan with 0.2% cases, `borealis` | 171–181 | 108–109 | 105–111 | 21 | 34–35 | 32–34 | 0.72–0.77 |
+| the same on `diverse` | 627–645 | 589–603 | 561–576 | 471–489 | 517–520 | 362–363 | 0.82–0.85 |
+
+The last column includes the gains in counts and first reads. **The targets were missed:** 0.45 on `diverse`, and 0.55 with shared PCs and for lone scans.
+Newton-Raphson became slower on `borealis`. The failed verdicts above may explain that, since one more row that reads everybody is a large share of so few.
 
 ## The roofline
 
