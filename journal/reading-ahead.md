@@ -47,3 +47,37 @@ In one run, 26,740 of 29,040 reads had been used shortly before the end. A large
 
 **Two mistakes.** Workers with one store first got their shares in the order of joining, so a gateway's restart could swap them and waste every read. And `bench/marginal.py` pauses between its phases, which moved first reads into its start
 and flattered its rate. It now runs without reading ahead.
+
+## Every idle moment
+
+**The problem.** A ten-minute outage still cost 460 s. The smallest worker's stock was capped at 139 MB, large sites stopped reading ahead while they used theirs up, and sparse records and those with missing calls were never stored.
+Two limits had been added because a request waited for up to a second behind a chunk that was being read ahead.
+
+| option | outcome |
+|---|---|
+| Pieces of 50 ms | At a large site that is one register of variants for a few scans, so all columns would be streamed several times as often. Ruled out on paper. |
+| A thread of low priority | On a machine with spare cores, the worker would use more than its `threads`. Ruled out on paper. |
+| **The reader stops between two spans of samples, and waits.** | Chosen. A request starts at once. If it wants the reader's chunk, it lends the reader its thread, and the result stays in memory. |
+
+So the limits on small sites, on the lead and after a loan are gone. A stored row takes about 200 bytes, since [it is packed and needs no pooled mean](workers-fixed-cost.md). Only scans without site intercepts still leave out records with missing calls.
+Counts and first reads are 78% of the largest site's work, so by estimate an outage cannot cost less than 130 s of 600.
+
+**At full size,** at `cac5418c` and in calm, the slow site's workers filled their gaps. Those on quiet hosts began nearly all their chunks ahead, and finished them for a waiting request. The smallest site had stocked 2.5 GB after five minutes.
+
+**On one machine,** `bench/slow_site.py --people 100000 --variants 30000 --workers 4 --factor 6` gave these seconds until the last row, at a load average of 150. The older program also had slower kernels.
+
+| | calm | another site away for 30 s |
+|---|---|---|
+| about `6c84b624` | 217, 223 | 221, 234 |
+| about `233db1a2` | 167, 170 | 165, 184 |
+
+Both win back most of so short an outage, when nothing else is near its limit, and the runs are too noisy to show a gain. **A ten-minute outage at full size had not been measured when this was written.**
+
+**Three mistakes.**
+
+- A stock that fills in calm never gave its disk space back, so workers that share a disk with a ledger could have stopped it. A worker now drops its stock once that is four times the disk's spare room.
+- A read that a request had awaited counted as made and never as used, which looked like 40% of wasted work. It now has a stage of its own.
+- Unused early reads were first dropped by their distance from the latest request. One deferred variant would then have dropped all of them. They now go by age, and only when memory is short.
+
+**The review.** Somebody else read the packing, the early reads and the turns, without running them, and found no wrong row, panic or deadlock. `gather` trusted that its replies were centred alike, and now checks that.
+A lender stops reading ahead during each copy, which costs only time. The bounds of `sparse/rows.rs` were not part of that review. The kernels' tests check them against exact sums.
