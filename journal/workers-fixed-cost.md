@@ -54,7 +54,7 @@ On separate machines, at `cac5418c` and 66,000 rows a second, its machine was fu
 | Eliminating the site's own columns at the worker | It would save about 70 bytes, but a second read needs those vectors. Not built. |
 | Reading records with missing calls in a pass of their own, after the counts | Ten records then streamed all columns again, which took 8% of the time. Logistic scans now read everything after the counts, and linear ones take the mean from the same pass. |
 | A linear scan's carriers without prefetching | 6.5% of the largest site's time, against 4.2% with it. |
-| [Cutting the planes of sparse records with many carriers](../experiments/sparse-through-planes/many-carriers.patch) | We expected 9% at the largest site. On that EPYC it took 161 to 175 µs as it is, and 164 to 170, 166 to 175 and 179 to 180 from one sample in 32, 64 and 128 on. Second reads rose from 9.1 to 9.9%. The patch still sets a rare variant's carriers aside, which may hide a gain from 64 on. |
+| Cutting the planes of sparse records with many carriers, at first | We expected 9% at the largest site. On that EPYC it took 161 to 175 µs as it is, and 164 to 170, 166 to 175 and 179 to 180 from one sample in 32, 64 and 128 on. Second reads rose from 9.1 to 9.9%. That trial still set a rare variant's carriers aside, and so paid both ways. [Without that it gains, and it was kept](first-read-roofline.md#sparse-records-with-many-carriers). |
 
 ## The roofline
 
