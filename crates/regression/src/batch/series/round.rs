@@ -12,6 +12,7 @@ use super::scan::Scan;
 use super::units::Units;
 use super::verdict::{Budget, Errors};
 use super::{bound, fallback, kept_path};
+use crate::linalg::vectorised;
 
 /// No estimate is accepted if a linear predictor may have changed from the null fit by this much. Reads in
 /// float32 know the null fit's probabilities only so well.
@@ -38,126 +39,146 @@ pub(super) struct Finding {
 }
 
 /// Returns this site's message about the `fits`, and what it must keep for each block of them.
-#[inline(always)]
+#[inline(never)]
 pub(super) fn message(
     scan: &Scan,
     (fits, buffers): (&[SeriesFit], &FitBuffers),
     key: Digest,
     round: usize,
 ) -> (Fields, Vec<Sent>) {
-    let (mut upload, mut series) = (Upload::new(scan, key, round, fits.len()), Series::new(scan));
-    let mut rows = BlockExpansions::for_messages(scan);
-    let mut sent = Vec::with_capacity(fits.len().div_ceil(LANES));
-    for fits in fits.chunks(LANES) {
-        let block = block_of(fits);
-        rows.load(&block, &buffers.replies);
-        series.compute(scan, (&block, &rows), buffers, round == 0);
-        sent.push(series.send(scan, fits, Units::new(scan, &block, round == 0), &mut upload));
-    }
-    (upload.fields, sent)
+    vectorised(
+        #[inline(always)]
+        || {
+            let (mut upload, mut series) =
+                (Upload::new(scan, key, round, fits.len()), Series::new(scan));
+            let mut rows = BlockExpansions::for_messages(scan);
+            let mut sent = Vec::with_capacity(fits.len().div_ceil(LANES));
+            for fits in fits.chunks(LANES) {
+                let block = block_of(fits);
+                rows.load(&block, &buffers.replies);
+                series.compute(scan, (&block, &rows), buffers, round == 0);
+                sent.push(series.send(
+                    scan,
+                    fits,
+                    Units::new(scan, &block, round == 0),
+                    &mut upload,
+                ));
+            }
+            (upload.fields, sent)
+        },
+    )
 }
 
 /// Moves each fit to the maximum of its pooled series, and returns what was found there.
-#[inline(always)]
+#[inline(never)]
 pub(super) fn advance(
     scan: &Scan,
     (fits, buffers): (&mut [SeriesFit], &mut FitBuffers),
     (sent, totals): (&[Sent], &[i64]),
     round: usize,
 ) -> Vec<Finding> {
-    let (mut series, mut rows) = (Series::new(scan), BlockExpansions::for_rounds(scan));
-    let (mut totals, mut findings) = (totals.iter().copied(), Vec::with_capacity(fits.len()));
-    for (fits, sent) in fits.chunks_mut(LANES).zip(sent) {
-        let block = block_of(fits);
-        let units = Units::new(scan, &block, round == 0);
-        series.receive(fits.len(), &units, &mut totals);
-        series.load_paths(&block, buffers);
-        let maximum = Maximum::new(scan, &block, &series);
-        let (mut wire, mut wire_noise) = units.errors(scan, maximum.t, &series.vectors);
-        let keeps_path = block.each(|fit| fit.kept_path.is_some());
-        if keeps_path.contains(&true) {
-            let units =
-                [0, 1].each(|at| Lanes::of(&block, |fit| fit.kept_path.unwrap_or_default()[at]));
-            let more = kept_path::rounding_errors(scan, &maximum, units);
-            add_bounds((&mut wire, &mut wire_noise), more, keeps_path);
-        }
-        let budget = Budget::new(scan, &block, &maximum, &wire);
-        let first_slopes = series.vectors.first().map(|vector| vector[1]);
-        maximum.move_paths(&mut series);
+    vectorised(
+        #[inline(always)]
+        || {
+            let (mut series, mut rows) = (Series::new(scan), BlockExpansions::for_rounds(scan));
+            let (mut totals, mut findings) =
+                (totals.iter().copied(), Vec::with_capacity(fits.len()));
+            for (fits, sent) in fits.chunks_mut(LANES).zip(sent) {
+                let block = block_of(fits);
+                let units = Units::new(scan, &block, round == 0);
+                series.receive(fits.len(), &units, &mut totals);
+                series.load_paths(&block, buffers);
+                let maximum = Maximum::new(scan, &block, &series);
+                let (mut wire, mut wire_noise) = units.errors(scan, maximum.t, &series.vectors);
+                let keeps_path = block.each(|fit| fit.kept_path.is_some());
+                if keeps_path.contains(&true) {
+                    let units = [0, 1]
+                        .each(|at| Lanes::of(&block, |fit| fit.kept_path.unwrap_or_default()[at]));
+                    let more = kept_path::rounding_errors(scan, &maximum, units);
+                    add_bounds((&mut wire, &mut wire_noise), more, keeps_path);
+                }
+                let budget = Budget::new(scan, &block, &maximum, &wire);
+                let first_slopes = series.vectors.first().map(|vector| vector[1]);
+                maximum.move_paths(&mut series);
 
-        let mut vouches = [true; LANES];
-        let is_aiming = block.each(|fit| fit.is_aiming);
-        if scan.columns > 0 && [is_aiming, budget.is_candidate].as_flattened().contains(&true) {
-            rows.load(&block, &buffers.replies);
-            let position = maximum.locate(scan, (&block, &rows), &series, round);
-            let (mut errors, gradient) = bound::errors(scan, &rows.scalars, &position);
-            let mut wire_noise = Lanes::ZERO.where_else(is_aiming, wire_noise);
-            if keeps_path.contains(&true) {
-                let (bounds, moved) = kept_path::own_errors(scan, (&block, &rows), &maximum);
-                add_bounds(
-                    (&mut errors, &mut wire_noise),
-                    (bounds, moved * scan.sites.sqrt()),
-                    keeps_path,
-                );
-            }
-            let is_near = gradient.keeps_weights(scan, wire_noise);
-            add_unsent(&mut errors, sent, maximum.t, round, is_aiming);
-            let is_small =
-                budget.allows(&errors, Lanes::of(&block, |fit| scan.share(fit.is_at_point)));
-            vouches = from_fn(|i| {
-                is_small[i]
-                    && is_near[i]
-                    && sent.is_in_range[i]
-                    && rows.scalars.drift.0[i] < MAX_DRIFT
-            });
-        }
+                let mut vouches = [true; LANES];
+                let is_aiming = block.each(|fit| fit.is_aiming);
+                if scan.columns > 0
+                    && [is_aiming, budget.is_candidate].as_flattened().contains(&true)
+                {
+                    rows.load(&block, &buffers.replies);
+                    let position = maximum.locate(scan, (&block, &rows), &series, round);
+                    let (mut errors, gradient) = bound::errors(scan, &rows.scalars, &position);
+                    let mut wire_noise = Lanes::ZERO.where_else(is_aiming, wire_noise);
+                    if keeps_path.contains(&true) {
+                        let (bounds, moved) =
+                            kept_path::own_errors(scan, (&block, &rows), &maximum);
+                        add_bounds(
+                            (&mut errors, &mut wire_noise),
+                            (bounds, moved * scan.sites.sqrt()),
+                            keeps_path,
+                        );
+                    }
+                    let is_near = gradient.keeps_weights(scan, wire_noise);
+                    add_unsent(&mut errors, sent, maximum.t, round, is_aiming);
+                    let is_small = budget
+                        .allows(&errors, Lanes::of(&block, |fit| scan.share(fit.is_at_point)));
+                    vouches = from_fn(|i| {
+                        is_small[i]
+                            && is_near[i]
+                            && sent.is_in_range[i]
+                            && rows.scalars.drift.0[i] < MAX_DRIFT
+                    });
+                }
 
-        let gain = shifted(maximum.gain, maximum.t);
-        let noise = wire[1].variance.sqrt() / maximum.information;
-        let aim_units = [units.vectors[1], units.vectors[2]];
-        let may_keep_path = match round == 0 && !scan.is_linear && scan.shared > 0 {
-            true => kept_path::suffices(scan, (&maximum, &series), aim_units),
-            false => [false; LANES],
-        };
-        for (lane, fit) in fits.iter_mut().enumerate() {
-            let [t, beta, se, chisq] =
-                [maximum.t, maximum.beta, maximum.se, budget.chisq].each(|lanes| lanes.0[lane]);
-            let (unit, method) = match scan.is_linear {
-                true => (scan.null.trait_unit(), Method::LeastSquares),
-                false => (1.0, Method::MaximumLikelihood),
-            };
-            let estimate =
-                Estimate { beta: unit * beta, se: unit * se, chisq, log10p: 0.0, method };
-            let at_start = -2.0 * maximum.gain[2].0[lane];
-            let is_faint = round == 0 && at_start < MIN_SHARE_OF_GUESS * fit.information;
-            let looks_separated = maximum.looks_separated[lane];
-            findings.push(Finding {
-                candidate: budget.is_candidate[lane].then_some(estimate),
-                has_vote: budget.is_candidate[lane] || is_aiming[lane] && round > 0,
-                objects: !vouches[lane],
-                needs_projection: is_faint || budget.is_ill_conditioned[lane],
-                looks_separated,
-                step: t,
-            });
-            if scan.is_linear {
-                continue;
+                let gain = shifted(maximum.gain, maximum.t);
+                let noise = wire[1].variance.sqrt() / maximum.information;
+                let aim_units = [units.vectors[1], units.vectors[2]];
+                let may_keep_path = match round == 0 && !scan.is_linear && scan.shared > 0 {
+                    true => kept_path::suffices(scan, (&maximum, &series), aim_units),
+                    false => [false; LANES],
+                };
+                for (lane, fit) in fits.iter_mut().enumerate() {
+                    let [t, beta, se, chisq] = [maximum.t, maximum.beta, maximum.se, budget.chisq]
+                        .each(|lanes| lanes.0[lane]);
+                    let (unit, method) = match scan.is_linear {
+                        true => (scan.null.trait_unit(), Method::LeastSquares),
+                        false => (1.0, Method::MaximumLikelihood),
+                    };
+                    let estimate =
+                        Estimate { beta: unit * beta, se: unit * se, chisq, log10p: 0.0, method };
+                    let at_start = -2.0 * maximum.gain[2].0[lane];
+                    let is_faint = round == 0 && at_start < MIN_SHARE_OF_GUESS * fit.information;
+                    let looks_separated = maximum.looks_separated[lane];
+                    findings.push(Finding {
+                        candidate: budget.is_candidate[lane].then_some(estimate),
+                        has_vote: budget.is_candidate[lane] || is_aiming[lane] && round > 0,
+                        objects: !vouches[lane],
+                        needs_projection: is_faint || budget.is_ill_conditioned[lane],
+                        looks_separated,
+                        step: t,
+                    });
+                    if scan.is_linear {
+                        continue;
+                    }
+                    if round == 0 {
+                        let at_null = maximum.gain.each(|term| term.0[lane]);
+                        let shared_intercept = first_slopes.map_or(0.0, |slopes| slopes.0[lane]);
+                        fit.profile =
+                            fallback::profile(scan, fit, (&rows, lane), &at_null, shared_intercept);
+                    }
+                    (fit.beta, fit.se, fit.information) = (beta, se, maximum.information.0[lane]);
+                    fit.gain = gain.each(|term| term.0[lane]);
+                    forecast(scan, fit, t, noise.0[lane], &units, lane);
+                    fit.kept_path = may_keep_path[lane].then(|| aim_units.each(|all| all.0[lane]));
+                    fit.aimed_choice = (may_keep_path[lane] && !vouches[lane])
+                        .then(|| kept_path::aimed_choice(scan, &rows, lane));
+                    buffers.store(fit, lane, &series.paths);
+                }
             }
-            if round == 0 {
-                let at_null = maximum.gain.each(|term| term.0[lane]);
-                let shared_intercept = first_slopes.map_or(0.0, |slopes| slopes.0[lane]);
-                fit.profile =
-                    fallback::profile(scan, fit, (&rows, lane), &at_null, shared_intercept);
-            }
-            (fit.beta, fit.se, fit.information) = (beta, se, maximum.information.0[lane]);
-            fit.gain = gain.each(|term| term.0[lane]);
-            forecast(scan, fit, t, noise.0[lane], &units, lane);
-            fit.kept_path = may_keep_path[lane].then(|| aim_units.each(|all| all.0[lane]));
-            fit.aimed_choice = (may_keep_path[lane] && !vouches[lane])
-                .then(|| kept_path::aimed_choice(scan, &rows, lane));
-            buffers.store(fit, lane, &series.paths);
-        }
-    }
-    findings
+            findings
+        },
+    )
 }
 
 /// Adds some `bounds` to the `errors`, and a distance to how far the shared coefficients have `moved`, in the
