@@ -4,6 +4,7 @@
     bench/scheduling.py DIR jobs       # a week at sites with so many threads that its jobs grow
     bench/scheduling.py DIR analysts   # one analyst's 20 scans, 20 analysts', and one beside 19
     bench/scheduling.py DIR waiting    # 30 and 2,500 scans that wait for an absent site
+    bench/scheduling.py DIR overtaking # look-ups during the admission of 1,000 traits
 
 `COFIT_BIN` names the program, and DIR keeps the data for the next run. Some rows of the first scan
 are compared with the pooled fit.
@@ -21,7 +22,7 @@ from pathlib import Path
 
 sys.path.insert(1, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from e2e.cluster import Cluster, cofit, paused, synth, until
+from e2e.cluster import Cluster, audit_files, cofit, paused, synth, until
 from many_scans import COVARIATES, add_traits
 from meter import Meter
 from oracle import Data, Scan, compare, read_results
@@ -79,6 +80,11 @@ def published(cluster: Cluster, ids: list[str]) -> list[int]:
     return [status["published"] for status in statuses(cluster, ids)]
 
 
+def count_jobs(cluster: Cluster) -> int:
+    logs = audit_files(cluster.state / "state/site01-gateway")
+    return sum(b" variants of scan " in line for log in logs for line in log.open("rb"))
+
+
 def measure_rows(cluster: Cluster, name: str, owned: dict[Path, range]) -> None:
     """Runs each profile's traits for a while, and prints the CPU for each row."""
     owners = {scan: it for it, traits in owned.items() for scan in submit(cluster, traits, it)}
@@ -86,9 +92,9 @@ def measure_rows(cluster: Cluster, name: str, owned: dict[Path, range]) -> None:
     until(lambda: all(published(cluster, ids)), "every scan's first rows", interval_s=1)
     time.sleep(WINDOW_S / 2)
     with Meter(cluster.nodes()) as meter:
-        before = sum(published(cluster, ids))
+        before, jobs_before = sum(published(cluster, ids)), count_jobs(cluster)
         time.sleep(WINDOW_S)
-        rows = sum(published(cluster, ids)) - before
+        rows, jobs = sum(published(cluster, ids)) - before, count_jobs(cluster) - jobs_before
     assert all(it["state"] == "running" for it in statuses(cluster, ids)), "the scans are too short"
     for scan, profile in owners.items():
         cluster.run("scan", "cancel", scan, "--profile", profile)
@@ -96,7 +102,7 @@ def measure_rows(cluster: Cluster, name: str, owned: dict[Path, range]) -> None:
     costs = (f"{role} {1e6 * meter.cpu[role] / n / rows:.1f}" for role, n in nodes.items())
     print(
         f"{name}: {rows / meter.wall:.0f} rows a second; us a row: {', '.join(costs)};",
-        f"gateway {meter.peak['gateway'] / 1e6:.0f} MB",
+        f"gateway {meter.peak['gateway'] / 1e6:.0f} MB; {rows / jobs:.0f} rows a job",
         flush=True,
     )
     refit_first(cluster, ids[0], f"trait{next(iter(owned.values()))[0]}")
@@ -158,6 +164,19 @@ def waiting(folder: Path) -> None:
                 cluster.wait(ids[-1])
 
 
+def overtaking(folder: Path) -> None:
+    with consortium(folder, threads=1, traits=TRAITS, variants=30_000) as cluster:
+        (cluster.state / "pause-points/batch").mkdir(parents=True)
+        (analyst,) = add_analysts(cluster, 1)
+        submit(cluster, range(1000), analyst)
+        for trait in range(1000, 1005):
+            time.sleep(WINDOW_S / 2)
+            began = time.monotonic()
+            scan = cluster.submit("--pheno", f"trait{trait}", *MODEL, "--chr", "22")
+            until(lambda scan=scan: cluster.scan_status(scan)["people"], "its plan", interval_s=0.1)
+            print(f"a look-up had its plan after {time.monotonic() - began:.1f} s", flush=True)
+
+
 def count_running(cluster: Cluster, ids: list[str]) -> int:
     return sum(status["state"] == "running" for status in statuses(cluster, ids))
 
@@ -168,7 +187,7 @@ def count_entries(cluster: Cluster) -> int:
 
 
 def main() -> None:
-    parts = {part.__name__: part for part in (jobs, analysts, waiting)}
+    parts = {part.__name__: part for part in (jobs, analysts, waiting, overtaking)}
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("folder", type=lambda text: Path(text).resolve())
     parser.add_argument("part", choices=parts)

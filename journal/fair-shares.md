@@ -26,13 +26,14 @@ Shares are counted in places of the window, or in bytes if a job has more than a
 
 `bench/scheduling.py analysts` has three sites and 3,000 people, on a machine whose speed changed by a third between runs. So only figures of one run can be compared, and even those roughly.
 
-| | before | after, in two runs |
+| | before | after, in three runs |
 |---|---|---|
-| twenty analysts' cost for a row, over one analyst's: workers | 1.16 | 1.16 and 0.93 |
-| the same for gateways | 1.08 | 1.19 and 0.91 |
-| how far another analyst's nineteen scans came while a lone scan ran | 11% | 26% twice |
+| twenty analysts' cost for a row, over one analyst's: workers | 1.16 | 1.16, 0.93 and 1.22 |
+| the same for gateways | 1.08 | 1.19, 0.91 and 1.11 |
+| how far another analyst's nineteen scans came while a lone scan ran | 11% | 26%, 26% and 22% |
 
-**That cohort is too small to show the gain,** since decoding costs its workers little. A unit test shows that twenty analysts get exactly the jobs of one.
+**That cohort is too small to show the gain,** since decoding costs its workers little, and the machine was too busy to show a difference of a tenth. In the last run a job had 9,970 rows with twenty
+analysts and 9,570 with one. A unit test shows that twenty analysts get exactly the jobs of one.
 
 ## Look-ups and the admission of a week
 
@@ -46,3 +47,21 @@ A site set has one admission job at a time, which takes seconds for a week and a
 
 Fewer than eight look-ups go first, in a job of their own, if eight or more other scans wait. Long jobs give way for 30 s after their first interruption, and the next one runs to its end. So a stream of
 look-ups at most doubles a study's admission and adds those 30 s, and a look-up that comes later waits as before. If a look-up and a scan of the week conflict, it is now the week's that is held, though it came first.
+
+In `bench/scheduling.py overtaking`, a look-up that came 6 s after another analyst's 1,000 traits had its plan after **3.7 s, against 51.3 s** before (one run each, on loopback). The next four took 1.7 to 3.0 s.
+
+## What an idle look-up still waits for
+
+The target of 3 s at 80 ms is **missed.** With three sites and 9,000 people, a model that had run before took a median of 7.8 s in five look-ups, against 8.5 s before, at a load of over 100. One of them:
+
+| step | round trips | seconds |
+|---|---|---|
+| submitting | | 0.7 |
+| admission | 24 | 2.1 |
+| plan | 3 | 0.3 |
+| the slowest of four batches, of which 23 were for a few hard rows | 39 | 3.5 |
+| keepers and the ledger | | 0.1 |
+| exporting | | 0.7 |
+
+Three seconds are 35 round trips in all. The coordinator's own waits between the steps were under 0.2 s, so no scheduling can gain more. The admission of columns that the history already has would have to
+take about three rounds, and a batch twenty. A look-up during a week was not timed again.

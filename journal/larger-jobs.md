@@ -54,9 +54,10 @@ A new epoch no longer needs every chunk either. In the model, the rate without o
 ## The start
 
 A new pass waited for as long as another scan joined every 20 s, which for 1,000 traits was until the slots were full. It now starts with 32 scans, or after a minute.
+With 300 traits at three small sites (`bench/many_scans.py`, one run each), the first row came after 7.5 s instead of 29.1, and the last after 36 s instead of 40.
 
 At full size, all thirty null fits ended together at 33 s, the models were built by 44 s, and the slow workers then prepared designs until 110 s. So the null fits now run ten at a time, and each site builds a
-model and sends it to its workers as soon as the plan exists. A small consortium's week, whose null fits only wait for round trips, starts about 4 s later for that (estimated). The gain at full size has not been measured by itself.
+model and sends it to its workers as soon as the plan exists. A small consortium's week, whose null fits only wait for round trips, starts about 4 s later for that (estimated). At full size the first rows then came after 78 s, in a build that also had cheaper designs, so this change's own gain is not known.
 
 | not built | why |
 |---|---|

@@ -2,7 +2,7 @@
 
 use super::work::JobWork;
 
-/// A job that has few rows left counts for one part in this many. Derived: a gateway keeps about 800 bytes
+/// A job that has few rows left counts for one part in this many. Derived: a gateway keeps about 1,000 bytes
 /// for an unfinished row, and under 100 for a finished one.
 const FINISHING_DIVISOR: usize = 8;
 

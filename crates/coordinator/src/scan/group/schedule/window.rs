@@ -23,7 +23,7 @@ const RESTART_RECOVERY_TIME: Duration = Duration::from_secs(60);
 const FAULT_DURATION: Duration = Duration::from_millis(500);
 
 /// No job starts while each site is expected to upload this much for those in flight. That is about a
-/// hundred batches of thirty scans, or 1.7 million rows, for which a gateway needs about 1.5 GB.
+/// hundred batches of thirty scans, or 1.7 million rows, for which a gateway needs about 1.7 GB.
 pub(super) const MAX_BYTES_IN_FLIGHT: usize = 96 << 20;
 /// The factor by which uploads are taken to exceed their estimate, until some have been seen. A small
 /// cohort's rows need more rounds: thirty scans of 20,000 people sent 4.5 times the estimate.
