@@ -122,3 +122,12 @@ since the next step's fields depend on them. Not built.
 
 A row that waits for its aim's total takes about 1,160 bytes, by its types' sizes: 504 for its fit, 144 for what it has sent, 300 for its task and packed reply, 150 for its fields, and the rest for its counts and path.
 The units of its fields are now computed again when the total arrives, and columns without weightless people share their zeros. That saves 128 bytes. The window's number of rows still decides a gateway's memory.
+
+### What is left
+
+With the shorter gate, the thinner series and all of the above, that cohort's mean gateway takes 11.6 to 11.7 µs, with every job in flight at once. So the target of 8 is missed.
+At full size `cac5418c`, which lacks the last changes, took 12 µs and 2.3 GB, against 10 µs and 1.95 GB at `c44578dc`. The slow site's gateway fell from 24 to 15 µs, and its scheduler left the top of the profile.
+
+The series is now a third of a gateway at full size, and a fifth here. We guessed that it waits for memory, since a row leaves the caches between rounds. But [prefetching the next block](../experiments/row-cost/prefetch.patch)
+took it only from 2.56 to 2.65 µs down to 2.43 to 2.50, at two gateways in two runs each, and the whole did not move. It was not kept, and not tried at full size, where four times as many rows are in flight.
+Nothing else has over 5% by itself. The next step would be to keep the fits in lanes between rounds, and to unpack a reply once: each round now gathers eight fits of 456 bytes and unpacks their replies twice.

@@ -128,3 +128,14 @@ The model of the slow site shows little of this. Over 200 virtual seconds with 7
 Its workers read nothing ahead, it has no deferred rows, and its inventories stay in the processor's cache. The interval gains nothing there, and stays only because it bounds the cost.
 
 A worker now takes a chunk's first reads with its counts for any number of scans. So the first reads go to whoever counted, and are lent only if that worker is overdue.
+
+## A worker that vanishes under load
+
+Eight scans of 60,000 variants ran at four sites, of which the largest had six shards. One of its workers was stopped in mid-scan, as a lost machine would be. These are single runs on a busy machine.
+
+| | longest wait for the other chunks' rows | the lost shard's rows |
+|---|---|---|
+| without genotype files | 9 s | within 3 s of the worker's return |
+| with them | 6 s | 35 s after the stop, of which 20 pass before a stand-in is asked |
+
+All eight exports were identical to those of a run without faults. The wait is the 10 s until a silent link counts as lost, less the work that was in hand. This has not been run at full size.
