@@ -26,14 +26,14 @@ Shares are counted in places of the window, or in bytes if a job has more than a
 
 `bench/scheduling.py analysts` has three sites and 3,000 people, on a machine whose speed changed by a third between runs. So only figures of one run can be compared, and even those roughly.
 
-| | before | after, in three runs |
+| | before, in two runs | after, in three runs |
 |---|---|---|
-| twenty analysts' cost for a row, over one analyst's: workers | 1.16 | 1.16, 0.93 and 1.22 |
-| the same for gateways | 1.08 | 1.19, 0.91 and 1.11 |
-| how far another analyst's nineteen scans came while a lone scan ran | 11% | 26%, 26% and 22% |
+| twenty analysts' cost for a row, over one analyst's: workers | 1.16 and 1.43 | 1.16, 0.93 and 1.22 |
+| the same for gateways | 1.08 and 1.12 | 1.19, 0.91 and 1.11 |
+| how far another analyst's nineteen scans came while a lone scan ran | 11% and 9% | 26%, 26% and 22% |
 
 **That cohort is too small to show the gain,** since decoding costs its workers little, and the machine was too busy to show a difference of a tenth. In the last run a job had 9,970 rows with twenty
-analysts and 9,570 with one. A unit test shows that twenty analysts get exactly the jobs of one.
+analysts and 9,570 with one, against 4,100 and 11,600 before. A unit test shows that twenty analysts get exactly the jobs of one.
 
 ## Look-ups and the admission of a week
 

@@ -8,11 +8,12 @@ The aim was that so many scans cost no more to keep than thirty.
 | | the coordinator's cores | new entries |
 |---|---|---|
 | 30 scans, before | 0.024 and 0.019 | 180 and 150 |
-| 30 scans, now | 0.011 | 5 |
+| 30 scans, now | 0.010 | 5 |
 | 2,500 scans, of which 1,024 run, before | 0.27 and 0.29 | 4,484 and 4,490 |
-| the same, now | 0.11 | 819 |
+| the same, if a follower leaves after 10 s without rows | 0.11 | 819 |
+| the same, now | 0.054 | 18 |
 
-In the earlier runs the scans had no rows yet, which made no difference to that code. In the later ones, a follower left after 10 s without rows.
+In the earlier runs the scans had no rows yet, which made no difference to that code. So the aim is nearly met for the ledger, and missed by a factor of five for the CPU.
 
 ## The watch
 
@@ -37,7 +38,7 @@ A scan that has no rows yet still watches by itself. So a study that is submitte
 ## The lease stays with the scan
 
 We had planned one lease for the pass. But a scan's lease is also what fences a cancel: revoking it stops a paused coordinator from writing that scan's rows, and disturbs no other scan. With one lease, each cancel
-would restart a thousand scans and their models, or need a second mechanism. All leases are already renewed in one commit, and no function of theirs was among the twenty largest in a profile of the run above.
+would restart a thousand scans and their models, or need a second mechanism. All leases are already renewed in one commit, and no function of theirs was among the twenty largest in a profile of the run with 819 entries.
 What is left there is flat: the supervisor's and the scheduler's walks through the scans twice a second, and the scans that watch by themselves.
 
 ## A rejoined site, and others' rows
