@@ -54,8 +54,14 @@ An import without triggers was tried and taken out again. The tests of backups s
 | a backup with nothing new | 2.3 | 2.4 | 1.4 | 29.1 | 0.4 | 1.5 |
 | a coordinator without its disk | 12.6 | 12.9 | 9.1 | 166 | 142 | 12.5 |
 
-With bundles, 1,560 scans make 1.06 million entries. So the fifth column of figures has the length of a year's log, though not its number of scans or its rows, and no run had those.
 The leader is killed, so its links close at once. One that falls silent takes about ten seconds more to be replaced. The smaller backup is under 256 MB, and so is read whole. Every log has 100 MB of documents, as for a genome's freeze, which take most of the 9 s.
+
+`--scans 1560 --batches 676 --together 1` has a year's scans and its 1.06 million entries, but only one row in each entry. The gateways started in 0.5 s and the coordinator in 1.2 s, and a backup with nothing new took 1.0 s.
+The run was ended early, with eight busy threads for each core. After ten minutes the standby had the whole log but only half of the rows, which took three minutes for 60 scans; the cause is unknown. It led 0.1 s after the leader was killed, by its log. No run had a year's rows.
+
+Twelve linear scans of 400,000 variants at six sites took 10,166 entries without bundles and 979 with them. The coordinator's CPU fell from 10.4 to 7.9 s, and the time stayed at 67 s, in one run each. Such short scans spend most of their time on small bundles.
+
+`bench/promises --standby` ran once with bundles, through 124 faults, and every promise about rows held. `only_changes_end_scans` failed: `study approve` refused a hold that must be approved by itself, which the load's approver cannot tell from the distance check's words.
 
 ## What still grows
 
@@ -67,7 +73,7 @@ The leader is killed, so its links close at once. One that falls silent takes ab
 | The count of entries by which a coordinator on PostgreSQL finds lost rows at its start | entries | not measured | that start |
 | The log at each site | entries | 350 MB | |
 | The rows | rows | 700 GB at the coordinator, and five copies at the sites | |
-| The replay of events at a coordinator's start | scans | not measured here | that start |
+| The replay of events at a coordinator's start | scans | 1.2 s | that start |
 
 A gateway that has not yet verified its old entries cannot vouch for a damaged one. Each piece that it sends is checked as it is read, and again against a signed position, and a receipt reads every body that it names.
 A large backup's old part is read again only after one backup for each 256 MB, and its indexes only by `ledger check`.
