@@ -12,6 +12,7 @@ import json
 import re
 import sys
 import tempfile
+import time
 from collections import Counter
 from pathlib import Path
 
@@ -28,6 +29,10 @@ STUDY_SCANS = 250
 VARIANTS = 1024
 PCS = [f"PC{number}" for number in range(1, 11)]
 TIMEOUT_S = 3600
+# How long the sites get to sign their decisions, before the study is cancelled.
+COMMIT_PAUSE_S = 2
+# How the audit log begins the ruling on a scan that has to wait for another.
+DEFERRED = "it is checked again"
 
 
 def trait_cells(number: int, people: int, random: np.random.Generator) -> np.ndarray:
@@ -68,23 +73,24 @@ def write_site(folder: Path, people: int, traits: int, random: np.random.Generat
             writer.append_biallelic(random.binomial(2, frequency, people).astype(np.int8))
 
 
-def admit(cluster: Cluster, traits: range) -> Counter[str]:
-    """Submits a study, and cancels it once the sites have decided on all of it. Returns their rulings."""
-    name, plan = f"from{traits.start}", cluster.state / "plan.csv"
-    plan.write_text("name,pheno\n" + "".join(f"t{it},t{it}\n" for it in traits))
+def admit(cluster: Cluster, name: str, traits: list[int]) -> dict[int, str]:
+    """Submits a study, and cancels it after the sites' first job. Returns the rulings on those that it decided."""
+    plan = cluster.state / "plan.csv"
+    plan.write_text("name,pheno\n" + "".join(f"{it},t{it}\n" for it in traits))
     model = ["--covar", "age,sex", "--site-covar", "PC1-PC10", "--json"]
     submitted = cluster.run("study", "submit", plan, "--name", name, *model)
-    ids = set(json.loads(submitted.stdout)["scans"].values())
+    ids = json.loads(submitted.stdout)["scans"]
     state_dir = cluster.node(name="site1-gateway")["state_dir"]
 
-    def rulings() -> Counter[str] | None:
+    def rulings() -> dict[str, str] | None:
         log = "".join(path.read_text() for path in audit_files(state_dir))
-        latest = dict(re.findall(r"checks of (\w+): (admitted|held|refused|failed)", log))
-        return Counter(latest[it] for it in ids) if ids <= latest.keys() else None
+        latest = dict(re.findall(rf"checks of (\w+): ({DEFERRED}|it passes|\w+)", log))
+        return latest if latest.keys() >= set(ids.values()) else None
 
     found = until(rulings, "the admissions", TIMEOUT_S, interval_s=0.5)
+    time.sleep(COMMIT_PAUSE_S)
     cluster.run("study", "cancel", name)
-    return found
+    return {int(row): found[it] for row, it in ids.items() if found[it] != DEFERRED}
 
 
 def main() -> None:
@@ -105,12 +111,11 @@ def main() -> None:
             (cluster.state / "pause-points" / "plan").mkdir(parents=True)
             gateway = cluster.node(name="site0-gateway")["pid"]
             print(f"The largest site's gateway is process {gateway}.", flush=True)
-            start, rulings = cpu_seconds(gateway), Counter[str]()
-            for first in range(0, options.traits, STUDY_SCANS):
-                rulings += admit(cluster, range(first, min(first + STUDY_SCANS, options.traits)))
-                print(
-                    f"{dict(rulings)}: {cpu_seconds(gateway) - start:.0f} CPU seconds", flush=True
-                )
+            start, rulings = cpu_seconds(gateway), dict[int, str]()
+            while waiting := [it for it in range(options.traits) if it not in rulings]:
+                rulings |= admit(cluster, f"after{len(rulings)}", waiting[:STUDY_SCANS])
+                spent = cpu_seconds(gateway) - start
+                print(f"{dict(Counter(rulings.values()))}: {spent:.0f} CPU seconds", flush=True)
 
 
 if __name__ == "__main__":

@@ -39,7 +39,9 @@ pub use alleles::{
     Linkage, LinkageSource, MIN_VOTE_CALLS, StrandVerdict, VotedVariant, compare_alleles,
     neighbour_pairs,
 };
-pub use columns::{Confirmations, OutvotedColumns, OwnColumns, compare_columns, compares_sex};
+pub use columns::{
+    Confirmations, OutvotedColumns, OwnColumns, ProfileCache, compare_columns, compares_sex,
+};
 pub use effects::{HitScore, OwnEffect, compare_effects};
 pub use findings::{QualityFindings, TraitFindings};
 pub use frequencies::{FrequencyPair, compare_frequencies, frequencies_disagree, frequency_pairs};

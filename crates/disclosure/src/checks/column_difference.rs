@@ -21,6 +21,10 @@ const MAX_SMALL_DEVIATIONS: f64 = 0.1;
 /// Two columns are also alike if their difference has under this share of the variation of either.
 const MAX_VARIATION_LEFT: f64 = 0.1;
 
+/// Half of the people must differ by this many standard deviations for two columns to [differ widely](differ_widely).
+/// Derived: they then leave over [`MAX_VARIATION_LEFT`].
+const MIN_WIDE_DEVIATIONS: f64 = 0.5;
+
 /// Returns the positions of the people who carry the difference of two columns.
 ///
 /// Ranks and hazards change a little for everybody if they change much for one person. Such small
@@ -60,8 +64,15 @@ fn deviation(one: &[f64], other: &[f64]) -> f64 {
 
 /// Returns whether most of one column cancels when the other is subtracted, or all but a few people do.
 pub(crate) fn are_alike(one: &Vector, other: &Vector, people: usize) -> bool {
-    if let Some((one, other)) = one.as_bits().zip(other.as_bits()) {
-        return are_alike_sets(one, other);
+    match (one, other) {
+        (Vector::Bits(one), Vector::Bits(other)) => return are_alike_sets(one, other),
+        (Vector::Bits(set), Vector::Reals(values)) | (Vector::Reals(values), Vector::Bits(set))
+            if differs_from_set(values, set) =>
+        {
+            return false;
+        }
+        (Vector::Reals(one), Vector::Reals(other)) if differ_widely(one, other) => return false,
+        _ => {}
     }
     // Nearly all pairs are unrelated, which the first people show.
     let (mut blocks, mut sampled, mut close) = ([[0.0; BLOCK_PEOPLE]; 2], [0, 0], 0);
@@ -86,6 +97,32 @@ pub(crate) fn are_alike(one: &Vector, other: &Vector, people: usize) -> bool {
     let differing = Vec::from_iter(differing_people(&one, &other));
     let unchanged = sampled[0] - differing.iter().filter(|&&at| one[at] != 0.0).count();
     leaves_little(differing.len(), unchanged, sampled)
+}
+
+/// Returns whether the first members of a `set` show that it is unrelated to these `values`. A rare disease has its
+/// first cases among tens of thousands of people, so only the members are looked at.
+fn differs_from_set(values: &[f64], set: &[u8]) -> bool {
+    let bytes = set.iter().enumerate().filter(|it| *it.1 != 0);
+    let members = bytes.flat_map(|(at, &byte)| {
+        (0..8).filter(move |bit| byte >> bit & 1 == 1).map(move |bit| 8 * at + bit)
+    });
+    let sample =
+        members.map(|person| values[person]).filter(|&x| x != 0.0).take(MIN_SAMPLED_VALUES);
+    let (sampled, close) = sample
+        .fold((0, 0), |(all, close), x| (all + 1, close + usize::from(!are_far_apart(x, 1.0))));
+    are_unrelated([sampled; 2], close)
+}
+
+/// Returns whether most of the first people who have both values differ by over half of the lesser standard deviation.
+///
+/// Two unrelated measurements with a similar mean, such as blood pressures, are never [far apart](are_far_apart). Each such
+/// pair would otherwise be compared in full.
+fn differ_widely(one: &[f64], other: &[f64]) -> bool {
+    let both = one.iter().zip(other).filter(|&(&a, &b)| a != 0.0 && b != 0.0);
+    let (one, other): (Vec<f64>, Vec<f64>) = both.take(BLOCK_PEOPLE).unzip();
+    let least = MIN_WIDE_DEVIATIONS * deviation(&one, &other);
+    let wide = one.iter().zip(&other).filter(|&(a, b)| (a - b).abs() > least).count();
+    one.len() == BLOCK_PEOPLE && least > 0.0 && 2 * wide > BLOCK_PEOPLE
 }
 
 /// Does what [`are_alike`] does for two columns of zeros and ones, by counting bits.

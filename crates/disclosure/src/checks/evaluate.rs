@@ -60,6 +60,24 @@ pub(crate) struct Evaluator<'a> {
     pub(crate) values: Option<Values<'a>>,
     /// The registered covariates that this job has summarised, since most scans share them.
     registered: Mutex<BTreeMap<ColumnSpec, Summary>>,
+    /// Their digests and spreads among each set of people, which all complete traits share.
+    among_people: Mutex<BTreeMap<(ColumnSpec, ColumnDigest), (ColumnDigest, Spread)>>,
+    /// The places of the site covariates that mark somebody, by the digests of a scan's people and site covariates.
+    marking: Mutex<BTreeMap<Digest, Vec<usize>>>,
+}
+
+/// Returns what `cache` has for `key`, and computes it first if there is nothing. The lock is not held meanwhile.
+fn cached<K: Ord, V: Clone>(
+    cache: &Mutex<BTreeMap<K, V>>,
+    key: K,
+    compute: impl FnOnce() -> V,
+) -> V {
+    let lock = || cache.lock().expect("no thread panicked");
+    let known = lock().get(&key).cloned();
+    known.unwrap_or_else(|| {
+        let value = compute();
+        lock().entry(key).or_insert(value).clone()
+    })
 }
 
 impl<'a> Evaluator<'a> {
@@ -81,7 +99,17 @@ impl<'a> Evaluator<'a> {
             true => Some(history.values.open(&digester)?),
             false => history.values.clear().map(|()| None)?,
         };
-        Ok(Self { consortium, source, digester, accepted, values, registered: Mutex::default() })
+        let (registered, among_people, marking) = Default::default();
+        Ok(Self {
+            consortium,
+            source,
+            digester,
+            accepted,
+            values,
+            registered,
+            among_people,
+            marking,
+        })
     }
 
     /// Returns the people who have withdrawn.
@@ -286,26 +314,51 @@ impl<'a> Evaluator<'a> {
             false => None,
         };
         let columns = self.source.scan(&scan.recipe, self.source.withdrawn())?;
-        let used = self.digester.digests(&columns);
-        let (mut summaries, marking) = (Vec::new(), leverage::marking_columns(&columns));
+        let (used, spreads): (Vec<_>, Vec<_>) = self.measure(&columns).into_iter().unzip();
+        let own = columns.iter().zip(&used).enumerate();
+        let own = own.filter(|(at, (column, _))| *at == 0 || column.role == Role::SiteCovariate);
+        let own = Vec::from_iter(own.map(|(at, (column, digest))| (at, &column.name, digest)));
+        let key = Digest::of("cofit site covariates", &own);
+        let marking = cached(&self.marking, key, || leverage::marking_columns(&columns));
+        let mut summaries = Vec::new();
         for (index, (column, analysed)) in columns.iter().zip(analysed_of(&columns)).enumerate() {
-            let Column { role, values, .. } = column;
+            let values = &column.values;
             let mut summary = if column.registered {
                 self.registered(column.spec())?
             } else {
                 let baseline = baseline.as_ref().and_then(|digests| digests.get(index));
                 let digests =
                     Digests { used: used[index], baseline: *baseline.unwrap_or(&used[index]) };
-                let scale = self.store(digests.used, *role, values, analysed);
+                let scale = self.store_with(digests.used, &spreads[index], values, analysed);
                 Summary { digests, scale, ..Summary::default() }
             };
-            summary.spread = Spread::of(*role, values, analysed);
+            summary.spread = spreads[index];
             summary.varies |= summary.spread.min < summary.spread.max;
             summary.marks_somebody = column.marks_somebody || marking.contains(&index);
             summaries.push((column.spec(), summary));
         }
         let counted = summaries.pop_if(|it| it.0.is_counted_people()).map(|it| it.1);
         Ok((self.digester.fingerprint(&scan.id, &used), summaries, counted))
+    }
+
+    /// Returns the digest and the spread of each of a scan's columns.
+    fn measure(&self, columns: &[Column]) -> Vec<(ColumnDigest, Spread)> {
+        let measure = |Column { role, values, .. }: &Column, analysed: &[f64]| {
+            (self.digester.digest(*role, values, analysed), Spread::of(*role, values, analysed))
+        };
+        let Some(people) = columns.first() else { return Vec::new() };
+        let of_people = measure(people, &people.values);
+        let others =
+            columns.par_iter().zip(analysed_of(columns)).skip(1).map(|(column, analysed)| {
+                // A registered covariate is the same column of the files in every scan.
+                match column.registered && std::ptr::eq(analysed, &people.values[..]) {
+                    true => cached(&self.among_people, (column.spec(), of_people.0), || {
+                        measure(column, analysed)
+                    }),
+                    false => measure(column, analysed),
+                }
+            });
+        rayon::iter::once(of_people).chain(others).collect()
     }
 
     fn registered(&self, spec: ColumnSpec) -> Result<Summary, String> {
@@ -358,12 +411,22 @@ impl<'a> Evaluator<'a> {
 
     /// Keeps the values of a column, and returns their scale.
     fn store(&self, digest: ColumnDigest, role: Role, values: &[f64], analysed: &[f64]) -> Scale {
+        self.store_with(digest, &Spread::of(role, values, analysed), values, analysed)
+    }
+
+    /// Does the same for a column whose `spread` is known.
+    fn store_with(
+        &self,
+        digest: ColumnDigest,
+        spread: &Spread,
+        values: &[f64],
+        analysed: &[f64],
+    ) -> Scale {
         let Some(cache) = &self.values else {
             return Scale::default();
         };
-        let spread = Spread::of(role, values, analysed);
         cache.write(digest, values, spread.mean);
-        Scale::of(&spread, values, analysed)
+        Scale::of(spread, values, analysed)
     }
 }
 

@@ -54,6 +54,30 @@ pub(crate) struct Spread {
     rarest_level: Option<usize>,
 }
 
+/// The number of partial sums over a column. Independent sums need no branches, and fill a vector register.
+const LANES: usize = 4;
+
+/// Calls `visit` with each person's lane, value, and 1 or 0 for whether they are analysed and have that value.
+/// Anybody else is given the value `filler`.
+#[inline(always)]
+fn for_each_lane(
+    values: &[f64],
+    analysed: &[f64],
+    filler: f64,
+    mut visit: impl FnMut(usize, f64, f64),
+) {
+    let mut one = |lane, value: f64, is: f64| {
+        let is_present = (is != 0.0) & !value.is_nan();
+        visit(lane, if is_present { value } else { filler }, if is_present { 1.0 } else { 0.0 })
+    };
+    let ((values, last_values), (analysed, last)) =
+        (values.as_chunks::<LANES>(), analysed.as_chunks::<LANES>());
+    for (values, analysed) in values.iter().zip(analysed) {
+        (0..LANES).for_each(|lane| one(lane, values[lane], analysed[lane]));
+    }
+    last_values.iter().zip(last).for_each(|(&value, &is)| one(0, value, is));
+}
+
 impl Spread {
     pub(crate) fn of(role: Role, values: &[f64], analysed: &[f64]) -> Self {
         let present = || {
@@ -61,18 +85,25 @@ impl Spread {
             pairs.filter(|(value, is)| **is != 0.0 && !value.is_nan()).map(|(&value, _)| value)
         };
         let Some(first) = present().next() else { return Self::default() };
-        let (people, total, min, max) =
-            present().fold((0, 0.0, first, first), |(n, total, min, max), x| {
-                (
-                    n + 1,
-                    total + (x - first),
-                    if x < min { x } else { min },
-                    if x > max { x } else { max },
-                )
-            });
-        let mean = first + total / people as f64;
-        let deviation = (present().map(|x| (x - mean).powi(2)).sum::<f64>() / people as f64).sqrt();
-        let has_three_values = present().any(|x| min < x && x < max);
+        let (mut counts, mut totals) = ([0.0; LANES], [0.0; LANES]);
+        let (mut least, mut most) = ([first; LANES], [first; LANES]);
+        for_each_lane(values, analysed, first, |lane, x, is_present| {
+            counts[lane] += is_present;
+            totals[lane] += x - first;
+            least[lane] = if x < least[lane] { x } else { least[lane] };
+            most[lane] = if x > most[lane] { x } else { most[lane] };
+        });
+        let (min, max) =
+            (least.into_iter().fold(first, f64::min), most.into_iter().fold(first, f64::max));
+        let people = counts.iter().sum::<f64>() as usize;
+        let mean = first + totals.iter().sum::<f64>() / people as f64;
+        let (mut squares, mut between) = ([0.0; LANES], [0.0; LANES]);
+        for_each_lane(values, analysed, first, |lane, x, is_present| {
+            squares[lane] += is_present * (x - mean) * (x - mean);
+            between[lane] += if (min < x) & (x < max) { 1.0 } else { 0.0 };
+        });
+        let deviation = (squares.iter().sum::<f64>() / people as f64).sqrt();
+        let has_three_values = between != [0.0; LANES];
         let has_levels = role == Role::SiteCategorical || role.is_local() && !has_three_values;
         let mut levels = BTreeMap::<u64, usize>::new();
         if has_levels && min < max {

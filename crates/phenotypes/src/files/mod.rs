@@ -217,13 +217,25 @@ impl PhenotypeFiles {
         let flags = Digest::of("cofit withdrawn flags", withdrawn);
         let dictionary = read_dictionary(&self.path)?;
         let entries = Digest::of(FILE_DOMAIN, &dictionary.as_ref().map(|(_, bytes)| bytes));
+        let is_current = |parsed: &ParsedFiles| {
+            Ok::<_, TableError>(
+                parsed.key == [self.tables_digest()?, entries, cohort.digest, flags],
+            )
+        };
         if let Some(parsed) = cached
-            && parsed.key == [self.tables_digest()?, entries, cohort.digest, flags]
+            && is_current(&parsed)?
         {
             return Ok(parsed);
         }
+        // Many jobs ask at once, and each would otherwise hold its own copy of the files.
+        let mut cache = cache();
+        if let Some((parsed, _)) = &*cache
+            && is_current(parsed)?
+        {
+            return Ok(parsed.clone());
+        }
         let InputBytes { tables, recode, digest } = InputBytes::take(&self.path)?;
-        let (key, mut cache) = ([digest, entries, cohort.digest, flags], cache());
+        let key = [digest, entries, cohort.digest, flags];
         let parsed = match cache.take().filter(|(cached, _)| cached.key == key) {
             Some((parsed, _)) => parsed,
             None => {
@@ -251,6 +263,9 @@ impl PhenotypeFiles {
         let Ok(mut cache) = self.cache.try_lock() else { return };
         cache.take_if(|(parsed, last_used)| {
             let bytes: usize = parsed.table.files().iter().map(|file| file.text.len()).sum();
+            if Arc::strong_count(&parsed.table) > 1 {
+                *last_used = Instant::now();
+            }
             bytes > MAX_IDLE_BYTES && last_used.elapsed() > MAX_IDLE_TIME
         });
     }

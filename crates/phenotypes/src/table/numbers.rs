@@ -11,6 +11,9 @@ use super::{PhenotypeTable, TableError, TableErrorKind};
 /// their covariates fit. Without a limit, a gateway would grow with every trait that is scanned.
 const MAX_PARSED_COLUMNS: usize = 64;
 
+/// How many further columns are parsed with one that continues a sequence. They leave room for the covariates.
+const READ_AHEAD_COLUMNS: usize = 23;
+
 /// The index of a file, and of a column in it.
 type Location = (usize, usize);
 
@@ -55,14 +58,33 @@ impl PhenotypeTable {
                 }
             }
         }
+        let mut ahead = BTreeMap::new();
         for (index, columns) in wanted.into_iter().enumerate() {
-            let columns = Vec::from_iter(columns);
-            for (&column, result) in columns.iter().zip(self.parse_columns(index, &columns)) {
-                found.insert((index, column), Arc::new(result?));
+            let all = Vec::from_iter(&columns | &self.read_ahead(index, &columns));
+            for (&column, result) in all.iter().zip(self.parse_columns(index, &all)) {
+                if columns.contains(&column) {
+                    found.insert((index, column), Arc::new(result?));
+                } else if let Ok(values) = result {
+                    ahead.insert((index, column), Arc::new(values));
+                }
             }
+        }
+        if !ahead.is_empty() {
+            self.parsed.keep(&ahead);
         }
         self.parsed.keep(&found);
         Ok(found)
+    }
+
+    /// Returns the columns that follow the `wanted` one of a file, if the one before it was used lately. A study
+    /// usually takes its traits in the file's order, and reaching a line costs far more than parsing a cell.
+    fn read_ahead(&self, file: usize, wanted: &BTreeSet<usize>) -> BTreeSet<usize> {
+        let width = self.files[file].names.len();
+        let is_parsed = |column: usize| self.parsed.get((file, column)).is_some();
+        let last =
+            wanted.last().filter(|&&it| width > MAX_PARSED_COLUMNS && it > 0 && is_parsed(it - 1));
+        let following = last.into_iter().flat_map(|&it| (it + 1..width).take(READ_AHEAD_COLUMNS));
+        following.filter(|&it| !is_parsed(it)).collect()
     }
 
     /// Returns the named one of the `parsed` columns in the order of `samples`.

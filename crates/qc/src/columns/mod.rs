@@ -13,6 +13,7 @@ mod profile;
 mod vote;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Mutex, PoisonError};
 
 use cofit_core::decode::decode_within;
 use cofit_core::{Analysis, Expression, SecureSum, SiteName};
@@ -43,7 +44,16 @@ pub struct OwnColumns<'a> {
     pub males: &'a [Option<bool>],
     /// The columns that its operator has declared true.
     pub confirmations: &'a Confirmations,
+    /// The profiles that have been made from this `table` and these `samples`.
+    pub profiles: &'a ProfileCache,
 }
+
+/// Keeps the profiles of one table, since the scans of a job share most of their columns.
+#[derive(Default)]
+pub struct ProfileCache(Mutex<BTreeMap<ProfileKey, Option<Profile>>>);
+
+/// A column's name and, for a column of sexes, whether any sexes were known.
+type ProfileKey = (String, Option<bool>);
 
 /// The columns on which some sites are outvoted. Its text names each, and gives the remedy.
 #[derive(Debug, PartialEq)]
@@ -90,9 +100,15 @@ pub async fn compare_columns(
     let of_males = analysis.males.as_ref().map(|males| males.column.as_str());
     let confirmed = own.confirmations.confirmed();
     let describe = |name: &str| {
-        let sexes = (of_males == Some(name) || mentions_sex(name))
-            .then(|| SexColumn::count(name, own.table, own.samples, &[], own.males).coding());
-        let profile = Profile::of(own.table, own.samples, name, sexes)?;
+        let is_sex = of_males == Some(name) || mentions_sex(name);
+        let make = || {
+            let sexes = is_sex
+                .then(|| SexColumn::count(name, own.table, own.samples, &[], own.males).coding());
+            Profile::of(own.table, own.samples, name, sexes)
+        };
+        let key = (name.to_owned(), is_sex.then_some(own.males.is_empty()));
+        let mut profiles = own.profiles.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let profile = profiles.entry(key).or_insert_with(make).clone()?;
         let is_confirmed = confirmed.get(name).is_some_and(|then| profile.resembles(then));
         Some((name.to_owned(), (profile, is_confirmed)))
     };

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use cofit_core::sum::local_sums;
-use cofit_core::{Columns, Covariate, SecureSum, SiteValues};
+use cofit_core::{Columns, Covariate, SecureSum, SiteCovariate, SiteValues};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,11 @@ const MAX_ADVERSE_MOVE_WITH_FEWER: f64 = 1e-8;
 const MIN_NEEDED_RATIO: f64 = 100.0;
 /// In a separation that release 0.2.0 found, a separated person's residual is also below this.
 const MAX_SEPARATED_RESIDUAL: f64 = 1e-6;
+
+/// A site with this many people first seeks separation in a sample. Tuned for speed.
+const MIN_PEOPLE_TO_SAMPLE: usize = 16_000;
+/// The most cases, and the most controls, of that sample. Tuned so that it has each of a hundred batches.
+const SAMPLED_OF_EACH_CLASS: usize = 2000;
 
 /// A combination of shared covariates that predicts some people's case status exactly.
 ///
@@ -196,6 +201,8 @@ pub fn leave_out_separated(columns: &mut Columns) {
         } else if has_vast_site_value(columns) {
             // The null fit then proves a maximum or fails.
             return;
+        } else if is_sample_unseparated(columns) {
+            Vec::new()
         } else {
             moves_along_own_columns(columns)
         };
@@ -230,6 +237,46 @@ fn moves_along_own_columns(columns: &Columns) -> Vec<f64> {
         finding => moves(finding),
     }
     .unwrap_or_default()
+}
+
+/// Returns whether a sample of a large site's cases and controls proves that its own columns separate nobody.
+///
+/// A direction that separates anybody moves nobody the wrong way. In a sample whose likelihood has a maximum it thus
+/// moves nobody at all, and so it is zero if the sample has all the columns' dimensions.
+fn is_sample_unseparated(columns: &Columns) -> bool {
+    let people = columns.analysed_samples();
+    if people.len() < MIN_PEOPLE_TO_SAMPLE || columns.has_times() {
+        return false;
+    }
+    let (cases, controls): (Vec<_>, Vec<_>) =
+        people.into_iter().partition(|&it| columns.outcome[it] == 1.0);
+    let spaced = |all: Vec<usize>| {
+        let step = all.len().div_ceil(SAMPLED_OF_EACH_CLASS).max(1);
+        all.into_iter().step_by(step)
+    };
+    let chosen = Vec::from_iter(spaced(cases).chain(spaced(controls)));
+    let of_chosen = |values: &[f64]| Vec::from_iter(chosen.iter().map(|&it| values[it]));
+    let mut dimensions = 1;
+    let site_covariates = Vec::from_iter(columns.site_covariates.iter().map(|it| {
+        let values = match &it.values {
+            SiteValues::Absent => SiteValues::Absent,
+            SiteValues::Numbers(values) => {
+                dimensions += 1;
+                SiteValues::Numbers(of_chosen(values))
+            }
+            SiteValues::Levels(levels) => {
+                dimensions += levels.iter().max().map_or(0, |last| last.saturating_sub(1) as usize);
+                SiteValues::Levels(chosen.iter().map(|&it| levels[it]).collect())
+            }
+        };
+        SiteCovariate { name: it.name.clone(), values }
+    }));
+    let (analysed, outcome) = (vec![true; chosen.len()], of_chosen(&columns.outcome));
+    let mut sample =
+        Columns { site_intercepts: true, analysed, outcome, site_covariates, ..Columns::default() };
+    sample.restore_invariants();
+    AnalysedData::of(&sample, None).own.rank() == dimensions
+        && matches!(search_own_columns(&sample), Finding::Maximum)
 }
 
 /// Returns the largest move against somebody's outcome.
@@ -282,6 +329,30 @@ mod tests {
     use cofit_core::Family;
 
     use super::*;
+
+    #[test]
+    fn a_sample_does_not_hide_the_few_people_whom_a_site_covariate_separates() {
+        let people = MIN_PEOPLE_TO_SAMPLE;
+        let own = |values: Vec<f64>| SiteCovariate {
+            name: String::new(),
+            values: SiteValues::Numbers(values),
+        };
+        for has_dose_in_a_case in [false, true] {
+            let mut dose = vec![0.0; people];
+            (dose[1], dose[2], dose[20]) = (1.0, 2.0, f64::from(has_dose_in_a_case) * 1.5);
+            let mut columns = Columns {
+                site_intercepts: true,
+                analysed: vec![true; people],
+                outcome: (0..people).map(|i| f64::from(i % 10 == 0)).collect(),
+                site_covariates: vec![own((0..people).map(|i| (i % 97) as f64).collect())],
+                ..Columns::default()
+            };
+            assert!(is_sample_unseparated(&columns));
+            columns.site_covariates.push(own(dose));
+            leave_out_separated(&mut columns);
+            assert_eq!(columns.weightless.len(), if has_dose_in_a_case { 0 } else { 2 });
+        }
+    }
 
     #[test]
     fn a_separation_that_release_0_2_0_stored_leaves_out_the_same_people() {

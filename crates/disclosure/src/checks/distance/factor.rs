@@ -247,7 +247,7 @@ fn ranges(whole: Range<usize>, step: usize) -> impl Iterator<Item = Range<usize>
     whole.clone().step_by(step).map(move |start| start..whole.end.min(start + step))
 }
 
-fn dot(a: &[f64], b: &[f64]) -> f64 {
+pub(crate) fn dot(a: &[f64], b: &[f64]) -> f64 {
     ArrayView1::from(a).dot(&ArrayView1::from(b))
 }
 

@@ -31,7 +31,7 @@ use cofit_core::{SecureSum, SiteSet};
 
 use self::ballot::{Combination, Voter};
 pub(crate) use self::called::{Class, Classes};
-pub(crate) use self::factor::common_people;
+pub(crate) use self::factor::{common_people, dot};
 use self::people::Comparison;
 pub(crate) use self::span::{KeptFactors, Scope, update_span};
 use super::column::Role;

@@ -29,9 +29,10 @@ pub(super) async fn compare(
     let own = OwnColumns {
         site: &site.name,
         table: &data.inputs.table,
-        samples: &data.inputs.withdrawn.without_values(&data.manifest.samples, 0),
+        samples: data.samples_with_values(),
         males: males.as_deref().unwrap_or_default(),
         confirmations: &site.confirmations,
+        profiles: &data.profiles,
     };
     cofit_qc::compare_columns(own, analysis, sum).await
 }

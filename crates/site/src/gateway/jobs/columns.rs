@@ -1,7 +1,7 @@
 //! Computes a scan's columns from its recipe and this site's present files.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use cofit_core::format::Stored;
 use cofit_core::{Analysis, Columns, Covariate, Digest, Expression, NamedVariant, VariantIndex};
@@ -26,6 +26,9 @@ pub(super) struct SiteData {
     pub manifest: Arc<SiteManifest>,
     pub inputs: Inputs,
     pub failed_read: FailedRead,
+    /// What the comparison of columns has made of the table.
+    pub profiles: cofit_qc::ProfileCache,
+    samples_with_values: OnceLock<Vec<String>>,
     registered: Vec<String>,
     /// The dosages of the conditioning variants that have been fetched, with NaN for missing calls.
     dosages: BTreeMap<VariantIndex, Vec<f64>>,
@@ -79,6 +82,8 @@ impl SiteData {
             manifest,
             inputs,
             failed_read,
+            profiles: Default::default(),
+            samples_with_values: OnceLock::new(),
             registered,
             dosages: BTreeMap::new(),
             site_pcs: None,
@@ -87,6 +92,12 @@ impl SiteData {
             variant_sample: None,
             unlisted_neighbours: Vec::new(),
         }
+    }
+
+    /// Returns the samples' ids, with those of withdrawn people replaced by ids that no file has.
+    pub(super) fn samples_with_values(&self) -> &[String] {
+        self.samples_with_values
+            .get_or_init(|| self.inputs.withdrawn.without_values(&self.manifest.samples, 0))
     }
 
     /// Keeps a plan's `columns`, whose digest is `pinned`, and also the phenotypes if the scan may

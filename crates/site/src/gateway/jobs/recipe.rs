@@ -121,7 +121,7 @@ async fn resolve_counting_sites(
     is_new: bool,
     sum: &mut impl SecureSum,
 ) -> Result<(Recipe, Option<usize>), String> {
-    let samples = &data.inputs.withdrawn.without_values(&data.manifest.samples, 0);
+    let samples = data.samples_with_values();
     let (table, name) = (&data.inputs.table, &site.name);
     let model = if is_new {
         let model =
