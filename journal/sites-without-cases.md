@@ -53,7 +53,7 @@ A second model attacked the first version on the real programs.
 
 | attack | outcome |
 |---|---|
-| With `--case-freq`, the score less the cases' alleles is the sites' counts times their case rates. One scan gave a caseless site's count within 16 of 700, and exactly where the other sites had equal rates | Fixed. If one or two sites have people without weight, they must consent to `--case-freq`, and to a scan of the trait's cases or controls, in either order |
+| With `--case-freq`, the score less the cases' alleles is the sites' counts times their case rates. One scan gave a caseless site's count within 16 of 700, and exactly where the other sites had equal rates | Fixed. If one or two sites have people without weight, they must consent to `--case-freq`, and to a scan of the trait's cases or controls, in either order. Scans of *most* of the cases [still pass](bugs/cases-show-site-without-cases.md) |
 | One weightless control, in a stratum. The two sets of one scan were not compared, and the plan opens a conditioning variant's total over those with weight | Fixed. Our belief that such a total is never known was wrong, so every set is now compared with every other for its people. Only the rule for sites is waived |
 | With several groups, a group's only carrier has no weight (by reading) | Fixed. Each group's carrying sites are counted again among everybody in `N` |
 

@@ -9,6 +9,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 ## Open
 
 - [Some allowances of the error bound are measured and not proved](allowances-are-measured.md)
+- [Scans of most of a trait's cases show the allele count of a site without any](cases-show-site-without-cases.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [The rules on conditioning ignore earlier lists](conditioning-rules-ignore-earlier-lists.md)
 - [Copies at some sites hide a column from the subtraction check](copies-hide-the-nearest-column.md)

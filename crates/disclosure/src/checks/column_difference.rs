@@ -21,9 +21,9 @@ const MAX_SMALL_DEVIATIONS: f64 = 0.1;
 /// Two columns are also alike if their difference has under this share of the variation of either.
 const MAX_VARIATION_LEFT: f64 = 0.1;
 
-/// Half of the people must differ by this many standard deviations for two columns to [differ widely](differ_widely).
-/// Derived: they then leave over [`MAX_VARIATION_LEFT`].
-const MIN_WIDE_DEVIATIONS: f64 = 0.5;
+/// A quarter of the people must differ by this many standard deviations for two columns to
+/// [differ widely](differ_widely). Derived: they then leave over [`MAX_VARIATION_LEFT`], with a margin for sampling.
+const MIN_WIDE_DEVIATIONS: f64 = 0.8;
 
 /// Returns the positions of the people who carry the difference of two columns.
 ///
@@ -71,7 +71,6 @@ pub(crate) fn are_alike(one: &Vector, other: &Vector, people: usize) -> bool {
         {
             return false;
         }
-        (Vector::Reals(one), Vector::Reals(other)) if differ_widely(one, other) => return false,
         _ => {}
     }
     // Nearly all pairs are unrelated, which the first people show.
@@ -83,7 +82,7 @@ pub(crate) fn are_alike(one: &Vector, other: &Vector, people: usize) -> bool {
         other.expand(range, b);
         sampled = [sampled[0] + nonzero(a), sampled[1] + nonzero(b)];
         close += a.iter().zip(&*b).filter(|&(&a, &b)| a != 0.0 && !are_far_apart(a, b)).count();
-        if are_unrelated(sampled, close) {
+        if are_unrelated(sampled, close) || start == 0 && differ_widely(one, other) {
             return false;
         }
     }
@@ -113,16 +112,24 @@ fn differs_from_set(values: &[f64], set: &[u8]) -> bool {
     are_unrelated([sampled; 2], close)
 }
 
-/// Returns whether most of the first people who have both values differ by over half of the lesser standard deviation.
+/// Returns whether an evenly spaced sample shows too many [`differing_people`] for two columns to be alike.
 ///
 /// Two unrelated measurements with a similar mean, such as blood pressures, are never [far apart](are_far_apart). Each such
 /// pair would otherwise be compared in full.
-fn differ_widely(one: &[f64], other: &[f64]) -> bool {
-    let both = one.iter().zip(other).filter(|&(&a, &b)| a != 0.0 && b != 0.0);
-    let (one, other): (Vec<f64>, Vec<f64>) = both.take(BLOCK_PEOPLE).unzip();
-    let least = MIN_WIDE_DEVIATIONS * deviation(&one, &other);
-    let wide = one.iter().zip(&other).filter(|&(a, b)| (a - b).abs() > least).count();
-    one.len() == BLOCK_PEOPLE && least > 0.0 && 2 * wide > BLOCK_PEOPLE
+fn differ_widely(one: &Vector, other: &Vector) -> bool {
+    let (Vector::Reals(one), Vector::Reals(other)) = (one, other) else { return false };
+    let spaced = one.iter().zip(other.iter()).step_by(one.len() / (4 * BLOCK_PEOPLE) + 1);
+    let (ours, theirs): (Vec<f64>, Vec<f64>) = spaced.filter(|&(a, b)| a * b != 0.0).unzip();
+    if ours.len() < BLOCK_PEOPLE {
+        return false;
+    }
+    // The bits of numbers that are not negative are in their order, and the maximum of integers is vectorised.
+    let largest =
+        one.iter().zip(other.iter()).map(|(a, b)| ((a - b).abs() as f32).to_bits() as i32);
+    let largest = f64::from(f32::from_bits(largest.fold(0, i32::max) as u32));
+    let least =
+        (MIN_WIDE_DEVIATIONS * deviation(&ours, &theirs)).max(MIN_SHARE_OF_LARGEST * largest);
+    4 * ours.iter().zip(&theirs).filter(|&(a, b)| (a - b).abs() > least).count() > ours.len()
 }
 
 /// Does what [`are_alike`] does for two columns of zeros and ones, by counting bits.
