@@ -35,10 +35,21 @@ pub(super) async fn decide_deferred(
     sum: &mut impl SecureSum,
 ) -> Result<(), HistoryError> {
     let mut last_pass = Vec::from_iter(decisions.iter().cloned().enumerate());
+    let mut admitted_before = 0;
     loop {
+        let count =
+            |is: fn(&CheckVerdict) -> bool| decisions.iter().filter(|it| is(&it.verdict)).count();
+        let admitted_now = count(|it| matches!(it, CheckVerdict::Admitted(_)));
+        // A real job that admits nothing lists its deferred scans too, and may thereby hold them.
+        if std::mem::replace(&mut admitted_before, admitted_now) == admitted_now
+            && count(|it| *it == CheckVerdict::Deferred) > 0
+        {
+            list_holds(consortium, history, source, submissions, decisions, sum).await?;
+        }
         let (mut admitted, mut deferred) = (Vec::new(), Vec::new());
         for (place, decision) in &last_pass {
             match decision.verdict {
+                CheckVerdict::Deferred if decisions[*place].verdict != CheckVerdict::Deferred => {}
                 CheckVerdict::Admitted(_) => admitted.push(*place),
                 CheckVerdict::Deferred => deferred.push(*place),
                 CheckVerdict::Held(_) | CheckVerdict::Failed(_) | CheckVerdict::Refused(_) => {}

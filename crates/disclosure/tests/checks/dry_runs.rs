@@ -15,8 +15,10 @@ fn verdicts(network: &mut Network, models: &[Model], dry_run: bool) -> Vec<Strin
     // A coordinator has a study's holds listed again once all of its scans have been decided.
     let held =
         Vec::from_iter((0..rows.len()).filter(|&at| !dry_run && summaries[at] != "admitted"));
-    let again = network.decide(&Vec::from_iter(held.iter().map(|&at| rows[at].clone())));
-    held.into_iter().zip(again).for_each(|(at, it)| summaries[at] = summary(&it.verdict));
+    if !held.is_empty() {
+        let again = network.decide(&Vec::from_iter(held.iter().map(|&at| rows[at].clone())));
+        held.into_iter().zip(again).for_each(|(at, it)| summaries[at] = summary(&it.verdict));
+    }
     summaries.iter().map(|text| text.split(' ').next().unwrap().into()).collect()
 }
 

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, RwLock};
 use std::{fs, io};
 
 use super::{HistoryError, io_error};
@@ -21,6 +21,9 @@ const FORMAT: u8 = 1;
 const PEOPLE_FILE: &str = "people";
 /// The extension of a column that lacks people who have since left the site's genotypes.
 const PARTIAL_EXTENSION: &str = "partial";
+
+/// How much of the real columns one job keeps in memory. Tuned: a small site then reads the widest model's only once.
+const KEPT_REAL_BYTES: usize = 8 << 20;
 
 /// The eight people's values in each byte of a [`Vector::Bits`].
 static BYTE_VALUES: LazyLock<[[f64; 8]; 256]> = LazyLock::new(|| {
@@ -124,6 +127,8 @@ pub(crate) struct Values<'a> {
     pub(crate) directory: PathBuf,
     pub(crate) people: usize,
     write_error: Mutex<Option<HistoryError>>,
+    /// The first real columns that were read, up to [`KEPT_REAL_BYTES`].
+    reals: RwLock<BTreeMap<ColumnDigest, Vec<f64>>>,
 }
 
 impl ValueCache {
@@ -179,7 +184,13 @@ impl ValueCache {
             *memory = Memory { directory: directory.clone(), ..Memory::default() };
         }
         memory.intact.retain(|digest, _| listed.contains(digest));
-        Ok(Values { cache: self, directory, people: people.len(), write_error: Mutex::default() })
+        Ok(Values {
+            cache: self,
+            directory,
+            people: people.len(),
+            write_error: Mutex::default(),
+            reals: RwLock::default(),
+        })
     }
 
     fn memory(&self) -> MutexGuard<'_, Memory> {
@@ -218,6 +229,9 @@ impl Values<'_> {
         if digest == ColumnDigest::ZERO {
             return Ok(Vector::Bits(vec![0; self.people.div_ceil(8)].into()));
         }
+        if let Some(values) = self.reals.read().expect("no thread panicked").get(&digest) {
+            return Ok(Vector::Reals(values.clone()));
+        }
         if let Some(Some(bits)) = self.cache.memory().intact.get(&digest) {
             return Ok(Vector::Bits(bits.clone()));
         }
@@ -225,11 +239,16 @@ impl Values<'_> {
         let bytes = bytes.inspect_err(|_| drop(self.cache.memory().intact.remove(&digest)))?;
         let bits = as_bits(&bytes, self.people);
         self.cache.memory().intact.insert(digest, bits.clone());
-        let reals = || {
-            let StoredColumn { values, mean } = StoredColumn::decode(&bytes, self.people);
-            values.into_iter().map(|x| if x.is_nan() { mean } else { x }).collect()
-        };
-        Ok(bits.map_or_else(|| Vector::Reals(reals()), Vector::Bits))
+        if let Some(bits) = bits {
+            return Ok(Vector::Bits(bits));
+        }
+        let StoredColumn { values, mean } = StoredColumn::decode(&bytes, self.people);
+        let values = Vec::from_iter(values.into_iter().map(|x| if x.is_nan() { mean } else { x }));
+        let mut reals = self.reals.write().expect("no thread panicked");
+        if (reals.len() + 1) * bytes.len() <= KEPT_REAL_BYTES {
+            reals.insert(digest, values.clone());
+        }
+        Ok(Vector::Reals(values))
     }
 
     /// Reads a column if it has only zeros and ones. One that is known to have other values is not read.
