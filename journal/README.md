@@ -88,6 +88,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [review-of-offsets-and-pcs](review-of-offsets-and-pcs.md) | What did a second reader get out of polygenic offsets and site PCs? |
 | [weighing-differences](weighing-differences.md) | When do two scans of a trait differ by nearly one site? |
 | [signals](signals.md) | How are independent signals and credible sets found, and what may conditioning reveal? |
+| [admission-cost](admission-cost.md) | Where does the time go when a site admits thousands of traits? |
 | [subtraction](subtraction.md) | What does one regression on all earlier scans stop, and why does it not yet replace the older rules? |
 | [unknown-means-held](unknown-means-held.md) | What does it cost to compare scans by their values, and to hold what cannot be compared? |
 | [closing-leaks](closing-leaks.md) | Which leaks of one person's data have a simple rule, and what would the others' rules cost? |

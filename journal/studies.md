@@ -106,6 +106,8 @@ admission gave the next one a new difference. And seven scans went through all o
 | Waiting in order | Only the later scan of a pair lists their difference, so it waits for the earlier one |
 
 These are single runs on seed 90417. With the first three, and waiting only for listed scans, the plan's order took 1 round of 11 steps, against 8 of 42. The reverse order took 2 of 12, against 8 of 55.
+With all four, on the fresh seed 55103, each order took 1 round of 11 steps, and 7 scans were refused at once. The plan's order held 22 scans and withheld 25.1, 6.9 and 0.57% of the rows. The reverse held 34 and withheld 26.6, 7.1 and 0.57%, and 2.3% of the rows changed with the order.
+So the targets of 20 holds, 22 and 6% withheld, and 0.2% by order are still missed.
 
 **What the listing opens.** Later checks were kept from held scans because their rounded totals could be subtracted from an earlier scan's. But two dry runs that differ in one person each pass, since neither enters the history, and open the same totals.
 So a listing shows nothing that was not already within reach. A column with an outlier is still not weighed, and a scan that fails the size check is still not compared.
@@ -115,6 +117,7 @@ So a listing shows nothing that was not already within reach. A column with an o
 - We first listed deferred scans as if they were held. Seven scans were then held only for their difference from another held one, which left 28 holds. A deferred scan now gets its own decision first, and the coordinator has the study listed again once all are decided.
 - We refused every scan with covariates that fails the size check. Three tests showed that approvals do allow a scan with four people at each site. The refusal now needs a site of 100 people.
 - A panel of 24 assays took two rounds. A scan that needed no consent overtook an earlier one, which then failed the distance check against it. That check names no scan, so such a scan now waits for all before it.
+- A job that admits nothing does list its deferred scans, which a dry run at first did not. One of 48 random studies then had a hold that its dry run had not foretold.
 
 Judging every scan against all earlier ones, held or not, would need only one pass. It lost because a sound scan would then wait for an approval of another.
 

@@ -9,7 +9,7 @@ import pandas as pd
 import pytest
 from operating.support import restart
 
-from .cluster import HANG_TIMEOUT_S, NO_ADMISSION, SMALL_GROUPS, Cluster, audit_files, synth, until
+from .cluster import NO_ADMISSION, SMALL_GROUPS, Cluster, audit_files, synth, until
 from .settings import amend
 
 COORDINATOR, GATEWAY, WORKER = "coordinator-1", "site02-gateway", "site01-worker-1"
@@ -98,9 +98,7 @@ def test_a_scan_that_does_not_fit_says_so_and_runs_once_the_limit_is_raised(clus
 def test_wide_scans_are_admitted_a_few_at_a_time(data, tmp_path):
     traits = ",".join(f"height^{1 + j / 100:.2f}" for j in range(12))
     covariates = ",".join(f"age^{1 + j / 1000:.3f}" for j in range(498))
-    # One command waits for twelve admissions of the widest model, which take minutes together.
-    timeout = 4 * HANG_TIMEOUT_S
-    with Cluster(data, tmp_path / "state", SMALL_GROUPS, timeout=timeout, workers=1) as cluster:
+    with Cluster(data, tmp_path / "state", SMALL_GROUPS, workers=1) as cluster:
         model = ["--pheno", traits, "--covar", covariates, "--site-intercepts"]
         cluster.run("scan", "submit", *model, "--dry-run")
         sizes = re.findall(r"checking (\d+) scans", audit_log(cluster, GATEWAY))

@@ -1,0 +1,27 @@
+# What admission costs
+
+The target is 2,500 traits of 620,000 people in ten CPU minutes at the largest site. `bench/admission.py` measures it, with a site of 207,000.
+
+**It is missed.** These are single runs on a machine with a load of 100 to 450, and the first column is of an incremental build.
+
+| traits decided | CPU seconds before | after |
+|---|---|---|
+| 250 | about 170 | 78 |
+| 1,000 | not run | 260 |
+| 1,967 | not run | 621 |
+| 2,407 | not run | 825 |
+
+| share before | work | change |
+|---|---|---|
+| 19% | parsing the table, a few columns to a pass | It reads 23 columns ahead |
+| 18% | the profiles of the same covariates, for each scan | A job makes each once |
+| 15% | comparing two versions of a trait in full | Only a set's members are looked at. Two measurements are unrelated if a quarter of an evenly spaced sample differs widely |
+| 10% | seeking separation by a site's own columns | A sample of 2,000 cases and 2,000 controls that has a maximum and the full rank proves that there is none |
+| 15% | the spreads and leverages of registered covariates | They are summed in lanes, and kept for the job |
+
+A first version of the third sampled the first 512 people, and ignored the largest difference. It could have changed a verdict, since people are often sorted by batch and small differences do not count beside a large one.
+
+**What is left.** A trait costs 0.21 s at first and 0.46 s at the end, since it is compared with every earlier one. Of the first figure, parsing takes a quarter, the report on the columns a fifth, and separation a fifth.
+
+**The widest model.** Its 498 nearly collinear covariates make the checks refit without single people, and each refit read and hashed every column's file. A job now keeps 8 MB of them. The test with twelve such scans took 185 s before and 168 s after, under a higher load, so the gain is not established.
+It has its usual limit again. The refits themselves remain.
