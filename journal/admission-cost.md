@@ -9,7 +9,7 @@ The target is 2,500 traits of 620,000 people in ten CPU minutes at the largest s
 | 250 | about 170 | 78 |
 | 1,000 | not run | 260 |
 | 1,967 | not run | 621 |
-| 2,407 | not run | 825 |
+| 2,500 | not run | 875 |
 
 | share before | work | change |
 |---|---|---|
@@ -21,7 +21,7 @@ The target is 2,500 traits of 620,000 people in ten CPU minutes at the largest s
 
 A first version of the third sampled the first 512 people, and ignored the largest difference. It could have changed a verdict, since people are often sorted by batch and small differences do not count beside a large one.
 
-**What is left.** A trait costs 0.21 s at first and 0.46 s at the end, since it is compared with every earlier one. Of the first figure, parsing takes a quarter, the report on the columns a fifth, and separation a fifth.
+**What is left.** A trait costs 0.21 s at first and about 0.5 s at the end, since it is compared with every earlier one. Of the first figure, parsing takes a quarter, the report on the columns a fifth, and separation a fifth.
 
 **The widest model.** Its 498 nearly collinear covariates make the checks refit without single people, and each refit read and hashed every column's file. A job now keeps 8 MB of them. The test with twelve such scans took 185 s before and 168 s after, under a higher load, so the gain is not established.
 It has its usual limit again. The refits themselves remain.
