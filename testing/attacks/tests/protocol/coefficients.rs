@@ -6,6 +6,7 @@
 //! participant's genotype.
 
 use cofit_core::defence::{Defence, take_plaintexts};
+use cofit_core::sum::Forecast;
 use cofit_masking::{Contribution, Masked, NarrowSum};
 use cofit_protocol::site::{IterationBudget, Job};
 use cofit_protocol::{Plan, Verdict};
@@ -17,6 +18,8 @@ use crate::{AttackResult, achieved, run};
 
 const VARIANTS: u32 = 103;
 const VICTIM: (&str, usize) = ("c", 5);
+/// The kind of the field in which an aim sends the slope of the first shared coefficient.
+const INTERCEPT_SLOPE_KIND: u8 = 130;
 
 /// Alters a plan so that its null model has log odds of 5,000 for each year of age above the
 /// victim's.
@@ -67,14 +70,18 @@ async fn read_a_genome() -> AttackResult {
     // published frequencies, so the coordinator could compute them.
     let mut uploads = take_plaintexts().into_iter().filter(|it| it.site_index == 0 && !it.is_total);
     let forecasts = uploads.nth(3).ok_or(ending.err().unwrap_or_default())?.forecasts;
-    let mut sum = NarrowSum::new(forecasts.into_iter().map(|forecast| (0, forecast)).collect());
+    let mut sum = NarrowSum::new(forecasts.iter().map(|&forecast| (0, forecast)).collect());
     let aim = attacker.uploads[3..].iter().find_map(|round| read_fields(&add(round), &mut sum));
     let aim = aim.ok_or("the totals are noise")?;
 
-    // A row's sixth number is the intercept's slope, which is minus the weighted, centred genotype.
-    let is_right =
-        |(variant, row): &(_, &[i64])| (row[5] < 0) == (dosage(VICTIM.0, VICTIM.1, *variant) > 0);
-    let right = (COMMON..).zip(aim.chunks(aim.len() / published.len())).filter(is_right).count();
+    // The intercept's slope is minus the weighted, centred genotype. The number of fields before it varies.
+    let is_slope = |it: &Forecast| matches!(it, Forecast::Near { kind: INTERCEPT_SLOPE_KIND, .. });
+    let slopes = Vec::from_iter(forecasts.iter().zip(aim).filter(|it| is_slope(it.0)));
+    assert_eq!(slopes.len(), published.len(), "each row has one slope");
+    let is_right = |&(variant, (_, slope)): &(_, (_, i64))| {
+        (slope < 0) == (dosage(VICTIM.0, VICTIM.1, variant) > 0)
+    };
+    let right = (COMMON..).zip(slopes).filter(is_right).count();
     achieved(
         100 * right >= 95 * published.len(),
         &format!("the guesses are noise: {right} are right"),
