@@ -59,3 +59,18 @@ With AVX2 on that EPYC, products of words take three fifths of the kernels, sinc
 **A lone scan is bound by its planes.** They take 43 operations a sample, and four cache lines that are written to the L2 cache and read back. Only a recipe of its own could avoid that, and its bits would then depend on its group.
 
 One risk is open. Hard calls with a handful of carriers, in a record that is dense through its missing calls, can make h⁶ subnormal in float32, which is slow on Intel's processors. We did not time it.
+
+## The whole gain
+
+These are the largest site's kernels in the replay, `acbfff3f` against `47189718`, in three alternating runs with a new seed on an EPYC with AVX2 only. The three weeks ran at once.
+The later program also has that day's work on second reads and on each row's fixed cost.
+
+| ns a dosage | before | after | ratio of medians | target |
+|---|---|---|---|---|
+| `borealis`, own PCs | 1.28, 1.29, 1.24 | 0.90, 0.89, 0.90 | 0.70 | 0.45 |
+| `borealis`, shared PCs | 1.23, 1.20, 1.22 | 0.92, 0.93, 0.96 | 0.76 | 0.55 |
+| `diverse`, own PCs | 3.40, 3.31, 3.32 | 2.15, 2.06, 2.12 | 0.64 | 0.45 |
+| a lone scan with 10% cases | 3.59, 3.72, 3.85 | 3.45, 2.96, 3.33 | 0.89 | 0.55 |
+
+**Every target was missed.** No row changed its status, and none moved by over 1.3e-7.
+With VNNI, the first line went from 0.60 to 0.37 on the busy Emerald Rapids, in single runs at different hours. Its counts and first reads went from 103 µs a row to 62.
