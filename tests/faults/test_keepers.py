@@ -369,3 +369,11 @@ def test_only_its_signers_keep_a_batch_of_a_scan_that_lost_a_site(tmp_path):
             kinds.add(is_reduced := lost.encode() not in body)
             assert (holders == staying) if is_reduced else (len(holders) >= 5)
         assert kinds == {False, True}
+
+
+def test_a_long_scan_gives_up_on_a_full_keeper_after_its_timeout(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=600, variants=140 * 512, format="bed")
+    with Cluster(data, tmp_path / "state", rules=NO_ADMISSION) as cluster:
+        fill(cluster, "site01")
+        status = cluster.outcome(cluster.submit("--pheno", "height", "--site-timeout", "10s"))
+        assert (status["state"], status["published"]) == ("incomplete", 0)

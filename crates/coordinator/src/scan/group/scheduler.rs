@@ -122,6 +122,9 @@ struct JoinedScan {
     gathering: Gathering,
     /// How many of its bundles are on their way to the ledger.
     unwritten: usize,
+    /// Whether one has got there. Until then it waits for no further batch, since gathered rows count as an
+    /// advance, and would keep a full keeper from ever timing out.
+    has_written: bool,
     /// What its driver is told once all of its rows are written, if it has left the schedule.
     ending: Option<Result<(), RunError>>,
 }
@@ -217,6 +220,7 @@ impl Scheduler {
                     has_model: false,
                     gathering: Gathering::new(is_long, Instant::now()),
                     unwritten: 0,
+                    has_written: false,
                     ending: None,
                 };
                 self.scans.insert(id, scan);
@@ -384,7 +388,7 @@ impl Scheduler {
     fn start_storing(&mut self) {
         let (now, mut bundles) = (Instant::now(), Vec::new());
         for scan in self.scans.values_mut() {
-            for parts in scan.gathering.take_due(scan.ending.is_some(), now) {
+            for parts in scan.gathering.take_due(scan.ending.is_some() || !scan.has_written, now) {
                 bundles.push(Bundle::new(&scan.member, &self.sites, parts));
                 scan.unwritten += 1;
             }
@@ -433,7 +437,10 @@ impl Scheduler {
         }
         failures.into_iter().for_each(|(id, error)| self.end_scan(id, Err(error.into())));
         for bundle in rows.bundles {
-            self.scans.entry(bundle.id).and_modify(|scan| scan.unwritten -= 1);
+            self.scans.entry(bundle.id).and_modify(|scan| {
+                scan.unwritten -= 1;
+                scan.has_written = true;
+            });
         }
         self.release(rows.jobs);
         self.end_written_scans();
