@@ -107,6 +107,8 @@ So runs were within reach, and single variants had little left. We then let the 
 - **Its finds must not count as plain.** They then let in the likely variants, and a site of weak linkage lost 0.4%. Letting the model veto those left 0.3%.
 - **Its chances are too sure of a lone haplotype.** A fault test found that a sound synthetic site lost one block of five variants, at chances of 0.95 to 0.9997. So a site with finds in under three chunks now needs 0.99998, and that site lost nothing in 24 freezes.
   That has a price where reversals are few: with 0.3% in runs of ten, the African array's catch fell from 88 to 48%, against 8% under the earlier rule.
+- **A second reader found that its bands of linkage were public,** so one person could move a chance from 0.84 to 0.93 at a known point. Each pair now gets a secret shift, as frequencies do. The table is from before that.
+  They also found that a last block of under three chunks always counts as lone, which we left.
 
 It replaces the merging of runs and its limit on doubtful ones. The table is from the crate's own code, run on the benchmark's cohorts without processes. Each cell has the reversals caught and the sound variants lost, before and now.
 The weights were chosen on the first six rows. The last three are of a seed that nothing was tuned on. The four other sites lost nothing in any run.

@@ -179,6 +179,11 @@ def test_reversed_runs_in_the_array_of_a_distant_ancestry_are_set_aside(start, t
     assert share_caught(lambda: start(study), study, runs) >= 0.75
 
 
+def test_most_single_reversals_at_a_site_of_weaker_linkage_are_set_aside(start, tmp_path):
+    study, variants = distant_array(tmp_path, linkage_kept=0.7)
+    assert share_caught(lambda: start(study), study, variants[25::50]) > 0.5
+
+
 def test_a_whole_block_of_rare_alleles_that_is_reversed_is_set_aside(start, tmp_path):
     study, block = linked_study(tmp_path), VARIANTS[200:212]
     shape = (2, len(study.home))

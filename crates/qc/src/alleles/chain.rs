@@ -13,6 +13,9 @@ const STATES: usize = 1 << NEIGHBOURS;
 const PASSES: usize = 4;
 /// The limits of the bands of linkage. Pairs below the first are no evidence.
 const LINKAGE_BANDS: [f64; 6] = [0.05, 0.1, 0.2, 0.3, 0.45, 0.6];
+/// A linkage moves by a secret amount in this range before it is given a band, so that no outcome turns on
+/// one person at a known point.
+pub(super) const BAND_SHIFTS: [f64; 2] = [-0.03, 0.03];
 /// A frequency counts at most this much, since selection can give any.
 const MAX_FREQUENCY_LOG_ODDS: f64 = 5.0;
 /// Linkage shows a variant to be sound from these log odds.
@@ -27,6 +30,8 @@ const PRIOR_REVERSALS: f64 = 0.3;
 pub(super) struct Pair {
     /// The size of their correlation at this site.
     pub strength: f64,
+    /// Its secret amount in [`BAND_SHIFTS`].
+    pub shift: f64,
     /// Whether the other sites have the same sign, if they have a clear majority.
     pub agrees: Option<bool>,
 }
@@ -34,7 +39,7 @@ pub(super) struct Pair {
 impl Pair {
     fn band(self) -> Option<usize> {
         self.agrees?;
-        LINKAGE_BANDS.iter().rposition(|&least| self.strength > least)
+        LINKAGE_BANDS.iter().rposition(|&least| self.strength + self.shift > least)
     }
 }
 

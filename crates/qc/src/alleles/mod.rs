@@ -113,8 +113,10 @@ async fn vote_on_linkage(
     for (([first, second], linkage), margin) in pairs.into_iter().zip(margins) {
         let agrees =
             (margin.abs() >= MIN_MARGIN).then_some((linkage.value() > 0.0) == (margin > 0));
+        let question = ("band of linkage", variants[first], variants[second]);
+        let shift = agrees.map_or(0.0, |_| limits.draw(&question, chain::BAND_SHIFTS));
         earlier[second][second - first - 1] =
-            chain::Pair { strength: linkage.value().abs(), agrees };
+            chain::Pair { strength: linkage.value().abs(), shift, agrees };
     }
     LinkageVotes { places, pairs: earlier }
 }
