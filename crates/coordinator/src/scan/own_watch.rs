@@ -69,7 +69,7 @@ impl OwnWatch {
         let census = driver.coordinator.site_connections.next_census().await;
         if self.note_advances(sites) && self.may_follow(sites) {
             let watches = &driver.coordinator.scans.watches;
-            self.following = watches.follow(&driver, &self.detector, self.commits);
+            self.following = watches.follow(&driver, &self.detector, self.commits).await;
         }
         if let Some(following) = &mut self.following {
             lock(&driver.live_waits).clear();

@@ -84,8 +84,8 @@ pub(super) struct Following {
 
 impl PassWatches {
     /// Has the pass's watch take over from a scan's `detector`, whose accounts these `commits` have just cleared.
-    /// Returns `None` if that watch is ending, or is writing to the ledger.
-    pub(super) fn follow(
+    /// Returns `None` if that watch is ending, or is held up by the ledger.
+    pub(super) async fn follow(
         &self,
         driver: &Arc<ScanDriver>,
         detector: &FailureDetector,
@@ -103,7 +103,9 @@ impl PassWatches {
                 handle
             })
         };
-        let mut watch = handle.watch.try_lock().ok().filter(|watch| !watch.is_over)?;
+        // The watch and all of its new followers wake at the same tick, so the lock is often taken.
+        let watch = tokio::time::timeout(TICK, handle.watch.lock()).await;
+        let mut watch = watch.ok().filter(|watch| !watch.is_over)?;
         let ((release, released), submitted) = (oneshot::channel(), driver.scan.submitted);
         let follower = Follower {
             driver: driver.clone(),
