@@ -33,6 +33,9 @@ simulation run through it.
 Two mistakes were found before it ran. A scan that had been owed five hours would have lost them to another follower's rows, so it now leaves with the accounts from before those. And a scan that left in the tick
 in which it had joined would have taken accounts that were not yet its own.
 
+Its test then failed in 11 of 15 runs on an idle machine. Scans that got rows in the same tick raced for the watch's lock, and the losers did not follow, so they now wait a tick for it.
+The test still failed in 2 of 12, which we put down to its only batch ending before the scans' first tick. It now holds that batch for a second, and asserts the same.
+
 A scan that has no rows yet still watches by itself. So a study that is submitted during an outage costs what it did.
 
 ## The lease stays with the scan

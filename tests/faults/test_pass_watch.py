@@ -2,6 +2,7 @@
 
 import json
 import sqlite3
+import time
 from contextlib import closing
 
 from e2e.cluster import NO_ADMISSION, Cluster, synth, until
@@ -20,9 +21,14 @@ def test_one_entry_records_an_outage_for_all_scans_and_a_cancel_disturbs_no_othe
     with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=1) as cluster:
         expected = cluster.scan("--pheno", "height", *MODEL).read_text()
         with cluster.only_one("batch"):
+            (permit := cluster.state / "pause-points/batch/permit").unlink()
             traits = ("--pheno", "height", "disease", "bmi")
             submitted = cluster.run("scan", "submit", *traits, *MODEL, "--json")
             *kept, cancelled = scans = json.loads(submitted.stdout)["ids"]
+            # Only rows that come after a scan's first tick let it follow, and nothing shows a tick.
+            until(lambda: all(cluster.scan_status(it)["people"] for it in scans), "their plans")
+            time.sleep(1)
+            permit.touch()
             until(lambda: all(cluster.scan_status(it)["published"] for it in scans), "their rows")
             cluster.kill("site03-gateway")
 
