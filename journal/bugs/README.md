@@ -759,6 +759,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A short timeout does not end a scan that has no slot](short-timeout-waits-for-slot.md)
 - [Imputation can take women on a short X for halved males](short-x-taken-for-halved.md)
 - [A site that hung in a freeze or a rebuild was named late](silent-site-in-freeze-named-late.md)
+- [The simulated analyst never approved a hold for a site's component](simulated-analyst-ignores-pc-hold.md)
 - [The simulation counted a scan's planning as a site's hang](simulation-counted-planning-as-hang.md)
 - [One of two simultaneous amendments was lost](simultaneous-amendments-lost.md)
 - [A site's wrong clock ends every new scan within seconds](site-clock-ends-scans.md)

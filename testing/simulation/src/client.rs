@@ -13,10 +13,12 @@ use fastrand::Rng;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
-use crate::dataset::{JOINING_SITE, NEW_ANALYST, TWINS, UNSCANNED_VARIANT, scanned_variants};
+use crate::dataset::{
+    JOINING_SITE, NEW_ANALYST, SITES, TWINS, UNSCANNED_VARIANT, scanned_variants,
+};
 use crate::faults::{FLAPPING_SITE_TIMEOUT, LOST_SITE_TIMEOUT};
 use crate::trace::{ClientObservation, ObservedRow, ObservedScan};
-use crate::{InjectedBug, Scenario, lock};
+use crate::{InjectedBug, Scenario, lock, site_pcs};
 
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// How long one reading of a scan may take.
@@ -220,6 +222,11 @@ async fn follow(cluster: &Cluster, name: &str, id: &ScanId, mut rng: Rng) {
                 cluster.analyst("analyst").approve(id, "the members have changed").await.ok();
                 has_rebuilt = false;
             }
+            Some(ScanState::Held) if has_rebuilt && is_held_for_seeming_twins(cluster, id) => {
+                lock(&cluster.trace).count("scans approved");
+                cluster.analyst("analyst").approve(id, "they are not twins").await.ok();
+                has_rebuilt = false;
+            }
             Some(ScanState::Held)
                 if has_new_members(cluster)
                     || matches!(cluster.scenario, Scenario::Upgrade | Scenario::LostDisks) =>
@@ -254,6 +261,17 @@ fn is_held_for_other_members(cluster: &Cluster, id: &ScanId) -> bool {
         has_new_site(&scans[id]) && !has_new_site(scan) || have_left
     };
     scans.iter().any(|(earlier, scan)| is_named(earlier) && has_other_members(scan))
+}
+
+/// Returns whether the outlier check holds a scan for the component that a withdrawal has changed, and the
+/// reference component shows that it must.
+fn is_held_for_seeming_twins(cluster: &Cluster, id: &ScanId) -> bool {
+    let scan = &lock(&cluster.trace).scans[id];
+    let reason = scan.observations.last().and_then(|last| last.status.reason.as_ref());
+    let cause = "held by the outlier check: the site covariate (site PC 1) has";
+    scan.has_withdrawal
+        && reason.is_some_and(|reason| reason.starts_with(cause))
+        && site_pcs::has_seeming_twins(&cluster.dataset.samples[&SITES[0].into()][1..])
 }
 
 /// Returns whether a scan was refused because it conditions on the second of the [`TWINS`] to be asked for.

@@ -31,6 +31,18 @@ pub(crate) fn adjusted(samples: &[Sample]) -> Vec<Sample> {
     samples
 }
 
+/// Returns whether two people have nearly the same value of the site's component, and together carry over a
+/// quarter of its variance. The outlier check must take them for twins.
+pub(crate) fn has_seeming_twins(samples: &[Sample]) -> bool {
+    let component = first_component(samples);
+    component.iter().enumerate().any(|(person, own)| {
+        let is_close = |(other, value): (usize, &f64)| {
+            other != person && (value - own).abs() < 0.1 * own.abs()
+        };
+        2.0 * own * own > 0.25 && component.iter().enumerate().any(is_close)
+    })
+}
+
 /// Finds the leading eigenvector of the common, pruned dosages by the power method.
 fn first_component(samples: &[Sample]) -> Vec<f64> {
     let mut kept: Vec<Vec<f64>> = Vec::new();
