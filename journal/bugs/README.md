@@ -28,6 +28,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [An import and an online verification need memory for every variant](import-and-verify-memory.md)
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
 - [LDSC finds no rows in a quantitative trait's TSV](ldsc-drops-quantitative-rows.md)
+- [Four faults of the following standby and of bundles, found by reading](ledger-faults-found-by-reading.md)
 - [A list of answers has a sound column with three decimals refused](list-of-answers-doubts-column.md)
 - [The ledger's log can take a site past its quota](log-exceeds-quota.md)
 - [A cancel that the ledger has lost strands its scan](lost-cancel-strands-scan.md)
