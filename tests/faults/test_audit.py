@@ -40,10 +40,14 @@ def start_from_scratch(log):
     return log + "".join(re.sub(r"in epoch #\d+", epoch, line) for line in batches)
 
 
+def end_before_last_batch(log):
+    return log[: log.rindex("\n", 0, log.rindex(" variants of scan ")) + 1]
+
+
 PLANTS = {
     audit.every_sum_is_over_whole_groups: lambda log: log.replace(",site05", ""),
     audit.no_round_is_uploaded_twice: lambda log: log.replace("sent round 1:", "sent round 0:"),
-    audit.every_signed_batch_is_in_every_log: lambda log: log[: len(log) // 2],
+    audit.every_signed_batch_is_in_every_log: end_before_last_batch,
     audit.published_variants_are_not_fitted_again: start_from_scratch,
 }
 
