@@ -19,7 +19,7 @@ may not assert how long anything takes. `bench/week.py` measures it.
 
 ## Known issue: Memory, disk and speed, rank 50
 
-**A week's scans and a lone scan take about twice as long as [their targets](../../docs/scale.md).** Rare traits' last rows come minutes after the rest. A common trait also takes up to 2.5 times as long beside a rare one, and the week and lone scans miss [their targets for CPU](../../docs/performance.md).
+**A week's scans and a lone scan take up to twice as long as [their targets](../../docs/scale.md).** A common trait also takes up to 2.5 times as long beside a rare one, and the week and lone scans miss [their targets for CPU](../../docs/performance.md).
 
 **Meanwhile.** Measure with `bench/week.py`, and add workers.
 
