@@ -51,6 +51,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [shared-pass-review](shared-pass-review.md) | What can a coordinator or a site learn from scan groups and packed words? |
 | [bounds-review](bounds-review.md) | Do the bounds and the word widths hold, for a reader who wrote none of them? |
 | [fresh-rows](fresh-rows.md) | Does the shared pass publish wrong rows for awkward cohorts and scans? |
+| [freeze-time](freeze-time.md) | Why did a freeze take 16 minutes, and what made it quicker? |
 | [testing-the-allowances](testing-the-allowances.md) | Does any row miss the bound, and do credible sets hold the causal variant? |
 | [first-read-kernel](first-read-kernel.md) | Where does the week's CPU go, after the shared pass? |
 | [lone-scans](lone-scans.md) | What limits a lone scan, and a small site's worker? |

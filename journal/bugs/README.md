@@ -22,7 +22,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Two scans can still differ in a few people at variants that others lack](few-people-with-calls.md)
 - [A site's own fill can show its allele frequency](fill-shows-sites-frequency.md)
 - [Four scans leave one person at the sites that carry a variant](four-scans-leave-one-carrier.md)
-- [A freeze of nine million variants takes sixteen minutes](freeze-takes-sixteen-minutes.md)
 - [Everyone less each privacy group can be one person](groups-leave-one-person.md)
 - [People of another ancestry hide nobody](hidden-by-other-ancestry.md)
 - [An import and an online verification need memory for every variant](import-and-verify-memory.md)
@@ -353,6 +352,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A freeze takes the old store's description while the workers reopen a new one](freeze-outruns-reopening-workers.md)
 - [A freeze pins old or mixed genotypes after a site's files change](freeze-pins-old-or-mixed-genotypes.md)
 - [A freeze compares no strands if no node names the list](freeze-skips-strands.md)
+- [A freeze of nine million variants took sixteen minutes](freeze-takes-sixteen-minutes.md)
 - [A freeze with false parts made its scans unreadable](freeze-with-false-parts.md)
 - [A freeze skipped the comparison of strands if no site could read the variant list](freeze-without-list-skips-strands.md)
 - [A frozen coordinator blocks the others of an embedded ledger](frozen-coordinator-blocks-others.md)

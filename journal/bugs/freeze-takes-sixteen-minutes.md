@@ -1,21 +1,17 @@
-# A freeze of nine million variants takes sixteen minutes
+# A freeze of nine million variants took sixteen minutes
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** [The week at full size](../where-the-time-goes.md), where one freeze took 964 s. Before the votes on alleles and the patterns of missing calls, it took two minutes.
 
-**Cause.** It makes several passes over the store, one after another, and most machines were idle throughout.
+**Cause.** It made several passes over the store, one after another, and most machines were idle throughout.
 
-- Each pass sends a worker one request for each chunk. A site of two workers on busy hosts answered 700 to 1,300 a second, and there are 70,000 chunks.
-- The votes take three rounds for each of 138 blocks, and no block is read until the last has been voted on. That took about four minutes.
-- The largest gateway merges the patterns of missing calls on one thread, two thirds of it in `MissingPattern::add_to`. That took over four minutes, while the other sites waited.
+- A worker had only three requests in flight, each for one chunk. A site of two workers on busy hosts answered 700 to 1,300 a second, and there are 70,000 chunks.
+- The votes took three rounds for each of 138 blocks, and no block was read until the last had been voted on. That took about four minutes.
+- The largest gateway merged the patterns of missing calls on one thread, two thirds of it in `MissingPattern::add_to`. That took over four minutes, while the other sites waited.
 
-**Fix.** None yet. Asking for many chunks in a request, reading the next block during the votes, and merging patterns at the workers should each remove its part.
+Meanwhile the command said that sites had not answered.
 
-## Known issue: Memory, disk and speed, rank 55
+**Fix.** [The passes overlap, and each is cheaper](../freeze-time.md). A site whose workers are reading its store says so, and is not named.
 
-**A freeze of nine million variants took 16 minutes,** at 14 sites with 620,000 people. Meanwhile it says that sites have not answered.
-
-**Meanwhile.** Wait for it, and do not start a second one.
-
-**Shown by.** none; `bench/consortium` times it
+**Test.** `bench/freeze.py` times two programs, and compares what their freezes find. `every_block_of_a_long_list_is_judged` is in `crates/qc/src/alleles/tests.rs`.

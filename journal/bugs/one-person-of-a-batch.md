@@ -8,7 +8,7 @@
 
 **Cause.** The distance check compared who is analysed, and only on Y who has calls.
 
-**Fix.** At a freeze, each site groups its variants by the people who lack them (`disclosure/src/missing_calls.rs`). For a new set of people the sites exchange those groupings, and repeat the distance check
+**Fix.** At a freeze, each site groups its variants by the people who lack them (`disclosure/src/missing_calls`). For a new set of people the sites exchange those groupings, and repeat the distance check
 in each class of variants on which they all agree. Women on Y are one such group, so the rule for Y is gone.
 
 | option | outcome |

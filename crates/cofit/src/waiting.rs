@@ -9,7 +9,8 @@ use cofit_core::SiteName;
 use tokio::time::sleep;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
-/// The number of polls in a row at which a site must owe a reply or be away, and have advanced no job.
+/// The number of polls in a row at which a site must owe a reply or be away, and have advanced no job. A site
+/// whose workers are going through its store is not silent.
 const SILENT_POLLS: u32 = 5;
 
 /// Returns a function that prints what a recorded request is waiting for, whenever that changes.
@@ -41,7 +42,7 @@ async fn watch(mut observer: Analyst) -> Infallible {
     loop {
         sleep(POLL_INTERVAL).await;
         for site in observer.overview().await.into_iter().flat_map(|overview| overview.sites) {
-            let is_awaited = site.pending_rounds > 0 || !site.is_ready();
+            let is_awaited = site.pending_rounds > 0 && !site.is_computing || !site.is_ready();
             let (useful_uploads, polls) = silences.entry(site.name.clone()).or_default();
             *polls =
                 if is_awaited && *useful_uploads == site.useful_uploads { *polls + 1 } else { 0 };

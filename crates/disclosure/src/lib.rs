@@ -34,7 +34,7 @@ pub use groups::{
     PrivacyGroupError, check_groups, dominates, form_groups, is_union_of_groups, merge_smallest,
     most_groups,
 };
-pub use missing_calls::{MIN_PATTERN_PEOPLE, MissingCalls, MissingPattern};
+pub use missing_calls::{MIN_PATTERN_PEOPLE, MissingCalls, MissingPattern, PackedMissingCalls};
 
 use cofit_core::{DisclosureThresholds, SiteName, SiteSet};
 

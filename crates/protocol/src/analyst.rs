@@ -275,6 +275,8 @@ pub struct SiteHealth {
     /// The number of rounds that are waiting for the site's reply.
     #[serde(rename = "owed_rounds")]
     pub pending_rounds: u32,
+    /// Whether the site is in a long computation that takes no rounds, and its workers and reads are answering.
+    pub is_computing: bool,
     /// The number of the site's uploads that advanced a job, since the coordinator started.
     pub useful_uploads: u64,
     /// The number of bytes received from the site, since the coordinator started.

@@ -52,13 +52,24 @@ pub fn spawn_batch(batch: impl Future<Output = ()> + Send + 'static) -> AbortOnD
 ///
 /// If the future is dropped, `work` still runs to its end, and its result is discarded.
 pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    if may_block() {
-        return work();
-    }
-    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
-        Ok(result) => result,
-        Err(Ok(panic)) => resume_unwind(panic),
-        Err(Err(_shutting_down)) => std::future::pending().await,
+    start_blocking(work).await
+}
+
+/// Does what [`run_blocking`] does, but begins at once, and not when the future is first polled.
+pub fn start_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> impl Future<Output = T> + Send {
+    let done = if may_block() { Ok(work()) } else { Err(tokio::task::spawn_blocking(work)) };
+    async move {
+        let joined = match done {
+            Ok(result) => return result,
+            Err(running) => running.await,
+        };
+        match joined.map_err(|error| error.try_into_panic()) {
+            Ok(result) => result,
+            Err(Ok(panic)) => resume_unwind(panic),
+            Err(Err(_shutting_down)) => std::future::pending().await,
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cofit_core::{CHUNK_VARIANTS, ChromosomeLayout, Digest, VariantIndex};
-use cofit_genotypes::{EncodedChunk, Inventory, VariantSummary};
+use cofit_genotypes::{EncodedChunk, Inventory, RoughFrequency, VariantSummary};
 use cofit_protocol::Selection;
 use cofit_qc::Survey;
 use cofit_regression::{Partials, Task};
@@ -192,7 +192,7 @@ pub const FOREIGN_STORE: &str = "the worker's store has other samples or another
 /// A question about a chunk's genotypes that needs no design.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum ChunkQuery {
-    /// Asks for the counts of carriers and missing calls of every variant in the chunk. The carriers
+    /// Asks for the counts of carriers and missing calls of every variant in the chunk, and its frequency. The carriers
     /// are counted as the minimum-carrier filter counts them, over all samples.
     Summary {
         /// Carriers are counted only up to this number.
@@ -206,8 +206,6 @@ pub enum ChunkQuery {
     Survey(ChromosomeLayout, Option<Vec<bool>>),
     /// Asks for the whole chunk, so that it can be lent to another worker.
     Copy,
-    /// Asks for the rough frequency of every variant in the chunk.
-    Frequencies,
     /// Asks a question about the whole list with this digest.
     List(Digest, crate::list_query::ListQuery),
     /// Asks about the dosages of some variants in this chunk and in others.
@@ -265,22 +263,21 @@ impl WorkerResponse {
 pub enum TaskOutput {
     /// The partial sums of a [`FitTask`].
     Partials(Partials),
-    /// The answer to [`ChunkQuery::Summary`], with one entry for each variant.
-    Summary(Vec<VariantSummary>),
+    /// The answer to [`ChunkQuery::Summary`], with one entry for each variant. One with too few calls has no
+    /// frequency.
+    Summary(Vec<(VariantSummary, Option<RoughFrequency>)>),
     /// The answer to [`ChunkQuery::Dosages`], with NaN for a missing call.
     Dosages(Vec<f64>),
     /// The answer to [`ChunkQuery::Survey`].
     Survey(Survey),
     /// The answer to [`ChunkQuery::Copy`].
     Copy(Box<EncodedChunk>),
-    /// The answer to [`ChunkQuery::Frequencies`], with `None` for a variant with too few calls.
-    Frequencies(Vec<Option<cofit_genotypes::RoughFrequency>>),
     /// The answer to [`ChunkQuery::List`], if the worker can read the file of that list.
     List(Option<Vec<u8>>),
     /// The answer to [`ChunkQuery::Matrix`].
     Matrix(MatrixAnswer),
     /// The answer to [`ChunkQuery::MissingCalls`].
-    MissingCalls(cofit_disclosure::MissingCalls),
+    MissingCalls(cofit_disclosure::PackedMissingCalls),
     /// The answer to [`ChunkQuery::Linkage`], with one entry for each pair.
     Linkage(Vec<cofit_qc::Linkage>),
 }

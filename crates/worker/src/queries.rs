@@ -2,7 +2,7 @@
 
 use cofit_core::Genotype;
 use cofit_disclosure::{MIN_PATTERN_PEOPLE, MissingCalls};
-use cofit_genotypes::{Dosages, VariantSummary};
+use cofit_genotypes::{Dosages, RoughFrequency, VariantSummary};
 use cofit_kernels::limit_carriers;
 use cofit_qc::{Linkage, MIN_VOTE_CALLS, Survey};
 use cofit_regression::CarrierLimit;
@@ -35,9 +35,6 @@ impl ChunkQuery {
             Self::Summary { enough, genotype } => {
                 TaskOutput::Summary(summarise(source, chunk, enough, genotype)?)
             }
-            Self::Frequencies => {
-                TaskOutput::Frequencies(source.read(chunk, &[])?.rough_frequencies(MIN_VOTE_CALLS))
-            }
             Self::List(digest, query) => TaskOutput::List(
                 source.importer.as_ref().and_then(|it| query.answer(&it.list().ok()?, digest)),
             ),
@@ -46,7 +43,7 @@ impl ChunkQuery {
                 TaskOutput::Survey(Survey::of_chunk(&records, &layout, among.as_deref())?)
             }
             Self::Matrix(query) => TaskOutput::Matrix(query.answer(source)?),
-            Self::MissingCalls => TaskOutput::MissingCalls(missing_calls(source, chunk)?),
+            Self::MissingCalls => TaskOutput::MissingCalls(missing_calls(source, chunk)?.pack()),
             Self::Linkage(variants) => {
                 TaskOutput::Linkage(Linkage::of_chunk(&source.read(chunk, &variants)?, &variants)?)
             }
@@ -72,11 +69,10 @@ fn missing_calls(source: &ChunkSource, chunk: PinnedChunk) -> Result<MissingCall
         }
     }
     let records = source.read(chunk, &partial)?;
-    let (mut decoded, mut dosages) = (Dosages::default(), Vec::new());
+    let mut decoded = Dosages::default();
     for variant in partial {
         records.decode(variant, &mut decoded)?;
-        decoded.to_f64(&mut dosages);
-        found.add_variant(variant, &dosages);
+        found.add_mask(variant, decoded.missing_mask(), records.sample_count());
     }
     Ok(found)
 }
@@ -88,7 +84,7 @@ fn summarise(
     chunk: PinnedChunk,
     enough: u32,
     genotype: Option<Genotype>,
-) -> Result<Vec<VariantSummary>, BoxError> {
+) -> Result<Vec<(VariantSummary, Option<RoughFrequency>)>, BoxError> {
     let (mut summaries, variants) = (source.read(chunk, &[])?.summary(), source.variants_of(chunk));
     let carried = variants.iter().zip(&summaries).filter(|(_, one)| one.carriers > 0);
     let records = source.read(chunk, &Vec::from_iter(carried.map(|(&variant, _)| variant)))?;
@@ -102,5 +98,5 @@ fn summarise(
         }
         summary.carriers = limit_carriers(&limit, &records, variant, summary.carriers.min(enough))?;
     }
-    Ok(summaries)
+    Ok(summaries.into_iter().zip(records.rough_frequencies(MIN_VOTE_CALLS)).collect())
 }

@@ -375,17 +375,15 @@ impl SiteConnections {
         let counters = lock(&self.counters).get(site).cloned().unwrap_or_default();
         let has_overdue_read =
             connection.as_ref().is_some_and(|it| it.has_overdue_read.load(Relaxed));
+        let health = self.health(site);
         SiteState {
-            health: self.health(site),
+            is_computing: health.is_computing,
+            health,
             disconnections: counters.disconnections.load(Relaxed),
             are_workers_silent: connection
                 .as_ref()
                 .is_some_and(|it| it.are_workers_silent.load(Relaxed)),
             has_overdue_read,
-            is_computing: !has_overdue_read
-                && connection.as_ref().is_some_and(|it| {
-                    it.is_computing.load(Relaxed) && !it.are_workers_silent.load(Relaxed)
-                }),
             connection,
         }
     }
@@ -412,6 +410,11 @@ impl SiteConnections {
             pending_rounds: connection
                 .as_ref()
                 .map_or(0, |connection| lock(&connection.debts).count()),
+            is_computing: connection.as_ref().is_some_and(|it| {
+                it.is_computing.load(Relaxed)
+                    && !it.are_workers_silent.load(Relaxed)
+                    && !it.has_overdue_read.load(Relaxed)
+            }),
             useful_uploads: counters.useful_uploads.load(Relaxed),
             bytes_up: counters.bytes_up.load(Relaxed),
         }

@@ -13,6 +13,7 @@ mod manifest;
 mod model_registry;
 mod partial_sum_cache;
 mod parts;
+mod queries;
 mod queue;
 mod scheduler;
 mod speed;
@@ -24,13 +25,10 @@ mod worker_state;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use cofit_core::{CHUNK_VARIANTS, ChromosomeLayout, Digest, VariantIndex};
-use cofit_disclosure::MissingCalls;
-use cofit_genotypes::VariantSummary;
+use cofit_core::{CHUNK_VARIANTS, Digest};
 use cofit_protocol::Selection;
 use cofit_protocol::room::Room;
 use cofit_protocol::site::MissingChunks;
-use cofit_qc::{Survey, surveyed_chunks};
 use cofit_regression::{Ancestry, GroupWorkers, Partials, SiteModel, Task};
 use cofit_transport::{Frame, Link};
 use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
@@ -45,9 +43,8 @@ use task::{PendingTask, TaskKind};
 use worker_state::MAX_TASK_BYTES;
 
 use cofit_importer::StoreImporter;
-use cofit_worker::list_query::ListQuery;
 use cofit_worker::messages::{
-    ChunkQuery, FitTask, ModelPart, PartId, PinnedChunk, TaskOutput, ToWorker, Urgency,
+    FitTask, ModelPart, PartId, PinnedChunk, TaskOutput, ToWorker, Urgency,
 };
 use cofit_worker::model_inputs::{AncestryInputs, ModelInputs};
 
@@ -327,133 +324,15 @@ impl WorkerPool {
         }
     }
 
-    /// Returns the summary of every variant in `manifest`, in order. Carriers are counted up to
-    /// `enough`.
-    pub async fn summaries(&self, manifest: &SiteManifest, enough: u32) -> Vec<VariantSummary> {
-        self.summaries_of(manifest.chunks(), enough, None).await
-    }
-
-    /// Does the same for the variants of some chunks.
-    pub async fn summaries_of(
+    /// Sends tasks to the scheduler at once, and returns a future of their outputs in order.
+    fn submit(
         &self,
-        chunks: &[PinnedChunk],
-        enough: u32,
-        genotype: Option<cofit_core::Genotype>,
-    ) -> Vec<VariantSummary> {
-        let priority = self.next_serial();
-        let mut summaries = Vec::new();
-        for chunks in chunks.chunks(1024) {
-            let tasks = chunks.iter().map(|&chunk| {
-                (chunk, TaskKind::Describe(ChunkQuery::Summary { enough, genotype }))
-            });
-            for output in self.submit(priority, tasks.collect()).await {
-                if let TaskOutput::Summary(summary) = output {
-                    summaries.extend(summary);
-                }
-            }
-        }
-        summaries
-    }
-
-    /// Returns the rough frequency of every variant in `manifest` that has enough calls, in order.
-    pub async fn rough_frequencies(
-        &self,
-        manifest: &SiteManifest,
-    ) -> Vec<Option<cofit_genotypes::RoughFrequency>> {
-        let (priority, mut frequencies) = (self.next_serial(), Vec::new());
-        for chunks in manifest.chunks().chunks(1024) {
-            let tasks =
-                chunks.iter().map(|&chunk| (chunk, TaskKind::Describe(ChunkQuery::Frequencies)));
-            for output in self.submit(priority, tasks.collect()).await {
-                if let TaskOutput::Frequencies(part) = output {
-                    frequencies.extend(part);
-                }
-            }
-        }
-        frequencies
-    }
-
-    /// Returns the linkage of each of the [pairs](cofit_qc::neighbour_pairs) of these ascending `variants`.
-    pub async fn linkage(
-        &self,
-        manifest: &SiteManifest,
-        variants: &[VariantIndex],
-    ) -> Vec<cofit_qc::Linkage> {
-        let of_chunks = variants.chunk_by(|a, b| a / CHUNK_VARIANTS == b / CHUNK_VARIANTS);
-        let tasks = of_chunks.filter(|part| part.len() > 1).map(|part| {
-            let query = ChunkQuery::Linkage(part.to_vec());
-            (manifest.chunk(part[0] / CHUNK_VARIANTS), TaskKind::Describe(query))
-        });
-        let outputs = self.submit(self.next_serial(), tasks.collect()).await;
-        Vec::from_iter(outputs.into_iter().flat_map(|output| match output {
-            TaskOutput::Linkage(pairs) => pairs,
-            _ => unreachable!("the scheduler checks every output against its task"),
-        }))
-    }
-
-    /// Returns the patterns of missing calls in each of these `chunks`.
-    pub async fn missing_calls(&self, chunks: &[PinnedChunk]) -> Vec<MissingCalls> {
-        let tasks = chunks.iter().map(|&it| (it, TaskKind::Describe(ChunkQuery::MissingCalls)));
-        let outputs = self.submit(self.next_serial(), tasks.collect()).await;
-        Vec::from_iter(outputs.into_iter().map(|output| match output {
-            TaskOutput::MissingCalls(found) => found,
-            _ => unreachable!("the scheduler checks every output against its task"),
-        }))
-    }
-
-    /// Asks one worker about the variant list: see [`TaskOutput::List`].
-    pub async fn ask_about_list(
-        &self,
-        manifest: &SiteManifest,
-        query: ListQuery,
-    ) -> Option<Vec<u8>> {
-        let task = (
-            *manifest.chunks().first()?,
-            TaskKind::Describe(ChunkQuery::List(manifest.list, query)),
-        );
-        match self.submit(self.next_serial(), vec![task]).await.pop() {
-            Some(TaskOutput::List(answer)) => answer,
-            _ => unreachable!("the scheduler checks every output against its task"),
-        }
-    }
-
-    /// Returns the counts of the genotypes that quality control examines, in everybody or `among` some.
-    pub async fn survey(
-        &self,
-        manifest: &SiteManifest,
-        layout: &ChromosomeLayout,
-        among: Option<&[bool]>,
-    ) -> Survey {
-        let chunks = surveyed_chunks(layout).into_iter();
-        let chunks = chunks.filter_map(|number| manifest.chunks().get(number as usize));
-        let query = ChunkQuery::Survey(layout.clone(), among.map(Vec::from));
-        let tasks = chunks.map(|&chunk| (chunk, TaskKind::Describe(query.clone())));
-        let mut survey = Survey::default();
-        for output in self.submit(self.next_serial(), tasks.collect()).await {
-            if let TaskOutput::Survey(part) = output {
-                survey.add(part);
-            }
-        }
-        survey
-    }
-
-    /// Returns every sample's dosage of `variant`, with NaN for a missing call.
-    pub async fn dosages(&self, manifest: &SiteManifest, variant: VariantIndex) -> Vec<f64> {
-        let tasks = (
-            manifest.chunk(variant / CHUNK_VARIANTS),
-            TaskKind::Describe(ChunkQuery::Dosages(variant)),
-        );
-        match self.submit(self.next_serial(), vec![tasks]).await.pop() {
-            Some(TaskOutput::Dosages(dosages)) => dosages,
-            _ => unreachable!("the scheduler checks every output against its task"),
-        }
-    }
-
-    /// Sends tasks to the scheduler together, and returns their outputs in order.
-    async fn submit(&self, priority: u64, tasks: Vec<(PinnedChunk, TaskKind)>) -> Vec<TaskOutput> {
+        priority: u64,
+        tasks: Vec<(PinnedChunk, TaskKind)>,
+    ) -> impl Future<Output = Vec<TaskOutput>> + use<> {
         let (tasks, outputs) = pending_tasks(priority, tasks);
         drop(self.events.send(PoolEvent::Tasks(tasks)));
-        outputs.await
+        outputs
     }
 
     fn next_serial(&self) -> u64 {

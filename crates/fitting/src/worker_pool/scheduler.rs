@@ -470,8 +470,11 @@ impl Scheduler {
         let work = tasks.first().map(|one| (std::mem::discriminant(one.task.work()), variants));
         let scans = tasks.len().max(state.scans_ahead_of(group.lane)).max(1);
         let samples = state.store.inventory.sample_ids.len();
-        let slots = if tasks.is_empty() { 1.0 } else { messages::share_of_slot(variants, samples) };
         let first = &self.pending[&group.tasks[0]];
+        let slots = match tasks.is_empty() {
+            true => first.kind.share_of_slot(samples),
+            false => messages::share_of_slot(variants, samples),
+        };
         state.sender.send(&match &first.kind {
             TaskKind::Describe(query) => ToWorker::Describe(request_id, group.chunk, query.clone()),
             &TaskKind::Fit { urgency, .. } => {

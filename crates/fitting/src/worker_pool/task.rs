@@ -12,6 +12,11 @@ use super::worker_state::WorkerState;
 use super::{SharedModel, SiteManifest};
 use cofit_worker::messages::{ChunkQuery, FitTask, PinnedChunk, TaskOutput, Urgency};
 
+/// A query about a chunk of this many samples takes a whole slot. Derived: it reads about 10 MB.
+const FULL_QUERY_SAMPLES: f64 = 200_000.0;
+/// The least that a query takes of a slot, since much of a small one's cost is fixed.
+const MIN_SHARE_OF_SLOT: f64 = 1.0 / 16.0;
+
 /// A task that has been submitted and has no result yet.
 pub(super) struct PendingTask {
     /// Lower values run first, so that batches in progress finish before new ones start.
@@ -68,6 +73,19 @@ impl TaskKind {
         }
     }
 
+    /// Returns the fraction of a worker's slot that a query takes, in a store of `samples`.
+    ///
+    /// A small store answers a pass's query far sooner than the next can arrive, so many must be waiting.
+    pub(super) fn share_of_slot(&self, samples: usize) -> f64 {
+        use ChunkQuery::{Linkage, MissingCalls, Summary};
+        match self {
+            Self::Describe(Summary { .. } | Linkage(_) | MissingCalls) => {
+                (samples as f64 / FULL_QUERY_SAMPLES).clamp(MIN_SHARE_OF_SLOT, 1.0)
+            }
+            _ => 1.0,
+        }
+    }
+
     /// Returns the work of a long scan's fit. Only that is ever done before it is asked for.
     pub(super) fn bulk_work(&self) -> Option<&Work> {
         match self {
@@ -84,7 +102,6 @@ impl TaskKind {
     pub(super) fn accepts(&self, output: &TaskOutput, manifest: Option<&SiteManifest>) -> bool {
         match (self, output) {
             (Self::Describe(ChunkQuery::Survey(..)), TaskOutput::Survey(_))
-            | (Self::Describe(ChunkQuery::Frequencies), TaskOutput::Frequencies(_))
             | (Self::Describe(ChunkQuery::List(..)), TaskOutput::List(_))
             | (Self::Describe(ChunkQuery::MissingCalls), TaskOutput::MissingCalls(_))
             | (Self::Describe(ChunkQuery::Copy), TaskOutput::Copy(_))

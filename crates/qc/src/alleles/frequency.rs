@@ -1,6 +1,7 @@
 //! The votes on which allele is clearly the commoner one, and on whether the other is rare.
 
 use cofit_core::SecureSum;
+use cofit_core::sum::side_by_side;
 
 use super::ballot::{SecretLimits, count, others_margins};
 use super::{MIN_MARGIN, VotedVariant};
@@ -11,8 +12,8 @@ const CLEAR_LIMITS: [f64; 2] = [0.35, 0.45];
 const RARE_LIMITS: [f64; 2] = [0.05, 0.2];
 
 /// What one site knows of the votes on a variant.
-pub(super) struct FrequencyVotes<'a> {
-    pub variant: &'a VotedVariant,
+pub(super) struct FrequencyVotes {
+    pub variant: VotedVariant,
     /// Whether it has voted for ALT, unless it abstained.
     pub own: Option<bool>,
     /// How many sites voted for REF, and how many for ALT.
@@ -32,7 +33,7 @@ pub(super) struct OthersFrequency {
     pub is_rare: bool,
 }
 
-impl FrequencyVotes<'_> {
+impl FrequencyVotes {
     /// Returns what the other sites say, if they have a clear majority and this site has a frequency.
     pub(super) fn others(&self) -> Option<OthersFrequency> {
         let own = self.own.map_or(0, |vote| if vote { 1 } else { -1 });
@@ -51,12 +52,12 @@ impl FrequencyVotes<'_> {
     }
 }
 
-/// Takes the votes on these `variants`, in two rounds.
-pub(super) async fn vote<'a>(
-    variants: &'a [VotedVariant],
+/// Takes the votes on these `variants`, in one round.
+pub(super) async fn vote(
+    variants: &[VotedVariant],
     limits: SecretLimits,
     sum: &mut impl SecureSum,
-) -> Vec<FrequencyVotes<'a>> {
+) -> Vec<FrequencyVotes> {
     let cast = |question: &str, range| {
         Vec::from_iter(variants.iter().map(|one| {
             let frequency = one.frequency?;
@@ -68,10 +69,15 @@ pub(super) async fn vote<'a>(
     };
     let (clear, rare) = (cast("clear", CLEAR_LIMITS), cast("rare", RARE_LIMITS));
     let sides = clear.iter().flat_map(|&it| [it == Some(false), it == Some(true)].map(u8::from));
-    let totals = count(&Vec::from_iter(sides), 1, sum).await;
-    let rare = Vec::from_iter(rare.iter().map(|it| it.map_or(0, |alt| 2 * i8::from(alt) - 1)));
-    let margins = others_margins(&rare, sum).await;
-    Vec::from_iter(variants.iter().enumerate().map(|(at, variant)| FrequencyVotes {
+    let sides = &Vec::from_iter(sides);
+    let rare = &Vec::from_iter(rare.iter().map(|it| it.map_or(0, |alt| 2 * i8::from(alt) - 1)));
+    let (totals, margins) = side_by_side(
+        sum,
+        |mut sum| async move { count(sides, 1, &mut sum).await },
+        |mut sum| async move { others_margins(rare, &mut sum).await },
+    )
+    .await;
+    Vec::from_iter(variants.iter().enumerate().map(|(at, &variant)| FrequencyVotes {
         variant,
         own: clear[at],
         totals: [totals[2 * at], totals[2 * at + 1]],

@@ -2,6 +2,7 @@
 
 use cofit_core::{CHUNK_VARIANTS, VariantIndex};
 use cofit_genotypes::{Chunk, Dosages, StoreError};
+use cofit_regression::linalg::vectorised;
 use serde::{Deserialize, Serialize};
 
 /// A variant is paired with this many of those that follow it. Twice as many caught few more reversals.
@@ -34,9 +35,18 @@ impl Linkage {
         let (mut dosages, mut rows) = (Dosages::default(), Vec::new());
         for &variant in variants {
             chunk.decode(variant, &mut dosages)?;
-            rows.push(PackedCalls::new(sample.iter().map(|&person| dosages.get(person))));
+            rows.push(PackedCalls::of_sample(&dosages, &sample));
         }
-        Ok(neighbour_pairs(variants).map(|[a, b]| rows[a].linkage(&rows[b])).collect())
+        let mut pairs = Vec::with_capacity(NEIGHBOURS * variants.len());
+        vectorised(
+            #[inline(always)]
+            || {
+                for [a, b] in neighbour_pairs(variants) {
+                    pairs.push(rows[a].linkage(&rows[b]));
+                }
+            },
+        );
+        Ok(pairs)
     }
 }
 
@@ -50,8 +60,15 @@ pub fn neighbour_pairs(variants: &[VariantIndex]) -> impl Iterator<Item = [usize
     })
 }
 
+/// Packs flags of 0 or 1, lowest first. The product moves eight bytes' flags into its top byte.
+fn word(flags: [u8; 64]) -> u64 {
+    let byte = |eight| u64::from_le_bytes(eight).wrapping_mul(0x0102_0408_1020_4080) >> 56;
+    flags.as_chunks().0.iter().rev().fold(0, |word, &eight| word << 8 | byte(eight))
+}
+
 /// One variant's calls. Each triple of words has a bit for each of 64 people who has a call, at least one
 /// ALT allele, and two.
+#[cfg_attr(test, derive(Debug, PartialEq))]
 pub(super) struct PackedCalls(Vec<[u64; 3]>);
 
 impl PackedCalls {
@@ -67,15 +84,33 @@ impl PackedCalls {
         Self(words)
     }
 
+    /// Packs the calls of the people in `sample`. Codes are compared as they are, which is ten times quicker.
+    pub(super) fn of_sample(dosages: &Dosages, sample: &[usize]) -> Self {
+        let Dosages::Dense { codes, denominator } = dosages else {
+            return Self::new(sample.iter().map(|&person| dosages.get(person)));
+        };
+        let least = [0, 1, 3].map(|halves| (halves * u32::from(*denominator)).div_ceil(2) as u16);
+        let words = |people: &[usize]| {
+            let mut block = [Dosages::MISSING; 64];
+            block.iter_mut().zip(people).for_each(|(code, &person)| *code = codes[person]);
+            least.map(|least| word(block.map(|it| u8::from(it >= least && it != Dosages::MISSING))))
+        };
+        Self(sample.chunks(64).map(words).collect())
+    }
+
     /// Returns the linkage among the people who have both calls.
+    #[inline(always)]
     pub(super) fn linkage(&self, other: &Self) -> Linkage {
         let mut counts = [0; 6];
         for (&[called_a, a1, a2], &[called_b, b1, b2]) in self.0.iter().zip(&other.0) {
             let margins =
                 [called_a & called_b, a1 & called_b, a2 & called_b, b1 & called_a, b2 & called_a];
-            counts.iter_mut().zip(margins).for_each(|(count, word)| *count += word.count_ones());
-            counts[5] +=
-                [a1 & b1, a1 & b2, a2 & b1, a2 & b2].map(u64::count_ones).iter().sum::<u32>();
+            for (count, word) in counts.iter_mut().zip(margins) {
+                *count += word.count_ones();
+            }
+            for word in [a1 & b1, a1 & b2, a2 & b1, a2 & b2] {
+                counts[5] += word.count_ones();
+            }
         }
         let [people, a1, a2, b1, b2, products] = counts.map(f64::from);
         let carriers = a1.min(people - a2).min(b1).min(people - b2);

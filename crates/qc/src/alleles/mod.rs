@@ -17,6 +17,9 @@ mod strand;
 #[cfg(test)]
 mod tests;
 
+use std::collections::VecDeque;
+
+use cofit_core::sum::{SharedSum, side_by_side};
 use cofit_core::{Digest, SecureSum, VariantIndex};
 use cofit_genotypes::RoughFrequency;
 
@@ -27,8 +30,13 @@ use self::reversals::LinkageVotes;
 use self::strand::StrandTally;
 pub use self::strand::StrandVerdict;
 
-/// The most variants in one round.
+/// The most variants that are judged together. A site learns its weights anew for each such block.
 const BLOCK_VARIANTS: usize = 1 << 16;
+/// The vote on a block's linkage comes this many rounds after that on its frequencies, so that the workers
+/// measure it meanwhile.
+const MEASURING_ROUNDS: usize = 3;
+/// The most blocks that are being searched for reversals, each on a thread of its own.
+const MAX_SEARCHES: usize = 4;
 /// A site with fewer calls abstains, since its votes would be close to one person's genotypes.
 pub const MIN_VOTE_CALLS: u32 = 20;
 /// The other sites outvote one by this margin, and not by less.
@@ -53,8 +61,17 @@ pub struct VotedVariant {
 
 /// Measures a site's linkage for [`compare_alleles`].
 pub trait LinkageSource: Sync {
-    /// Returns the linkage of each of the [`neighbour_pairs`] of these `variants`.
-    fn measure(&self, variants: &[VariantIndex]) -> impl Future<Output = Vec<Linkage>> + Send;
+    /// Returns the linkage of each of the [`neighbour_pairs`] of these `variants`. The work should begin at
+    /// once, since the future is polled only some rounds later.
+    fn measure(&self, variants: Vec<VariantIndex>) -> impl Future<Output = Vec<Linkage>> + Send;
+
+    /// Runs `work`, which takes a fraction of a second. It too should begin at once, on another thread.
+    fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> impl Future<Output = T> + Send {
+        std::future::ready(work())
+    }
 
     /// Returns whether enough sites hold both variants that a vote on them is not plainly one site's.
     /// All sites must give the same answer.
@@ -78,45 +95,90 @@ pub async fn compare_alleles(
 ) -> (StrandVerdict, Vec<VariantIndex>) {
     let (limits, mut strands, mut reversed) =
         (SecretLimits(secret), StrandTally::new(), Vec::new());
+    let (mut measuring, mut searching) = (VecDeque::new(), VecDeque::new());
     loop {
-        let block = Vec::from_iter(variants.by_ref().take(BLOCK_VARIANTS));
-        if block.is_empty() {
-            return (strands.verdict(sum).await, reversed);
+        let block = &Vec::from_iter(variants.by_ref().take(BLOCK_VARIANTS));
+        let is_due = block.is_empty() || measuring.len() == MEASURING_ROUNDS;
+        let ballot = match if is_due { measuring.pop_front() } else { None } {
+            Some((votes, measured)) => Some(LinkageBallot::new(
+                votes,
+                IntoFuture::into_future(measured).await,
+                source,
+                limits,
+            )),
+            None if block.is_empty() => break,
+            None => None,
+        };
+        let signs = ballot.as_ref().map_or(&[][..], |it| &it.signs);
+        let (votes, margins) = side_by_side(
+            sum,
+            |mut sum: SharedSum| async move { frequency::vote(block, limits, &mut sum).await },
+            |mut sum: SharedSum| async move { others_margins(signs, &mut sum).await },
+        )
+        .await;
+        if !votes.is_empty() {
+            votes.iter().for_each(|it| strands.add(it));
+            let measured = source.measure(unsettled(&votes).1);
+            measuring.push_back((votes, measured));
         }
-        let votes = frequency::vote(&block, limits, sum).await;
-        votes.iter().for_each(|it| strands.add(it));
-        let linkage = vote_on_linkage(&votes, source, limits, sum).await;
-        let places = reversals::find(&votes, &linkage, limits);
-        reversed.extend(places.into_iter().map(|at| block[at].index));
+        searching.extend(ballot.map(|it| source.compute(move || it.reversed(margins, limits))));
+        while searching.len() >= MAX_SEARCHES
+            && let Some(search) = searching.pop_front()
+        {
+            reversed.extend(search.await);
+        }
     }
+    for search in searching {
+        reversed.extend(search.await);
+    }
+    (strands.verdict(sum).await, reversed)
 }
 
-/// Takes the votes on the signs of a block's pairs.
-async fn vote_on_linkage(
-    block: &[FrequencyVotes<'_>],
-    source: &impl LinkageSource,
-    limits: SecretLimits,
-    sum: &mut impl SecureSum,
-) -> LinkageVotes {
-    let places = Vec::from_iter((0..block.len()).filter(|&at| !block[at].is_settled()));
-    let variants = Vec::from_iter(places.iter().map(|&at| block[at].variant.index));
-    let measured = source.measure(&variants).await;
-    let mut pairs = Vec::from_iter(neighbour_pairs(&variants).zip(measured));
-    pairs.retain(|(pair, _)| source.is_held_widely(pair.map(|at| variants[at])));
-    let votes = Vec::from_iter(pairs.iter().map(|(pair, linkage)| {
-        let question = ("linkage", pair.map(|at| variants[at]));
-        let abstains = limits.is_below(linkage.value().abs(), &question, LINKAGE_LIMITS);
-        if abstains { 0 } else { linkage.value().signum() as i8 }
-    }));
-    let margins = others_margins(&votes, sum).await;
-    let mut earlier = vec![[chain::Pair::default(); linkage::NEIGHBOURS]; places.len()];
-    for (([first, second], linkage), margin) in pairs.into_iter().zip(margins) {
-        let agrees =
-            (margin.abs() >= MIN_MARGIN).then_some((linkage.value() > 0.0) == (margin > 0));
-        let question = ("band of linkage", variants[first], variants[second]);
-        let shift = agrees.map_or(0.0, |_| limits.draw(&question, chain::BAND_SHIFTS));
-        earlier[second][second - first - 1] =
-            chain::Pair { strength: linkage.value().abs(), shift, agrees };
+/// Returns the places in `block` of the variants whose linkage is asked about, and those variants.
+fn unsettled(block: &[FrequencyVotes]) -> (Vec<usize>, Vec<VariantIndex>) {
+    let asked = block.iter().enumerate().filter(|(_, votes)| !votes.is_settled());
+    asked.map(|(place, votes)| (place, votes.variant.index)).unzip()
+}
+
+/// A site's votes on the signs of a block's pairs.
+struct LinkageBallot {
+    block: Vec<FrequencyVotes>,
+    /// Each pair's places among the [`unsettled`] variants, and its linkage here.
+    pairs: Vec<([usize; 2], Linkage)>,
+    signs: Vec<i8>,
+}
+
+impl LinkageBallot {
+    fn new(
+        block: Vec<FrequencyVotes>,
+        measured: Vec<Linkage>,
+        source: &impl LinkageSource,
+        limits: SecretLimits,
+    ) -> Self {
+        let (_, variants) = unsettled(&block);
+        let mut pairs = Vec::from_iter(neighbour_pairs(&variants).zip(measured));
+        pairs.retain(|(pair, _)| source.is_held_widely(pair.map(|at| variants[at])));
+        let signs = Vec::from_iter(pairs.iter().map(|(pair, linkage)| {
+            let question = ("linkage", pair.map(|at| variants[at]));
+            let abstains = limits.is_below(linkage.value().abs(), &question, LINKAGE_LIMITS);
+            if abstains { 0 } else { linkage.value().signum() as i8 }
+        }));
+        Self { block, pairs, signs }
     }
-    LinkageVotes { places, pairs: earlier }
+
+    /// Returns the block's reversed variants, given the other sites' `margins` on its pairs.
+    fn reversed(self, margins: Vec<i32>, limits: SecretLimits) -> Vec<VariantIndex> {
+        let (places, variants) = unsettled(&self.block);
+        let mut earlier = vec![[chain::Pair::default(); linkage::NEIGHBOURS]; places.len()];
+        for (([first, second], linkage), margin) in self.pairs.into_iter().zip(margins) {
+            let agrees =
+                (margin.abs() >= MIN_MARGIN).then_some((linkage.value() > 0.0) == (margin > 0));
+            let question = ("band of linkage", variants[first], variants[second]);
+            let shift = agrees.map_or(0.0, |_| limits.draw(&question, chain::BAND_SHIFTS));
+            earlier[second][second - first - 1] =
+                chain::Pair { strength: linkage.value().abs(), shift, agrees };
+        }
+        let found = reversals::find(&self.block, &LinkageVotes { places, pairs: earlier }, limits);
+        found.into_iter().map(|at| self.block[at].variant.index).collect()
+    }
 }

@@ -1,6 +1,7 @@
 //! Tests of the votes on the strand, and on single variants.
 
 use cofit_core::sum::local_sums;
+use cofit_genotypes::Dosages;
 use futures::executor::block_on;
 use futures::future::join_all;
 
@@ -11,8 +12,8 @@ use super::*;
 struct Unlinked;
 
 impl LinkageSource for Unlinked {
-    async fn measure(&self, variants: &[VariantIndex]) -> Vec<Linkage> {
-        neighbour_pairs(variants).map(|_| Linkage::default()).collect()
+    async fn measure(&self, variants: Vec<VariantIndex>) -> Vec<Linkage> {
+        neighbour_pairs(&variants).map(|_| Linkage::default()).collect()
     }
 
     fn is_held_widely(&self, _: [VariantIndex; 2]) -> bool {
@@ -137,9 +138,9 @@ impl Calls {
 }
 
 impl LinkageSource for Calls {
-    async fn measure(&self, variants: &[VariantIndex]) -> Vec<Linkage> {
+    async fn measure(&self, variants: Vec<VariantIndex>) -> Vec<Linkage> {
         let packed = |at: usize| PackedCalls::new(self.0[variants[at] as usize].iter().copied());
-        neighbour_pairs(variants).map(|[a, b]| packed(a).linkage(&packed(b))).collect()
+        neighbour_pairs(&variants).map(|[a, b]| packed(a).linkage(&packed(b))).collect()
     }
 
     fn is_held_widely(&self, _: [VariantIndex; 2]) -> bool {
@@ -226,4 +227,34 @@ fn linkage_is_the_correlation_among_those_who_have_both_calls() {
     // The rounded pairs are (0, 2), (1, 1), (2, 1) and (0, 2).
     let expected = -1.5 / 2.75_f64.sqrt();
     assert!((packed(one).linkage(&packed(other)).value() - expected).abs() < 0.015);
+}
+
+#[test]
+fn codes_are_rounded_as_their_dosages_are() {
+    for denominator in [1, 2, 127, 255, 1000, 16_384, 32_767] {
+        let codes = Vec::from_iter((0..=2 * denominator).chain([Dosages::MISSING, 0]));
+        let sample = Vec::from_iter(0..codes.len());
+        let dosages = Dosages::Dense { codes, denominator };
+        let expected = PackedCalls::new(sample.iter().map(|&it| dosages.get(it)));
+        assert_eq!(PackedCalls::of_sample(&dosages, &sample), expected);
+    }
+}
+
+#[test]
+fn every_block_of_a_long_list_is_judged() {
+    const VARIANTS: u32 = ((MEASURING_ROUNDS + MAX_SEARCHES) * BLOCK_VARIANTS) as u32 + 9000;
+    let is_reversed = |index: &u32| index.is_multiple_of(4001);
+    let run = async |mut sum: cofit_core::sum::LocalSum| {
+        let is_odd = sum.site_index() == 2;
+        let variants = (0..VARIANTS).map(|index| VotedVariant {
+            index,
+            is_palindromic: false,
+            is_autosomal: true,
+            holders: 4,
+            frequency: Some(RoughFrequency::new(0.04, is_odd && is_reversed(&index))),
+        });
+        compare_alleles(variants, &Unlinked, Digest::default(), &mut sum).await.1
+    };
+    let expected = [vec![], vec![], (0..VARIANTS).filter(is_reversed).collect(), vec![]];
+    assert_eq!(block_on(join_all(local_sums(4).into_iter().map(run))), expected);
 }

@@ -36,7 +36,7 @@ fn respond(pool: &WorkerPool, worker: u64, request: RequestId, succeeds: bool) {
 /// Runs a job that reads one chunk.
 async fn read(pool: &WorkerPool, chunk: u32) -> Result<(), String> {
     let chunks = [pool.manifest().await.chunk(chunk)];
-    watch_crashes(async { drop(pool.summaries_of(&chunks, 1, None).await) }).await
+    watch_crashes(async { drop(pool.summaries(&chunks, 1, None).await) }).await
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use cofit_core::{Digest, SecureSum, SiteSet, VariantIndex};
 use cofit_disclosure::{MIN_SITES, VariantEligibility};
+use cofit_genotypes::RoughFrequency;
 use cofit_protocol::{Certified, Freeze, FreezeRequest, ReversedVariants};
 use cofit_qc::{Linkage, LinkageSource, StrandVerdict, VotedVariant, compare_alleles};
 use cofit_worker::list_query::ListQuery;
 
 use super::{DeclineReason, GatewayState, variant_list};
+use crate::blocking::start_blocking;
 use crate::gateway::reversed_variants;
 use crate::gateway::worker_pool::SiteManifest;
 
@@ -30,6 +32,8 @@ pub(super) struct AlleleVote<'a> {
     pub genotypes: &'a [Digest],
     /// The vote is only on the variants that this found at enough sites.
     pub census: &'a VariantEligibility,
+    /// This site's frequency of every variant that has enough calls.
+    pub frequencies: &'a [Option<RoughFrequency>],
     /// The freeze before this one, according to the coordinator.
     pub earlier: Option<&'a Certified<Freeze>>,
 }
@@ -46,10 +50,6 @@ impl AlleleVote<'_> {
         }
         let palindromes = variant_list::ask(site, manifest, ListQuery::Palindromes, sum).await?;
         let palindromes: Vec<u8> = palindromes.ok_or(NO_LIST)?;
-        let frequencies = site.pool.rough_frequencies(manifest).await;
-        if frequencies.len() != manifest.variants as usize {
-            return Err("its workers described too few or too many variants".into());
-        }
         let describe = |index| VotedVariant {
             index,
             is_palindromic: palindromes
@@ -57,7 +57,7 @@ impl AlleleVote<'_> {
                 .is_some_and(|byte| byte >> (index % 8) & 1 == 1),
             is_autosomal: self.request.layout.autosomes.contains(&index),
             holders: census.joint_holders([index; 2]),
-            frequency: frequencies[index as usize],
+            frequency: self.frequencies[index as usize],
         };
         let variants = (0..manifest.variants).filter(|&variant| census.carried_widely(variant));
         let all = Digest::of("cofit all sites' genotypes", genotypes);
@@ -150,8 +150,15 @@ impl AlleleVote<'_> {
 }
 
 impl LinkageSource for AlleleVote<'_> {
-    async fn measure(&self, variants: &[VariantIndex]) -> Vec<Linkage> {
-        self.site.pool.linkage(self.manifest, variants).await
+    fn measure(&self, variants: Vec<VariantIndex>) -> impl Future<Output = Vec<Linkage>> + Send {
+        self.site.pool.linkage(self.manifest, &variants)
+    }
+
+    fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> impl Future<Output = T> + Send {
+        start_blocking(work)
     }
 
     fn is_held_widely(&self, pair: [VariantIndex; 2]) -> bool {

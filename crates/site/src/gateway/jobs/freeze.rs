@@ -156,7 +156,10 @@ async fn take(
     check_balance(&site.charter().groups, site, manifest.samples.len(), sum).await?;
     let _reservation =
         job.sender.link.reserve(manifest.variants as usize * size_of::<VariantCounts>());
-    let summaries = site.pool.summaries(&manifest, site.charter().rules.min_carriers).await;
+    let computation = site.computing.begin();
+    let enough = site.charter().rules.min_carriers;
+    let (summaries, frequencies) = site.pool.summaries(manifest.chunks(), enough, None).await;
+    drop(computation);
     if summaries.len() != manifest.variants as usize {
         return Err("its workers described too few or too many variants".into());
     }
@@ -181,6 +184,7 @@ async fn take(
         sites: &sites,
         genotypes: &genotypes,
         census: &census.eligibility,
+        frequencies: &frequencies,
         earlier: earlier.as_deref(),
     };
     let reversed = vote.take(sum).await?;

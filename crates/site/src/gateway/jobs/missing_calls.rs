@@ -8,14 +8,12 @@ use std::sync::Arc;
 use cofit_core::{CHUNK_VARIANTS, Digest};
 use cofit_disclosure::MissingCalls;
 use cofit_protocol::Selection;
+use futures::StreamExt;
 
 use super::site_job::unreadable;
 use super::{DeclineReason, GatewayState};
 use crate::gateway::cache_file;
 use crate::gateway::worker_pool::SiteManifest;
-
-/// The most chunks whose patterns are in memory at once.
-const MAX_CHUNKS_AT_ONCE: usize = 256;
 
 /// The digest of the genotypes, the chunks that have been read, and what was found in them.
 type Saved = (Digest, BTreeSet<u32>, Arc<MissingCalls>);
@@ -48,14 +46,17 @@ pub(super) async fn find(
     }
     let mut found = MissingCalls::clone(&known.2);
     let _computation = site.computing.begin();
-    for chunks in unread.chunks(MAX_CHUNKS_AT_ONCE) {
-        tokio::select! {
-            biased;
-            parts = site.pool.missing_calls(chunks) => parts.into_iter().for_each(|it| found.merge(it)),
-            chunk = site.pool.unreadable_chunk(|number| chunks.iter().any(|it| it.number == number)) => {
-                return Err(unreadable(chunk));
-            }
-        }
+    // The patterns depend on the order in which they are merged, and rows depend on them. So the chunks
+    // are taken in order here, and not by whichever worker has them.
+    let merging = site.pool.missing_calls(&unread).for_each(|part| {
+        found.merge(part.unpack(manifest.samples.len()));
+        std::future::ready(())
+    });
+    let is_unread = |number| unread.binary_search_by_key(&number, |it| it.number).is_ok();
+    tokio::select! {
+        biased;
+        chunk = site.pool.unreadable_chunk(is_unread) => return Err(unreadable(chunk)),
+        () = merging => {}
     }
     found.sort();
     let read = known.1.iter().copied().chain(unread.iter().map(|it| it.number)).collect();

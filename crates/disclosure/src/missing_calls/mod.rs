@@ -7,8 +7,12 @@
 //! too much. That test would also join distinct batches that share a plate, so it has a list of its own, which
 //! counts only for the variants that have no other pattern.
 
+mod packed;
+
 use cofit_core::VariantIndex;
 use serde::{Deserialize, Serialize};
+
+pub use self::packed::PackedMissingCalls;
 
 /// The most patterns that each list keeps, which bounds the work for each variant.
 const MAX_PATTERNS: usize = 32;
@@ -25,9 +29,9 @@ const MAX_OVERLAP_PROBABILITY: f64 = 1e-6;
 
 /// Some people, and variants at which none of them has a call.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct MissingPattern {
+pub struct MissingPattern<People = Vec<u64>> {
     /// One bit for each person, lowest first, which is set if they lack the variants.
-    missing: Vec<u64>,
+    missing: People,
     missing_people: u32,
     called_people: u32,
     pub(crate) variants: Vec<VariantIndex>,
@@ -64,12 +68,18 @@ impl MissingPattern {
     }
 
     /// Joins the closest of `patterns` with which it `shares_enough` people, or else becomes one of them.
+    /// If that test passes for some number of people, it must pass for any larger one.
     fn add_to(self, patterns: &mut Vec<Self>, shares_enough: fn(&Self, &Self, u32) -> bool) {
         let alike = patterns.iter_mut().filter_map(|known| {
-            let words = known.missing.iter().zip(&self.missing);
-            let shared = words.map(|(a, b)| (a & b).count_ones()).sum();
-            let may_shrink = known.may_shrink_to(shared) && self.may_shrink_to(shared);
-            (may_shrink && shares_enough(known, &self, shared)).then_some((shared, known))
+            let is_alike = |shared| {
+                known.may_shrink_to(shared)
+                    && self.may_shrink_to(shared)
+                    && shares_enough(known, &self, shared)
+            };
+            // Most pairs differ too much in size, and their people need not be compared.
+            let shared = is_alike(known.missing_people.min(self.missing_people))
+                .then(|| count_shared(&known.missing, &self.missing));
+            shared.filter(|&shared| is_alike(shared)).map(|shared| (shared, known))
         });
         if let Some((shared, known)) = alike.max_by_key(|it| it.0) {
             known.missing.iter_mut().zip(self.missing).for_each(|(word, other)| *word &= other);
@@ -96,6 +106,20 @@ impl MissingPattern {
     }
 }
 
+/// Counts the bits that are set in both lists. This is most of a large site's time for patterns.
+fn count_shared(ours: &[u64], theirs: &[u64]) -> u32 {
+    struct Count<'a>(&'a [u64], &'a [u64]);
+    impl pulp::WithSimd for Count<'_> {
+        type Output = u64;
+
+        #[inline(always)]
+        fn with_simd<S: pulp::Simd>(self, _: S) -> u64 {
+            self.0.iter().zip(self.1).map(|(a, b)| u64::from((a & b).count_ones())).sum()
+        }
+    }
+    pulp::Arch::new().dispatch(Count(ours, theirs)) as u32
+}
+
 /// The patterns of missing calls in one site's genotypes. Their people never leave the site.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct MissingCalls {
@@ -115,9 +139,13 @@ impl MissingCalls {
     pub fn add_variant(&mut self, variant: VariantIndex, dosages: &[f64]) {
         let word =
             |it: &[f64]| it.iter().rev().fold(0, |word, x| word << 1 | u64::from(x.is_nan()));
-        let missing = Vec::from_iter(dosages.chunks(64).map(word));
-        let missing_people = missing.iter().map(|word| word.count_ones()).sum();
-        let (called_people, variants) = (dosages.len() as u32 - missing_people, vec![variant]);
+        self.add_mask(variant, dosages.chunks(64).map(word).collect(), dosages.len() as u32);
+    }
+
+    /// Does the same, from a bit for each of the `people` that is set if their call is `missing`.
+    pub fn add_mask(&mut self, variant: VariantIndex, missing: Vec<u64>, people: u32) {
+        let missing_people = count_shared(&missing, &missing);
+        let (called_people, variants) = (people - missing_people, vec![variant]);
         let new = MissingPattern { missing, missing_people, called_people, variants };
         // Chance cannot explain half of a wider gap, which would only crowd out the faint patterns.
         let may_be_faint = new.may_shrink_to(missing_people / 2);
@@ -175,7 +203,7 @@ mod tests {
                     |it| if batch.contains(&it) || rng.f64() < chance { f64::NAN } else { 1.0 };
                 part.add_variant(variant, &Vec::from_iter((0..PEOPLE).map(dosage)));
             }
-            all.merge(part);
+            all.merge(part.pack().unpack(PEOPLE));
         }
         all.sort();
         let people =
