@@ -107,10 +107,7 @@ impl Columns {
 
     /// Returns the analysed samples' entries of `values`, which has one entry for every sample.
     pub fn of_analysed(&self, values: &[f64]) -> Vec<f64> {
-        let mut kept = values.to_vec();
-        let mut analysed = self.analysed.iter();
-        kept.retain(|_| analysed.next() == Some(&true));
-        kept
+        chosen_values(values, &self.analysed)
     }
 
     /// Returns every numeric vector but the site covariates: the outcome, the shared covariates, the
@@ -154,13 +151,28 @@ impl Columns {
                 SiteValues::Levels(levels) => renumber(levels, &self.analysed),
             }
         }
+        let others = Vec::from_iter((0..self.analysed.len()).filter(|&it| !self.analysed[it]));
         for values in named.chain(own).chain([&mut self.outcome]).chain(&mut self.male) {
-            values
-                .iter_mut()
-                .zip(&self.analysed)
-                .for_each(|(x, &is)| *x = if is { *x } else { 0.0 });
+            let length = values.len();
+            others.iter().take_while(|&&it| it < length).for_each(|&it| values[it] = 0.0);
         }
     }
+}
+
+/// Returns the `values` whose flags are set.
+pub fn chosen_values(values: &[f64], flags: &[bool]) -> Vec<f64> {
+    const RUN: usize = 64;
+    let mut chosen = Vec::with_capacity(values.len());
+    for (values, flags) in values.chunks(RUN).zip(flags.chunks(RUN)) {
+        // A branch for each value would often be mispredicted.
+        let (mut run, mut count) = ([0.0; RUN], 0);
+        for (&value, &is_chosen) in values.iter().zip(flags) {
+            run[count % RUN] = value;
+            count += usize::from(is_chosen);
+        }
+        chosen.extend_from_slice(&run[..count]);
+    }
+    chosen
 }
 
 /// Numbers the analysed samples' levels as [`SiteValues::Levels`] describes.

@@ -6,7 +6,7 @@
 
 use cofit_core::gram_schmidt::{dot, orthogonal_part, project_out};
 use cofit_core::{Columns, Family, SecureSum, SiteWarning};
-use cofit_regression::{NullModel, SiteModel};
+use cofit_regression::NullModel;
 use serde::{Deserialize, Serialize};
 
 use crate::votes;
@@ -67,8 +67,7 @@ impl OwnEffect {
     pub fn estimate(score: &HitScore, columns: &Columns, null: &NullModel) -> Option<Self> {
         let people = Some(columns.analysed_count()).filter(|&people| people >= MIN_PEOPLE)?;
         let score = score.scaled()?;
-        let model = SiteModel::new(null, columns);
-        let design = model.design();
+        let design = null.plain_design(columns);
         let roots: Vec<f64> = design.null_weights().into_iter().map(f64::sqrt).collect();
         let weighted = |column: &[f64]| column.iter().zip(&roots).map(|(x, r)| x * r).collect();
         let pearson = |((&outcome, &predictor), &root): ((&f64, &f64), &f64)| match design.family {

@@ -3,11 +3,11 @@
 //! The residuals of that regression give the planes of the first read. They depend on no trait, so
 //! all scans with the same [`Ancestry`] share them.
 
-use cofit_core::Digest;
+use cofit_core::{Digest, chosen_values};
 use serde::{Deserialize, Serialize};
 
 use crate::design::raw;
-use crate::linalg::{add_combination, add_scaled, dot, dots, total};
+use crate::linalg::{add_combinations, add_scaled, cross_products, dot, total};
 
 /// A column is dropped if those before it leave less than this share of its variance. It is far above
 /// the model's own limit, so that what remains has nearly all of its digits.
@@ -15,6 +15,9 @@ const MIN_KEPT_SHARE: f64 = 1e-4;
 /// A column lies in a scan's span if the scan's columns leave at most this share of its weighted sum
 /// of squares. Derived: the rest then changes no dosage by more than float32's rounding does.
 const MAX_SHARE_OUTSIDE_SPAN: f64 = 1e-15;
+/// The coefficients on a basis are exact if they leave at most this share of a column's plain sum of squares.
+/// Derived: that is the design's own rounding, which is up to 4e-29 after a whitening over sites of several ancestries.
+const MAX_SHARE_OF_ROUNDING: f64 = 1e-27;
 
 /// All that a site's planes depend on, besides the genotypes.
 ///
@@ -85,26 +88,47 @@ impl Ancestry {
         Self::new(self.key, self.members.clone(), [], self.halved.clone())
     }
 
-    /// Returns whether a scan may use these planes: its `analysed` samples must be members, and each
-    /// column must be a combination of the scan's.
+    /// Regresses the columns on the `basis` of a scan of the `analysed` samples.
     ///
-    /// `basis` spans the scan's columns, and is orthonormal under `weights`. Both have one entry for
-    /// each analysed sample.
-    pub fn serves(&self, analysed: &[bool], weights: &[f64], basis: &[Vec<f64>]) -> bool {
-        let lies_in_span = |column: &Vec<f64>| {
-            let values = column.iter().zip(analysed).filter(|(_, is)| **is);
-            let mut rest = Vec::from_iter(values.map(|(&value, _)| value));
-            let weighted = Vec::from_iter(rest.iter().zip(weights).map(|(x, w)| x * w));
-            let squares = dot(&rest, &weighted);
-            let parts = Vec::from_iter(dots(basis, &weighted).into_iter().map(|part| -part));
-            add_combination(&mut rest, &parts, basis);
-            rest.iter_mut().for_each(|value| *value *= *value);
-            dot(&rest, weights) <= MAX_SHARE_OUTSIDE_SPAN * squares
+    /// The basis is orthonormal under `weights`. Both have one entry for each analysed sample.
+    pub fn coordinates(
+        &self,
+        analysed: &[bool],
+        weights: &[f64],
+        basis: &[Vec<f64>],
+    ) -> AncestryCoordinates {
+        let mut rests = Vec::from_iter(self.columns.iter().map(|it| chosen_values(it, analysed)));
+        let squares = |values: &Vec<f64>| {
+            let weighted = std::slice::from_ref(values);
+            [cross_products(weighted, weighted, weights)[0][0], dot(values, values)]
         };
-        self.members.len() == analysed.len()
-            && self.members.iter().zip(analysed).all(|(&is_member, &is)| is_member || !is)
-            && self.columns.iter().all(lies_in_span)
+        let before = Vec::from_iter(rests.iter().map(squares));
+        let on_basis = cross_products(&rests, basis, weights);
+        let negated = |all: &Vec<f64>| Vec::from_iter(all.iter().map(|part| -part));
+        add_combinations(&mut rests, &Vec::from_iter(on_basis.iter().map(negated)), basis);
+        let after = Vec::from_iter(rests.iter().map(squares));
+        let leave_at_most = |kind: usize, share: f64| {
+            after.iter().zip(&before).all(|(after, before)| after[kind] <= share * before[kind])
+        };
+        AncestryCoordinates {
+            on_basis,
+            serve: self.members.len() == analysed.len()
+                && self.members.iter().zip(analysed).all(|(&is_member, &is)| is_member || !is)
+                && leave_at_most(0, MAX_SHARE_OUTSIDE_SPAN),
+            are_exact: leave_at_most(1, MAX_SHARE_OF_ROUNDING),
+        }
     }
+}
+
+/// The regression of an ancestry's columns on one scan's basis.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AncestryCoordinates {
+    /// Each column's coefficients.
+    pub on_basis: Vec<Vec<f64>>,
+    /// Whether the scan may use the planes: its samples are members, and each column is a combination of its own.
+    pub serve: bool,
+    /// Whether the coefficients give every column to its last bits.
+    pub are_exact: bool,
 }
 
 #[cfg(test)]
@@ -139,7 +163,7 @@ mod tests {
         let planes = ancestry(&[[1.0, 3.0, 0.0, 1.0, 8.0]]);
         let (constant, contrast) = (vec![1.0, 1.0], vec![1.0, -1.0]);
         let serves = |planes: &Ancestry, analysed: [u8; 5], basis: &[Vec<f64>]| {
-            planes.serves(&analysed.map(|is| is == 1), &[0.5, 0.5], basis)
+            planes.coordinates(&analysed.map(|is| is == 1), &[0.5, 0.5], basis).serve
         };
         let (both, alone) = ([constant.clone(), contrast], [constant]);
         assert!(serves(&planes, [1, 1, 0, 0, 0], &both));

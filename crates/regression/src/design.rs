@@ -6,7 +6,7 @@ use cofit_core::{Digest, Family, WeightlessSample};
 use serde::{Deserialize, Serialize};
 
 use crate::logistic::LogisticTerms;
-use crate::{Ancestry, CoxDesign, ScanOptions};
+use crate::{Ancestry, BasisOutline, CoxDesign, ScanOptions};
 
 /// Everything about a scan that a worker needs besides the genotypes.
 ///
@@ -61,6 +61,8 @@ pub struct Design {
     /// Is set for a Cox model. The other fields are then those of the event's logistic model.
     #[serde(skip)]
     pub cox: Option<CoxDesign>,
+    /// What the gateway has found out about this very design's [`SiteBasis`](crate::SiteBasis), if it has said.
+    pub basis: Option<BasisOutline>,
 }
 
 /// How much a scan knows, over all its sites. These numbers are public, and affect only the speed.

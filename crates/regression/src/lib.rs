@@ -56,7 +56,7 @@ mod task;
 mod unexplained;
 mod variation;
 
-pub use ancestry::Ancestry;
+pub use ancestry::{Ancestry, AncestryCoordinates};
 pub use batch::{
     BatchError, CaseFrequencies, FittedBatch, IterationBudget, PrivacyGroups, WeightlessPeople,
     fit_batch,
@@ -79,7 +79,7 @@ pub use null::{
 pub use p_value::{normal_log10p, student_log10p};
 pub use scan_options::{PartRules, ScanOptions, VariantPart};
 pub use shares::{PatternOf, ShareRule};
-pub use site_basis::{BasisSummary, SiteBasis};
+pub use site_basis::{BasisOutline, BasisSummary, SiteBasis};
 pub use task::{
     Centring, CodeSum, CoxPoint, CrossProducts, DosageCounts, Evaluation, ExactCentre, ExactCoding,
     Expansion, ExpansionVectors, Expansions, GAMMA_TERMS, GammaEstimate, GenotypeCoding,

@@ -1,11 +1,13 @@
 //! Makes a scan's columns orthonormal at one site alone, under the null fit's weights.
 
-use cofit_core::Family;
+use serde::{Deserialize, Serialize};
 
-use crate::Design;
 use crate::linalg::{
-    PackedTriangle, add_combination, add_scaled, dot, dots, orthonormalise_leading, total,
+    PackedTriangle, add_combination, add_scaled, dot, dots, orthonormalise_leading, product_of,
+    squared_lengths, substitute_columns, total, vectorised,
 };
+use crate::logistic::lesser_odds;
+use crate::{AncestryCoordinates, Design};
 
 /// A column is left out of the basis if the ones before it leave less than this share of its sum of
 /// squares, which is then rounding error. A covariate that is constant at the site is the usual case.
@@ -31,10 +33,14 @@ pub struct SiteBasis {
     pub design_columns: Vec<Vec<f64>>,
     /// The sums over all samples.
     pub summary: BasisSummary,
+    /// The ancestry's columns in terms of the basis.
+    pub ancestry: AncestryCoordinates,
+    /// The factors that have made the design's leading columns orthonormal.
+    factors: Vec<PackedTriangle>,
 }
 
 /// What the expansions and their error bounds need of a [`SiteBasis`], apart from the samples' values.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct BasisSummary {
     /// The number of leading columns whose coefficients belong to this site alone.
     pub own: usize,
@@ -72,27 +78,50 @@ impl BasisSummary {
     }
 }
 
+/// All of a [`SiteBasis`] that takes a sum over the samples. With it, the rest takes one or two passes.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct BasisOutline {
+    factors: Vec<PackedTriangle>,
+    summary: BasisSummary,
+    ancestry: AncestryCoordinates,
+}
+
 impl SiteBasis {
     /// Computes the basis, in which each column depends only on the design's up to its own. `design` must be whole.
     pub fn new(design: &Design) -> Self {
-        let probabilities = design.predictor.iter().map(|&eta| {
-            let odds = libm::exp(-eta.abs().min(700.0));
-            let likelier = 1.0 / (1.0 + odds);
-            if eta > 0.0 { (likelier, odds * likelier) } else { (odds * likelier, likelier) }
-        });
-        let probabilities: [Vec<f64>; 2] = <(_, _)>::from_iter(probabilities).into();
-        let both = probabilities[0].iter().zip(&probabilities[1]);
-        let (weights, residuals): (Vec<f64>, Vec<f64>) = both
-            .clone()
-            .zip(&design.outcome)
-            .map(|((&p, &q), &y)| match design.family {
-                Family::Linear => (1.0, y),
-                Family::Logistic => (p * q, if y > 0.0 { q } else { -p }),
-            })
-            .unzip();
+        let ([mut p, mut q, mut weights, mut residuals], is_linear) =
+            ([(); 4].map(|()| vec![0.0; design.predictor.len()]), design.family.is_quantitative());
+        vectorised(
+            #[inline(always)]
+            || {
+                for ((&eta, p), q) in design.predictor.iter().zip(&mut p).zip(&mut q) {
+                    let odds = lesser_odds(eta.abs().min(700.0));
+                    let likelier = 1.0 / (1.0 + odds);
+                    let other = odds * likelier;
+                    (*p, *q) = if eta > 0.0 { (likelier, other) } else { (other, likelier) };
+                }
+                let terms = p.iter().zip(&q).zip(&design.outcome);
+                for (((&p, &q), &y), (weight, residual)) in
+                    terms.zip(weights.iter_mut().zip(&mut residuals))
+                {
+                    *weight = if is_linear { 1.0 } else { p * q };
+                    let logistic = if y > 0.0 { q } else { -p };
+                    *residual = if is_linear { y } else { logistic };
+                }
+            },
+        );
 
         let mut columns = design.columns.clone();
-        let factor = orthonormalise_leading(&mut columns, &weights);
+        let factors = match &design.basis {
+            Some(known) => {
+                for factor in &known.factors {
+                    substitute_columns(factor, &mut columns[..factor.dimension()]);
+                }
+                known.factors.clone()
+            }
+            None => orthonormalise_leading(&mut columns, &weights),
+        };
+        let factor = product_of(&factors);
         let mut design_columns =
             Vec::from_iter((0..factor.dimension()).map(|i| factor.row(i).to_vec()));
         for mut rest in columns.split_off(factor.dimension()) {
@@ -106,38 +135,73 @@ impl SiteBasis {
             }
             design_columns.push(coordinates);
         }
-        let (own, shared) = design_columns.split_at(design.own_columns());
+        let leverages = squared_lengths(columns.get(1..).unwrap_or_default(), weights.len());
+        let (summary, ancestry) = match design.basis.clone() {
+            Some(known) => (known.summary, known.ancestry),
+            None => {
+                let ancestry = design.ancestry.coordinates(&design.analysed, &weights, &columns);
+                (BasisSummary::default(), ancestry)
+            }
+        };
+        let probabilities = [p, q];
+        let mut basis = Self {
+            columns,
+            probabilities,
+            weights,
+            residuals,
+            leverages,
+            design_columns,
+            summary,
+            ancestry,
+            factors,
+        };
+        if design.basis.is_none() {
+            basis.summary = basis.summarise(design.own_columns());
+        }
+        basis
+    }
+
+    /// Takes the sums over all samples. The design has this many `own_columns`.
+    fn summarise(&self, own_columns: usize) -> BasisSummary {
+        let Self { columns, probabilities, weights, residuals, leverages, .. } = self;
+        let (own, shared) = self.design_columns.split_at(own_columns);
         let own = own.last().map_or(0, Vec::len);
         let mut shared = Vec::from_iter(shared.iter().map(|column| column[own..].to_vec()));
         shared.iter_mut().for_each(|column| column.resize(columns.len() - own, 0.0));
 
-        let others = columns.get(1..).unwrap_or_default();
-        let mut leverages = vec![0.0; weights.len()];
-        for column in others {
-            leverages.iter_mut().zip(column).for_each(|(leverage, z)| *leverage += z * z);
-        }
-        let (weight, ratios) = (total(&weights), Vec::from_iter(both.clone().map(|(p, q)| q - p)));
-        let slope_mean = dot(&weights, &ratios) / weight;
+        let (others, both) =
+            (columns.get(1..).unwrap_or_default(), probabilities[0].iter().zip(&probabilities[1]));
+        let (weight, ratios) = (total(weights), Vec::from_iter(both.clone().map(|(p, q)| q - p)));
+        let slope_mean = dot(weights, &ratios) / weight;
         let spread = |values: &[f64], centre: f64| {
             let term = |(value, leverage): (&f64, &f64)| {
                 (value - centre) * (value - centre) * (leverage + 1.0 / weight)
             };
-            dot(&weights, &Vec::from_iter(values.iter().zip(&leverages).map(term))).sqrt()
+            dot(weights, &Vec::from_iter(values.iter().zip(leverages).map(term))).sqrt()
         };
-        let slopes = Vec::from_iter(both.zip(&weights).map(|((p, q), w)| (w * (q - p)).abs()));
-        let summary = BasisSummary {
+        let slopes = Vec::from_iter(both.zip(weights).map(|((p, q), w)| (w * (q - p)).abs()));
+        BasisSummary {
             own,
-            null_score: dots(&columns, &residuals),
-            weight: total(&weights),
+            null_score: dots(columns, residuals),
+            weight,
             longest: leverages.iter().copied().fold(0.0, f64::max).sqrt(),
-            fourth: PackedTriangle::gram(others, &weighted(&weights, &leverages)).norm_bound(),
-            skew: PackedTriangle::gram(&columns, &slopes).norm_bound(),
+            fourth: PackedTriangle::gram(others, &weighted(weights, leverages)).norm_bound(),
+            skew: PackedTriangle::gram(columns, &slopes).norm_bound(),
             slope_mean,
             slope_spread: spread(&ratios, slope_mean),
-            weight_spread: spread(&weights, 0.0),
+            weight_spread: spread(weights, 0.0),
             shared,
-        };
-        Self { columns, probabilities, weights, residuals, leverages, design_columns, summary }
+        }
+    }
+
+    /// Returns what lets a worker compute this basis again quickly, and with the same bits.
+    pub(crate) fn outline(&self) -> BasisOutline {
+        let Self { factors, summary, ancestry, .. } = self;
+        BasisOutline {
+            factors: factors.clone(),
+            summary: summary.clone(),
+            ancestry: ancestry.clone(),
+        }
     }
 
     /// Returns Σ w z x for a column x of the analysed samples. These are its coefficients on the basis.

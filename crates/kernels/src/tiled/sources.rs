@@ -8,18 +8,15 @@ use std::sync::{Arc, Mutex, Weak};
 
 use cofit_core::Digest;
 use cofit_regression::linalg::lanes::Lanes;
-use cofit_regression::linalg::{PackedTriangle, add_combinations, add_scaled, cross_products, dot};
+use cofit_regression::linalg::{PackedTriangle, add_combinations, add_scaled, dot};
 use cofit_regression::{Ancestry, Design, SiteBasis};
 
 use super::row_matrix::RowMatrix;
 use crate::simd::Real;
 use crate::small_matrix::SmallMatrix;
 
-/// The ancestry's columns are sources only if the basis leaves at most this share of each one's sum of
-/// squares. Derived: that is the design's own rounding, which is up to 4e-29 after a whitening over sites
-/// of several ancestries.
-const MAX_SHARE_OUTSIDE_BASIS: f64 = 1e-27;
-/// Their [`Sources::amplification`] must also be at most this, so that they cost less than a digit.
+/// The ancestry's columns are sources only if the basis gives them exactly, and if their [`Sources::amplification`]
+/// is at most this, so that they cost less than a digit.
 const MAX_AMPLIFICATION: f64 = 6.0;
 /// And no sample's |z| may exceed the constant's by more than this factor. Mixing would otherwise drown
 /// its other values.
@@ -96,8 +93,9 @@ impl Sources {
 
     /// Returns the sources of a scan, and the analysed samples' values of its own.
     pub(super) fn of_basis(design: &Design, basis: &SiteBasis) -> (Self, Vec<Vec<f64>>) {
-        let shared =
-            shared_coordinates(design, basis).and_then(|shared| Self::with(basis, &shared));
+        let can_share = basis.ancestry.are_exact
+            && basis.summary.longest <= MAX_ROW_LENGTH_RATIO * basis.columns[0][0];
+        let shared = can_share.then(|| Self::with(basis, &basis.ancestry.on_basis)).flatten();
         let (mut sources, own) = shared
             .filter(|(sources, _)| sources.amplification <= MAX_AMPLIFICATION)
             .or_else(|| Self::with(basis, &[]))
@@ -208,21 +206,6 @@ impl Sources {
         let terms = of_sources.iter().zip(&self.squares);
         terms.map(|(part, squares)| part * part * squares).sum::<f64>().max(dot(of_basis, of_basis))
     }
-}
-
-/// Returns the coordinates of the ancestry's columns on the basis, if it gives them all to the last bits.
-fn shared_coordinates(design: &Design, basis: &SiteBasis) -> Option<Vec<Vec<f64>>> {
-    (basis.summary.longest <= MAX_ROW_LENGTH_RATIO * basis.columns[0][0]).then_some(())?;
-    let analysed = Vec::from_iter((0..design.analysed.len()).filter(|&i| design.analysed[i]));
-    let of_analysed = |column: &Vec<f64>| Vec::from_iter(analysed.iter().map(|&i| column[i]));
-    let mut rests = Vec::from_iter(design.ancestry.columns.iter().map(of_analysed));
-    let squares = Vec::from_iter(rests.iter().map(|values| dot(values, values)));
-    let coordinates = cross_products(&rests, &basis.columns, &basis.weights);
-    let negated = |all: &Vec<f64>| Vec::from_iter(all.iter().map(|part| -part));
-    add_combinations(&mut rests, &Vec::from_iter(coordinates.iter().map(negated)), &basis.columns);
-    let is_inside =
-        |(rest, squares): (&Vec<f64>, f64)| dot(rest, rest) <= MAX_SHARE_OUTSIDE_BASIS * squares;
-    rests.iter().zip(squares).all(is_inside).then_some(coordinates)
 }
 
 /// Orthonormal combinations of the basis, each also as a combination of the sources (Gram-Schmidt).

@@ -142,6 +142,7 @@ impl Site {
             weightless: Vec::new(),
             options: Default::default(),
             cox: None,
+            basis: None,
             family: if kind.log_odds.is_some() { Family::Logistic } else { Family::Linear },
             site_intercepts: true,
             outcome: predictor.iter().map(outcome).collect(),

@@ -6,7 +6,7 @@ use cofit_core::{Columns, Family};
 use crate::elimination::Elimination;
 use crate::linalg::{PackedTriangle, add_combination, add_scaled, dot, dots};
 use crate::logistic::LogisticTerms;
-use crate::{Design, DosageCounts, NullModel, SiteModel};
+use crate::{Design, DosageCounts, NullModel};
 
 /// The number of carriers of its minor allele below which a site abstains.
 const MIN_CARRIERS: u32 = 20;
@@ -44,7 +44,7 @@ pub struct SiteScoreTest {
 impl SiteScoreTest {
     /// Prepares the test. `columns` must be the ones that `null` was fitted to.
     pub fn new(null: &NullModel, columns: &Columns) -> Self {
-        let mut design = SiteModel::new(null, columns).design().clone();
+        let mut design = null.plain_design(columns);
         for column in std::mem::take(&mut design.columns) {
             if dot(&column, &column) > MIN_COLUMN_SQUARES {
                 design.columns.extend(orthogonal_part(column, &design.columns));

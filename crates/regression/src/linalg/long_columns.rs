@@ -37,32 +37,54 @@ pub(crate) fn dots(columns: &[Vec<f64>], values: &[f64]) -> Vec<f64> {
 
 /// Returns the weighted inner products of each of `rows` with all `columns`.
 pub fn cross_products(rows: &[Vec<f64>], columns: &[Vec<f64>], weights: &[f64]) -> Vec<Vec<f64>> {
-    products(rows, columns, weights, |_| columns.len())
-}
-
-/// Does the same with as many of the first columns as `width` gives for a row's number.
-pub(super) fn products(
-    rows: &[Vec<f64>],
-    columns: &[Vec<f64>],
-    weights: &[f64],
-    width: impl Fn(usize) -> usize,
-) -> Vec<Vec<f64>> {
-    let mut all = Vec::from_iter((0..rows.len()).map(|row| vec![0.0; width(row)]));
-    let mut weighted = [0.0; BLOCK];
+    let (mut all, mut weighted) = (vec![vec![0.0; columns.len()]; rows.len()], [0.0; BLOCK]);
     for_each_block(
-        weights.len(),
+        if columns.is_empty() { 0 } else { weights.len() },
         #[inline(always)]
         |block| {
-            let (weighted, weights) = (&mut weighted[..block.len()], &weights[block.clone()]);
-            for (row, sums) in rows.iter().zip(&mut all).filter(|(_, sums)| !sums.is_empty()) {
-                for ((product, x), w) in weighted.iter_mut().zip(&row[block.clone()]).zip(weights) {
-                    *product = x * w;
-                }
+            for (row, sums) in rows.iter().zip(&mut all) {
+                let weighted = weigh(&row[block.clone()], &weights[block.clone()], &mut weighted);
                 add_dots(sums, columns, block.start, weighted);
             }
         },
     );
     all
+}
+
+/// Returns the weighted Gram matrix of the columns, and the [`dots`] of each of the `others` with them, from one
+/// pass over the samples.
+pub(crate) fn gram_and_dots(
+    columns: &[Vec<f64>],
+    weights: &[f64],
+    others: &[&[f64]],
+) -> (PackedTriangle, Vec<Vec<f64>>) {
+    let mut gram = PackedTriangle::zeros(columns.len());
+    let (mut dots, mut weighted) = (vec![vec![0.0; columns.len()]; others.len()], [0.0; BLOCK]);
+    for_each_block(
+        weights.len(),
+        #[inline(always)]
+        |block| {
+            for (row, column) in columns.iter().enumerate() {
+                let weighted =
+                    weigh(&column[block.clone()], &weights[block.clone()], &mut weighted);
+                let sums = &mut gram.packed_mut()[row * (row + 1) / 2..][..=row];
+                add_dots(sums, columns, block.start, weighted);
+            }
+            for (sums, other) in dots.iter_mut().zip(others) {
+                add_dots(sums, columns, block.start, &other[block.clone()]);
+            }
+        },
+    );
+    (gram, dots)
+}
+
+/// Writes the products of a block's `values` and `weights`, and returns them.
+#[inline(always)]
+fn weigh<'a>(values: &[f64], weights: &[f64], to: &'a mut [f64; BLOCK]) -> &'a [f64] {
+    for ((product, value), weight) in to.iter_mut().zip(values).zip(weights) {
+        *product = value * weight;
+    }
+    &to[..values.len()]
 }
 
 /// Adds the product of `values` with each column's block at `start` to one of the `sums`.
@@ -106,6 +128,23 @@ fn add_terms<'a>(
     for (factor, column) in terms {
         add_scaled(rest, factor, &column[end..]);
     }
+}
+
+/// Returns the squared length of each of the `samples`' rows.
+pub(crate) fn squared_lengths(columns: &[Vec<f64>], samples: usize) -> Vec<f64> {
+    let mut all = vec![0.0; samples];
+    for_each_block(
+        samples,
+        #[inline(always)]
+        |block| {
+            for column in columns {
+                for (square, value) in all[block.clone()].iter_mut().zip(&column[block.clone()]) {
+                    *square += value * value;
+                }
+            }
+        },
+    );
+    all
 }
 
 /// Adds each column times its factor to `target`.
@@ -158,11 +197,15 @@ pub(crate) fn substitute_columns(factor: &PackedTriangle, columns: &mut [Vec<f64
 }
 
 /// Makes the columns orthonormal under `weights`, up to the first that is nearly a combination of those before
-/// it. Returns a row for each column that was changed, which gives the old one in terms of the new.
+/// it. Returns the factors that it has [substituted](substitute_columns), in order. They have a row for each column
+/// that was changed, and [their product](product_of) gives the old one in terms of the new.
 ///
 /// This is the Cholesky QR method, repeated if once is not enough. It gives what the Gram-Schmidt process does,
 /// in two or four passes over the samples instead of four for each column.
-pub(crate) fn orthonormalise_leading(columns: &mut [Vec<f64>], weights: &[f64]) -> PackedTriangle {
+pub(crate) fn orthonormalise_leading(
+    columns: &mut [Vec<f64>],
+    weights: &[f64],
+) -> Vec<PackedTriangle> {
     let gram = PackedTriangle::gram(columns, weights);
     let mut factor = PackedTriangle::zeros(columns.len());
     for i in 0..columns.len() {
@@ -178,13 +221,18 @@ pub(crate) fn orthonormalise_leading(columns: &mut [Vec<f64>], weights: &[f64]) 
         (PackedTriangle::from_fn(count, |i, j| factor[(i, j)]), &mut columns[..count]);
     substitute_columns(&factor, columns);
     if (0..count).all(|i| squared_terms(i) <= MAX_SQUARED_TERMS_OF_LAST_PASS) {
-        return factor;
+        return vec![factor];
     }
     let second = PackedTriangle::gram(columns, weights)
         .cholesky()
         .expect("the columns are nearly orthonormal");
     substitute_columns(&second, columns);
-    factor.compose(&second)
+    vec![factor, second]
+}
+
+/// Returns the product of some triangular matrices.
+pub(crate) fn product_of(factors: &[PackedTriangle]) -> PackedTriangle {
+    factors.iter().cloned().reduce(|product, next| product.compose(&next)).unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -197,7 +245,7 @@ mod tests {
         let near = each(|x| libm::sin(x) + 0.03 * libm::cos(x));
         let old = [each(|_| 2.0), each(libm::sin), near, each(libm::cos), each(|x| x)];
         let (mut new, weights) = (old.clone(), each(|x| 1.0 + x % 7.0));
-        let factor = orthonormalise_leading(&mut new, &weights);
+        let factor = product_of(&orthonormalise_leading(&mut new, &weights));
         assert_eq!((factor.dimension(), &new[3..]), (3, &old[3..]));
         let gram = PackedTriangle::gram(&new[..3], &weights);
         for (i, old) in old[..3].iter().enumerate() {

@@ -10,7 +10,8 @@ use std::ops::{Index, IndexMut};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::long_columns::{
-    add_combination, dots, orthonormalise_leading, substitute_columns,
+    add_combination, dots, gram_and_dots, orthonormalise_leading, product_of, squared_lengths,
+    substitute_columns,
 };
 pub use self::long_columns::{add_combinations, cross_products};
 
@@ -139,8 +140,7 @@ impl PackedTriangle {
 
     /// Returns the Gram matrix X'WX of the columns X, with the weights on the diagonal of W.
     pub fn gram(columns: &[Vec<f64>], weights: &[f64]) -> Self {
-        let rows = long_columns::products(columns, columns, weights, |row| row + 1);
-        Self { dimension: columns.len(), packed: rows.concat() }
+        gram_and_dots(columns, weights, &[]).0
     }
 
     /// Returns the number of rows, which is also the number of columns.

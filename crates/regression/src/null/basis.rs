@@ -178,7 +178,11 @@ impl Basis {
 
     /// Returns this site's part of the shared columns.
     pub(crate) fn columns(&self, data: &AnalysedData) -> Vec<Vec<f64>> {
-        let mut columns = self.unmixed(data);
+        self.mixed(self.unmixed(data))
+    }
+
+    /// Does the same, given the [`Self::unmixed`] columns.
+    pub(super) fn mixed(&self, mut columns: Vec<Vec<f64>>) -> Vec<Vec<f64>> {
         substitute_columns(&self.mix.inverse(), &mut columns);
         columns
     }
@@ -264,7 +268,7 @@ impl Basis {
     }
 
     /// Returns the standardised sources' residuals on the site's own columns.
-    fn unmixed(&self, data: &AnalysedData) -> Vec<Vec<f64>> {
+    pub(super) fn unmixed(&self, data: &AnalysedData) -> Vec<Vec<f64>> {
         let mut columns = self.standardised(data);
         data.remove_own_columns(&mut columns);
         columns

@@ -16,8 +16,8 @@ use super::newton::{self, MAX_SQUARED_LENGTH, Steps};
 use super::null_columns::NullColumns;
 use super::search::{Effort, Finding, search};
 use super::sharing::{are_too_few, votes};
-use super::{AnalysedData, NullFitError, NullModel, add, separation};
-use crate::linalg::{PackedTriangle, dot, total};
+use super::{AnalysedData, NullFitError, NullModel, SiteFit, add, separation};
+use crate::linalg::{dot, total};
 use crate::logistic::LogisticTerms;
 
 /// The largest squared Newton decrement, for the shared columns and for each site's own, at the point
@@ -25,13 +25,13 @@ use crate::logistic::LogisticTerms;
 /// odds by more than 0.02.
 const MAX_SQUARED_DECREMENT: f64 = 1e-12;
 
-/// Fits `null`, and returns this site's part of the information on the shared columns.
+/// Fits `null`, and returns what that leaves at this site.
 pub(super) async fn fit_logistic(
     null: &mut NullModel,
     data: &AnalysedData<'_>,
     columns: &Columns,
     sum: &mut impl SecureSum,
-) -> Result<PackedTriangle, NullFitError> {
+) -> Result<SiteFit, NullFitError> {
     let unfitted = null.clone();
     if let Some(share) = fit_and_check(null, data, Steps::Whole, sum).await {
         return Ok(share);
@@ -50,7 +50,7 @@ async fn search_and_fit(
     data: &AnalysedData<'_>,
     columns: &Columns,
     sum: &mut impl SecureSum,
-) -> Result<PackedTriangle, NullFitError> {
+) -> Result<SiteFit, NullFitError> {
     let (all, rate) = (null.basis.clone(), null.outcome_scale.centre);
     if null.offset.is_none()
         && let Some(explained) = separation_without_codes(&all, rate, data, columns, sum).await
@@ -155,7 +155,8 @@ async fn voters_after(
     let mut rest = columns.clone();
     separation.leave_out(&mut rest);
     let covariates = places.iter().map(|&place| Cow::Borrowed(&rest.covariates[place]));
-    let mine = votes(&rest, &Vec::from_iter(covariates)).into_iter().map(f64::from).collect();
+    let mine = votes(&AnalysedData::of(&rest, None), &Vec::from_iter(covariates));
+    let mine = mine.into_iter().map(f64::from).collect();
     drop(rest);
     add(sum, mine).await
 }
@@ -167,7 +168,7 @@ async fn fit_and_check(
     data: &AnalysedData<'_>,
     steps: Steps,
     sum: &mut impl SecureSum,
-) -> Option<PackedTriangle> {
+) -> Option<SiteFit> {
     if !newton::fit_logistic(null, data, steps, sum).await {
         return None;
     }
@@ -189,7 +190,8 @@ async fn fit_and_check(
     mine.extend(shared.iter().map(|column| dot(column, column)));
     mine.extend(shared.iter().map(|column| dot(column, &residuals)));
     let (leverages, share) = (LeverageMoments::contribution(&at_null), at_null.information_share());
-    drop((at_null, residuals));
+    let logistic = Some((total(&at_null.weights), residuals));
+    drop(at_null);
 
     let totals = add(sum, mine).await;
     let (squares, score) = totals[1..].split_at(null.coefficients.len());
@@ -200,5 +202,5 @@ async fn fit_and_check(
     null.lengths = squares.iter().map(|square| square.sqrt()).collect();
     null.leverage = LeverageMoments::pooled(leverages, sum).await;
     null.shortcuts = null.leverage.suits_shortcuts();
-    Some(share)
+    Some(SiteFit { information: share, logistic })
 }

@@ -11,9 +11,8 @@ use cofit_core::{Columns, Family, MIN_SITE_SHARE, SecureSum};
 
 use super::null_columns::NullColumns;
 use super::sharing::MIN_VOTERS;
-use super::{AnalysedData, NullFitError, NullModel, add, concentration};
+use super::{AnalysedData, NullFitError, NullModel, SiteFit, add, concentration};
 use crate::linalg::{PackedTriangle, dot, total};
-use crate::logistic::LogisticTerms;
 
 /// The votes that every combination needs. Two sites cannot give more than 2.
 const MIN_VOTES: f64 = 2.4;
@@ -76,21 +75,22 @@ impl<'a> CountingShares<'a> {
         }
     }
 
-    /// Tests a fitted model, given this site's `share` of the information on its shared columns.
+    /// Tests a model that has been fitted to `data`.
     pub(super) async fn test(
         self,
         null: &NullModel,
-        share: &PackedTriangle,
-        columns: &Columns,
+        SiteFit { information, logistic }: SiteFit,
+        data: &AnalysedData<'_>,
         sum: &mut impl SecureSum,
     ) -> Result<(), NullFitError> {
+        let columns = data.columns;
         // The information of a logistic model is where the cases are.
         let counting = match null.family {
             Family::Logistic => self.by_trait.or(self.by_people),
             Family::Linear => self.by_people,
         };
         if let Some(counting) = counting
-            && let Some(direction) = unshared_direction(share, counting, sum).await
+            && let Some(direction) = unshared_direction(&information, counting, sum).await
         {
             let named = null.basis.covariates_along(&direction).into_iter();
             let covariates = Vec::from_iter(named.map(|at| columns.covariates[at].name.clone()));
@@ -100,7 +100,7 @@ impl<'a> CountingShares<'a> {
             });
         }
         let Some(counting) = self.by_trait else { return Ok(()) };
-        let (share, residuals) = share_with_trait(null, columns);
+        let (share, residuals) = share_with_trait(null, data, logistic);
         if unshared_direction(&share, counting, sum).await.is_some() {
             return Err(NullFitError::TraitNotShared);
         }
@@ -116,14 +116,16 @@ impl<'a> CountingShares<'a> {
 /// Returns this site's share of what the offsets and its own columns leave of the trait. For a linear
 /// model that comes with the shared columns, and for a logistic model it is the share of the weights.
 /// Also returns the residuals, unless the variants are fitted by Cox regression.
-fn share_with_trait(null: &NullModel, columns: &Columns) -> (PackedTriangle, Option<Vec<f64>>) {
-    let NullColumns { outcome, predictor, weights, columns: mut all, own } =
-        NullColumns::new(null, &AnalysedData::of(columns, null.offset));
-    if null.family.is_binary() {
-        let share = PackedTriangle::from_fn(1, |_, _| total(&weights) / null.weight());
-        let residuals = LogisticTerms::of_all(&predictor, &outcome).1;
-        return (share, (!columns.has_times()).then_some(residuals));
+fn share_with_trait(
+    null: &NullModel,
+    data: &AnalysedData,
+    logistic: Option<(f64, Vec<f64>)>,
+) -> (PackedTriangle, Option<Vec<f64>>) {
+    if let Some((weight, residuals)) = logistic {
+        let share = PackedTriangle::from_fn(1, |_, _| weight / null.weight());
+        return (share, (!data.columns.has_times()).then_some(residuals));
     }
+    let NullColumns { outcome, weights, columns: mut all, own, .. } = NullColumns::new(null, data);
     all.push(outcome);
     (PackedTriangle::gram(&all[own..], &weights), all.pop())
 }

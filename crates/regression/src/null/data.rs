@@ -28,7 +28,7 @@ pub(super) fn null_outcome(columns: &Columns) -> Vec<f64> {
 pub(crate) struct AnalysedData<'a> {
     /// The [`null_outcome`], less any offset of a quantitative trait.
     pub outcome: Vec<f64>,
-    columns: &'a Columns,
+    pub columns: &'a Columns,
     pub own: OwnColumns,
     /// The offset of the log odds. It is empty if there is none. A quantitative trait's offset is
     /// subtracted from the outcome instead.
@@ -36,26 +36,29 @@ pub(crate) struct AnalysedData<'a> {
     pub site_intercepts: bool,
 }
 
+/// Returns the [`null_outcome`] less any offset of a quantitative trait, and any offset of the log odds.
+pub(super) fn outcome_and_offset(
+    columns: &Columns,
+    offset: Option<ChromosomeOffset>,
+) -> (Vec<f64>, Vec<f64>) {
+    let (mut outcome, mut logits) = (null_outcome(columns), Vec::new());
+    if let Some(ChromosomeOffset { chromosome, unit }) = offset
+        && let Some(column) = columns.offsets.get(&chromosome)
+    {
+        let values = columns.of_analysed(&column.values);
+        match columns.family {
+            Family::Logistic => logits = values.iter().map(|value| unit * value).collect(),
+            Family::Linear => add_scaled(&mut outcome, -unit, &values),
+        }
+    }
+    (outcome, logits)
+}
+
 impl<'a> AnalysedData<'a> {
     pub(crate) fn of(columns: &'a Columns, offset: Option<ChromosomeOffset>) -> Self {
-        let mut outcome = null_outcome(columns);
-        let mut logits = Vec::new();
-        if let Some(ChromosomeOffset { chromosome, unit }) = offset
-            && let Some(column) = columns.offsets.get(&chromosome)
-        {
-            let values = columns.of_analysed(&column.values);
-            match columns.family {
-                Family::Logistic => logits = values.iter().map(|value| unit * value).collect(),
-                Family::Linear => add_scaled(&mut outcome, -unit, &values),
-            }
-        }
-        Self {
-            outcome,
-            columns,
-            own: OwnColumns::of(columns),
-            offset: logits,
-            site_intercepts: columns.site_intercepts,
-        }
+        let (outcome, offset) = outcome_and_offset(columns, offset);
+        let (own, site_intercepts) = (OwnColumns::of(columns), columns.site_intercepts);
+        Self { outcome, columns, own, offset, site_intercepts }
     }
 
     /// Returns the outcome that the variants are fitted to, in which an event is 1.

@@ -7,10 +7,10 @@
 //! Otherwise each formula has its own set. A site never shows its coefficients, but only adds one to the count
 //! of their *label*, which is a short hash of their rounded values.
 
-use cofit_core::{Columns, Covariate, Digest, SecureSum};
+use cofit_core::{Covariate, Digest, SecureSum};
 
+use super::AnalysedData;
 use super::combinations::squares_about_mean;
-use super::own_columns::OwnColumns;
 use super::sharing::{MIN_MATERIAL_VARIANCE, MIN_VOTERS};
 use crate::linalg::{PackedTriangle, total};
 
@@ -32,8 +32,8 @@ pub(super) struct Formulas {
 }
 
 impl Formulas {
-    pub(super) fn of(covariates: &[&Covariate], columns: &Columns) -> Self {
-        let (own, ones) = (OwnColumns::of(columns), vec![1.0; columns.analysed_count()]);
+    pub(super) fn of(covariates: &[&Covariate], data: &AnalysedData) -> Self {
+        let (columns, ones) = (data.columns, vec![1.0; data.outcome.len()]);
         let standardise = |covariate: &&Covariate| {
             let values = columns.of_analysed(&covariate.values);
             let (mean, squares) = (total(&values) / ones.len() as f64, squares_about_mean(&values));
@@ -41,7 +41,7 @@ impl Formulas {
             (Vec::from_iter(values.iter().map(|value| (value - mean) * factor)), factor)
         };
         let (mut left, factors): (Vec<_>, Vec<_>) = covariates.iter().map(standardise).unzip();
-        own.unweighted().residualise_all(&mut left);
+        data.remove_own_columns(&mut left);
         let (gram, count) = (PackedTriangle::gram(&left, &ones), covariates.len());
         let ridged =
             PackedTriangle::from_fn(count, |i, j| gram[(i, j)] + RIDGE * f64::from(i == j));

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::add;
 use super::null_columns::NullColumns;
-use crate::linalg::{PackedTriangle, dot, total};
+use crate::linalg::{PackedTriangle, dot, squared_lengths, total};
 
 /// The longest row is bounded by a power of two with one of these exponents. A row that is longer
 /// still is treated as infinite.
@@ -109,15 +109,6 @@ pub(super) fn curvature_margin(at_null: &NullColumns) -> PackedTriangle {
 /// Iterates over the possible bounds on a row's length, in increasing order.
 fn length_limits() -> impl Iterator<Item = f64> {
     std::iter::once(0.0).chain(LENGTH_EXPONENTS.map(|exponent| libm::ldexp(1.0, exponent)))
-}
-
-/// Returns the squared length of each sample's row in `columns`.
-pub(super) fn squared_lengths(columns: &[Vec<f64>], samples: usize) -> Vec<f64> {
-    let mut squares = vec![0.0; samples];
-    for column in columns {
-        squares.iter_mut().zip(column).for_each(|(square, value)| *square += value * value);
-    }
-    squares
 }
 
 /// Returns the greatest of the lengths whose `squares` are given.

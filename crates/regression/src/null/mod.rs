@@ -11,6 +11,7 @@ mod data;
 mod error;
 mod formulas;
 mod leverage;
+mod mixture;
 mod newton;
 mod null_columns;
 mod own_columns;
@@ -240,28 +241,35 @@ pub async fn fit_null(
     columns: &Columns,
     sum: &mut impl SecureSum,
 ) -> Result<NullModel, NullFitError> {
-    Ok(fit_with(columns, None, sum).await?.0)
+    Ok(fit_with(&AnalysedData::of(columns, None), None, sum).await?.0)
 }
 
-/// Returns the null model, and this site's part of the information on its shared columns.
+/// What a null fit leaves at one site, for the shared-covariate test.
+struct SiteFit {
+    /// The site's part of the information on the shared columns.
+    information: PackedTriangle,
+    /// The sum of its weights, and its residuals, if the model is logistic.
+    logistic: Option<(f64, Vec<f64>)>,
+}
+
+/// Fits the null model to the `data` that have this `offset`.
 async fn fit_with(
-    columns: &Columns,
+    data: &AnalysedData<'_>,
     offset: Option<ChromosomeOffset>,
     sum: &mut impl SecureSum,
-) -> Result<(NullModel, PackedTriangle), NullFitError> {
-    let data = AnalysedData::of(columns, offset);
-    let mine = data.outcome.len() as f64;
+) -> Result<(NullModel, SiteFit), NullFitError> {
+    let (columns, mine) = (data.columns, data.outcome.len() as f64);
     let separated = f64::from(columns.has_separated_people);
     let counts = add(sum, vec![mine, mine.min(1.0), data.own.rank() as f64, separated]).await;
     let samples = counts[0];
     if samples < 1.0 {
         return Err(NullFitError::NoPeople);
     }
-    let scales = ColumnScale::pooled(&data, samples, sum).await;
+    let scales = ColumnScale::pooled(data, samples, sum).await;
     // In a Cox model, everybody may have the event.
     let of_events = columns.has_times().then_some(ColumnScale { centre: 1.0, spread: 1.0 });
     let outcome_scale = scales[0].or(of_events).ok_or(NullFitError::ConstantTrait)?;
-    let basis = Basis::orthonormal(&data, &scales[1..], samples, sum).await;
+    let basis = Basis::orthonormal(data, &scales[1..], samples, sum).await;
     let shared = basis.column_count();
     // Only false totals from another site can make even the intercept look collinear.
     if shared == 0 && !columns.site_intercepts {
@@ -297,9 +305,12 @@ async fn fit_with(
         return Err(NullFitError::TooFewPeople { people: null.samples, terms: null.rank() });
     }
     let share = match columns.family {
-        Family::Linear => fit_linear(&mut null, &data, counts[1], sum).await?,
+        Family::Linear => {
+            let information = fit_linear(&mut null, data, counts[1], sum).await?;
+            SiteFit { information, logistic: None }
+        }
         Family::Logistic => {
-            let share = checked_fit::fit_logistic(&mut null, &data, columns, sum).await?;
+            let share = checked_fit::fit_logistic(&mut null, data, columns, sum).await?;
             null.case_rates_differ = !null.site_intercepts
                 && site_differences::in_case_rates(
                     &data.outcome,

@@ -49,10 +49,11 @@ pub(super) async fn fit_logistic(
     let mut step = vec![0.0; null.coefficients.len()];
     // The best predictor so far, and the regression on the own columns under its weights.
     let mut best: Option<(Vec<f64>, OwnRegression)> = None;
+    // A gateway fits many models at once, so columns are kept between rounds only beside more own ones.
+    let unmixed = (step.len() < data.own.rank()).then(|| null.basis.unmixed(data));
     let mut last_decrement = f64::INFINITY;
     for _ in 0..if steps == Steps::Whole { 30 } else { 400 } {
-        // The columns are not kept between rounds, because a gateway fits many models at once.
-        let shared = null.basis.columns(data);
+        let shared = null.basis.mixed(unmixed.clone().unwrap_or_else(|| null.basis.unmixed(data)));
         let predictor = match &best {
             None => data.logistic_predictor(data.combine(&shared, &null.coefficients)),
             Some((best, regression)) => {
@@ -136,7 +137,7 @@ fn contribution<'a>(
 ) -> (OwnRegression<'a>, Vec<f64>) {
     let (loss, residuals, weights) = LogisticTerms::of_all(predictor, &data.outcome);
     let regression = data.own.weighted(weights);
-    shared.iter_mut().for_each(|column| regression.residualise(column));
+    regression.residualise_all(&mut shared);
     let score: Vec<f64> = shared.iter().map(|column| dot(column, &residuals)).collect();
     let information = PackedTriangle::gram(&shared, regression.weights());
     // If the loss is beyond the range of a secure sum, every total is NaN and the step is halved.

@@ -82,6 +82,7 @@ impl NullColumns {
             dither_key: Digest::default(),
             options: Default::default(),
             cox: None,
+            basis: None,
         }
     }
 

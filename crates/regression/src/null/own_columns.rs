@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::iter::repeat;
+use std::sync::OnceLock;
 
 use cofit_core::{Columns, SiteValues};
 
@@ -12,8 +13,8 @@ use super::precise_column::{PreciseColumn, times};
 use crate::MIN_INDEPENDENT_SHARE;
 use crate::elimination::Elimination;
 use crate::linalg::{
-    PackedTriangle, add_combinations, add_scaled, cross_products, dot, dots,
-    orthonormalise_leading, total,
+    PackedTriangle, add_combinations, add_scaled, cross_products, dot, dots, gram_and_dots,
+    orthonormalise_leading, product_of, total,
 };
 use crate::logistic::LogisticTerms;
 
@@ -56,6 +57,8 @@ pub(crate) struct OwnColumns {
     /// The places of the numeric site covariates that were dropped, in ascending order.
     pub(super) dropped: Vec<usize>,
     samples: usize,
+    /// The Gram matrix without weights, once it has been needed.
+    plain_gram: OnceLock<PackedTriangle>,
 }
 
 /// A weighted least-squares regression on the own columns.
@@ -103,7 +106,7 @@ impl OwnColumns {
     /// Makes all numeric covariates orthonormal in plain float64, or returns false if too much would cancel.
     fn set_well_conditioned(&mut self, mut numeric: Vec<Vec<f64>>) -> bool {
         let sizes = Vec::from_iter(numeric.iter_mut().map(|it| (raw_size(it), standardise(it))));
-        let factor = orthonormalise_leading(&mut numeric, &vec![1.0; self.samples]);
+        let factor = product_of(&orthonormalise_leading(&mut numeric, &vec![1.0; self.samples]));
         let is_clear = |i: usize| {
             i < factor.dimension() && factor[(i, i)] * factor[(i, i)] > MIN_PLAIN_SHARE * sizes[i].1
         };
@@ -127,7 +130,7 @@ impl OwnColumns {
     }
 
     fn drop_aliased_levels(&mut self) {
-        let counts = self.gram(&vec![1.0; self.samples]);
+        let counts = self.gram(&vec![1.0; self.samples], None).0;
         let counts =
             Elimination::with_min_pivot_share(counts, self.indicators, MIN_INDEPENDENT_SHARE);
         let mut kept = 0..;
@@ -165,6 +168,7 @@ impl OwnColumns {
             let scale = left.sqrt().recip();
             column.scale(scale);
             self.numeric.push(column.high);
+            self.plain_gram.take();
             lows.push(column.low);
             self.raw_sizes.push(raw_size * scale);
         } else {
@@ -196,18 +200,22 @@ impl OwnColumns {
 
     /// Does the same for the indicator columns alone.
     fn indicator_products(&self, values: &[f64], weights: &[f64]) -> Vec<f64> {
-        let mut products = vec![0.0; self.indicators];
-        if let Some(intercept) = products.first_mut() {
-            *intercept = dot(values, weights);
-        }
+        let terms = values.iter().zip(weights).map(|(value, weight)| value * weight);
+        self.indicator_sums(dot(values, weights), terms)
+    }
+
+    /// Returns the sum of the samples' `terms` over each indicator column, given their `total`.
+    fn indicator_sums(&self, total: f64, terms: impl Iterator<Item = f64> + Clone) -> Vec<f64> {
+        let mut sums = vec![0.0; self.indicators];
+        sums.iter_mut().take(1).for_each(|intercept| *intercept = total);
         for factor in &self.factors {
-            for ((column, value), weight) in factor.iter().zip(values).zip(weights) {
+            for (column, term) in factor.iter().zip(terms.clone()) {
                 if let Some(column) = column {
-                    products[*column as usize] += value * weight;
+                    sums[*column as usize] += term;
                 }
             }
         }
-        products
+        sums
     }
 
     /// Returns the linear combination of the columns with these coefficients.
@@ -232,7 +240,8 @@ impl OwnColumns {
         combinations
     }
 
-    fn gram(&self, weights: &[f64]) -> PackedTriangle {
+    /// Returns the weighted Gram matrix, and the columns' plain products with any `residuals`.
+    fn gram(&self, weights: &[f64], residuals: Option<&[f64]>) -> (PackedTriangle, Vec<f64>) {
         let mut gram = PackedTriangle::zeros(self.rank());
         if self.indicators > 0 {
             gram[(0, 0)] = total(weights);
@@ -248,19 +257,28 @@ impl OwnColumns {
         }
         // An indicator's product with the intercept is its product with itself.
         (1..self.indicators).for_each(|i| gram[(i, 0)] = gram[(i, i)]);
-        let numeric = PackedTriangle::gram(&self.numeric, weights);
+        let others = Vec::from_iter([weights].into_iter().chain(residuals));
+        let (numeric, dots) = gram_and_dots(&self.numeric, weights, &others);
         for (place, column) in self.numeric.iter().enumerate() {
-            let indicators = self.indicator_products(column, weights);
+            let terms = column.iter().zip(weights).map(|(value, weight)| value * weight);
+            let indicators = self.indicator_sums(dots[0][place], terms);
             for (j, &product) in indicators.iter().chain(numeric.row(place)).enumerate() {
                 gram[(self.indicators + place, j)] = product;
             }
         }
-        gram
+        let score = |all: &[f64]| {
+            [self.indicator_sums(total(all), all.iter().copied()), dots[1].clone()].concat()
+        };
+        (gram, residuals.map(score).unwrap_or_default())
     }
 
     /// Prepares regressions with one weight for each sample.
     pub(crate) fn weighted(&self, weights: Vec<f64>) -> OwnRegression<'_> {
-        let products = self.gram(&weights);
+        self.regression(self.gram(&weights, None).0, weights)
+    }
+
+    /// Does the same, given the Gram matrix under those weights.
+    fn regression(&self, products: PackedTriangle, weights: Vec<f64>) -> OwnRegression<'_> {
         let squares: Vec<f64> = (0..self.rank()).map(|j| products[(j, j)]).collect();
         let gram = Elimination::with_min_pivot_share(products, self.rank(), MIN_STRONG_SHARE);
         let mut regression = OwnRegression { own: self, weights, gram, weak: Vec::new() };
@@ -282,7 +300,8 @@ impl OwnColumns {
 
     /// Prepares ordinary least-squares regressions.
     pub(crate) fn unweighted(&self) -> OwnRegression<'_> {
-        self.weighted(vec![1.0; self.samples])
+        let ones = vec![1.0; self.samples];
+        self.regression(self.plain_gram.get_or_init(|| self.gram(&ones, None).0).clone(), ones)
     }
 
     /// Adds the combination of the columns to `predictor` that maximises the logistic likelihood,
@@ -299,8 +318,9 @@ impl OwnColumns {
                 add_scaled(predictor, -1.0, &change);
                 continue;
             }
+            let (gram, score) = self.gram(&weights, Some(&residuals));
             let squared_decrement;
-            (change, squared_decrement) = self.weighted(weights).newton_step(&residuals);
+            (change, squared_decrement) = self.regression(gram, weights).step(&score, &residuals);
             if squared_decrement < tolerance {
                 return add_scaled(predictor, 1.0, &change);
             }
@@ -326,8 +346,12 @@ impl OwnRegression<'_> {
     /// Returns each sample's change in the Newton-Raphson step for these `residuals`, and the
     /// squared Newton decrement.
     pub(super) fn newton_step(&self, residuals: &[f64]) -> (Vec<f64>, f64) {
-        let mut score =
-            self.gram.split(&self.own.products(residuals, &vec![1.0; residuals.len()])).0;
+        self.step(&self.own.products(residuals, &vec![1.0; residuals.len()]), residuals)
+    }
+
+    /// Does the same, given the residuals' `products` with the own columns.
+    fn step(&self, products: &[f64], residuals: &[f64]) -> (Vec<f64>, f64) {
+        let mut score = self.gram.split(products).0;
         let mut change = self.own.times(&self.gram.solve(&score, &[]));
         for column in &self.weak {
             let part = dot(column, residuals) - self.product(column, &change);

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::combinations::CountingShares;
 use super::sharing::offset_voters;
-use super::{NullFitError, NullModel, add, fit_with};
+use super::{AnalysedData, NullFitError, NullModel, add, fit_with};
 use crate::linalg::total;
 
 /// Selects the offset column of one chromosome, such as REGENIE's leave-one-chromosome-out
@@ -71,10 +71,11 @@ impl NullModel {
                 partly_shared
                     .extend(offset_voters(self, segment.chromosome, columns, consents, sum).await?);
             }
-            let (fitted, share) = fit_with(columns, Some(offset), sum).await?;
+            let data = AnalysedData::of(columns, Some(offset));
+            let (fitted, at_site) = fit_with(&data, Some(offset), sum).await?;
             if consents.is_some() {
                 let counting = CountingShares::pool(self, columns, sum).await;
-                counting.test(&fitted, &share, columns, sum).await?;
+                counting.test(&fitted, at_site, &data, sum).await?;
             }
             let shortcuts = self.shortcuts && fitted.shortcuts;
             Self { shortcuts, firth, test, info, partly_shared, ..fitted }

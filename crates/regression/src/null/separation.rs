@@ -298,6 +298,7 @@ fn in_level_of_one_class(columns: &Columns, outcome: &[f64]) -> Vec<bool> {
         let (values, max_levels) = match &covariate.values {
             SiteValues::Absent => continue,
             SiteValues::Levels(all) => (all.iter().copied().map(f64::from).collect(), usize::MAX),
+            SiteValues::Numbers(all) if has_three_values(all, &columns.analysed) => continue,
             SiteValues::Numbers(all) => (all.clone(), 2),
         };
         // Adding zero turns -0 into 0, so that equal numbers have equal bits.
@@ -314,6 +315,14 @@ fn in_level_of_one_class(columns: &Columns, outcome: &[f64]) -> Vec<bool> {
         }
     }
     is_separated
+}
+
+/// Returns whether the analysed samples have more than two different `values`.
+fn has_three_values(values: &[f64], analysed: &[bool]) -> bool {
+    let mut values = values.iter().zip(analysed).filter(|it| *it.1).map(|it| it.0);
+    let first = values.next();
+    let second = values.find(|&value| Some(value) != first);
+    values.any(|value| Some(value) != first && Some(value) != second)
 }
 
 /// Takes the weight of the analysed samples whose `moves` show that they are separated.

@@ -17,7 +17,7 @@ use cofit_core::{Columns, Covariate, Digest, DisclosureThresholds, Family, Secur
 use super::basis::ColumnScale;
 use super::combinations::{CountingShares, negative_direction, squares_about_mean};
 use super::formulas::Formulas;
-use super::own_columns::{OwnColumns, standardise};
+use super::own_columns::standardise;
 use super::{AnalysedData, NullFitError, NullModel, add, fit_with};
 use crate::MIN_INDEPENDENT_SHARE;
 use crate::linalg::{PackedTriangle, add_scaled, dot, total};
@@ -58,10 +58,11 @@ pub async fn fit_null_if_shared(
     thresholds: &DisclosureThresholds,
     sum: &mut impl SecureSum,
 ) -> Result<NullModel, NullFitError> {
-    let (mut voters, sites) = count_voters(columns, sum).await?;
-    let (mut null, share) = fit_with(columns, None, sum).await?;
+    let data = &AnalysedData::of(columns, None);
+    let (mut voters, sites) = count_voters_of(data, sum).await?;
+    let (mut null, at_site) = fit_with(data, None, sum).await?;
     let mut mine = vec![0.0; 1 + columns.covariates.len()];
-    if let Some(direction) = dominated_direction(&share) {
+    if let Some(direction) = dominated_direction(&at_site.information) {
         let named = null.basis.covariates_along(&direction);
         mine[0] = f64::from(named.is_empty());
         named.into_iter().for_each(|place| mine[1 + place] = 1.0);
@@ -72,10 +73,10 @@ pub async fn fit_null_if_shared(
     if dominated[0] > 0.0 {
         return Err(NullFitError::InterceptNotShared);
     }
-    CountingShares::pool(&null, columns, sum).await.test(&null, &share, columns, sum).await?;
+    CountingShares::pool(&null, columns, sum).await.test(&null, at_site, data, sum).await?;
 
     let covariates = voters.len();
-    let (further, formulas) = further_votes(&null, columns);
+    let (further, formulas) = further_votes(&null, data);
     voters.extend(add(sum, further.into_iter().map(f64::from).collect()).await);
     null.partly_shared = places_to_count(&voters, covariates, sites, thresholds);
     let unpredicted = &voters[voters.len() - formulas.are_unpredicted.len()..];
@@ -98,9 +99,16 @@ pub async fn count_voters(
     columns: &Columns,
     sum: &mut impl SecureSum,
 ) -> Result<(Vec<f64>, f64), NullFitError> {
-    let candidates = with_reference_levels(columns);
-    let mut mine: Vec<f64> = votes(columns, &candidates).into_iter().map(f64::from).collect();
-    mine.push(f64::from(columns.analysed_count() > 0));
+    count_voters_of(&AnalysedData::of(columns, None), sum).await
+}
+
+async fn count_voters_of(
+    data: &AnalysedData<'_>,
+    sum: &mut impl SecureSum,
+) -> Result<(Vec<f64>, f64), NullFitError> {
+    let candidates = with_reference_levels(data.columns);
+    let mut mine: Vec<f64> = votes(data, &candidates).into_iter().map(f64::from).collect();
+    mine.push(f64::from(!data.outcome.is_empty()));
     let mut voters = add(sum, mine).await;
     let sites = voters.pop().unwrap_or(0.0);
     let too_few = voters.iter().copied().map(are_too_few);
@@ -137,7 +145,8 @@ pub async fn supplier_sets(
     thresholds: &DisclosureThresholds,
     sum: &mut impl SecureSum,
 ) -> Vec<bool> {
-    let mut votes = votes(columns, &with_reference_levels(columns));
+    let data = AnalysedData::of(columns, None);
+    let mut votes = votes(&data, &with_reference_levels(columns));
     let (covariates, own) = (votes.len(), columns.analysed_count() as f64);
     let mine = votes.iter().copied().map(f64::from).chain([own.min(1.0), own]);
     let mut voters = add(sum, mine.collect()).await;
@@ -147,7 +156,6 @@ pub async fn supplier_sets(
     if samples < 1.0 || voters.iter().copied().any(are_too_few) {
         return Vec::new();
     }
-    let data = AnalysedData::of(columns, None);
     let all = [&columns.outcome].into_iter().chain(columns.covariates.iter().map(|it| &it.values));
     let scaled = all.zip(ColumnScale::pooled(&data, samples, sum).await).enumerate();
     let (mut varying, mut squares, regression) = (Vec::new(), Vec::new(), data.own.unweighted());
@@ -161,7 +169,7 @@ pub async fn supplier_sets(
     }
     let varying = varying.into_iter().zip(add(sum, squares).await);
     let varying = varying.map(|((values, scale), squares)| (values, scale, squares / samples));
-    let (further, formulas) = votes_at_scales(varying, columns);
+    let (further, formulas) = votes_at_scales(varying, &data);
     votes.extend(further);
     voters.extend(add(sum, votes[covariates..].iter().copied().map(f64::from).collect()).await);
     let unpredicted = &voters[voters.len() - formulas.are_unpredicted.len()..];
@@ -196,7 +204,8 @@ pub(super) async fn offset_voters(
     if vote(vec![[share; 2]], consents, sum).await != Ok(vec![true]) {
         return Err(NullFitError::OffsetDominated);
     }
-    let first = with_reference_levels(columns).len() + further_votes(null, columns).0.len();
+    let first = further_votes(null, &AnalysedData::of(columns, None)).0.len();
+    let first = first + with_reference_levels(columns).len();
     let is_partly_shared = |voters: &i64| (MIN_VOTERS.into()..totals[0]).contains(voters);
     let material = MIN_MATERIAL_VARIANCE * rough_total / f64::from(null.samples);
     let step = libm::log2(material).ceil().clamp(-VARIANCE_STEPS, VARIANCE_STEPS) + VARIANCE_STEPS;
@@ -225,7 +234,7 @@ pub(crate) fn offset_votes(chromosome: Option<u8>, columns: &Columns) -> [bool; 
         return [false; 2];
     };
     let varies = squares_about_mean(&columns.of_analysed(&offset.values)) > 0.0;
-    [votes(columns, &[Cow::Borrowed(offset)])[0], varies]
+    [votes(&AnalysedData::of(columns, None), &[Cow::Borrowed(offset)])[0], varies]
 }
 
 /// Says whether a column with this many `voters` fails the first part of the test.
@@ -243,16 +252,17 @@ fn refuse(
 }
 
 /// Returns this site's vote for each of the columns that only some sites vote for.
-pub(super) fn votes_for_partly_shared(null: &NullModel, columns: &Columns) -> Vec<bool> {
+pub(super) fn votes_for_partly_shared(null: &NullModel, data: &AnalysedData) -> Vec<bool> {
     if null.partly_shared.is_empty() {
         return Vec::new();
     }
-    let mut votes = votes(columns, &with_reference_levels(columns));
+    let columns = data.columns;
+    let mut votes = votes(data, &with_reference_levels(columns));
     if null.partly_shared.iter().all(|&place| place < votes.len()) {
         return null.partly_shared.iter().map(|&place| votes[place]).collect();
     }
     let ((further, formulas), chromosome) =
-        (further_votes(null, columns), null.offset.map(|it| it.chromosome));
+        (further_votes(null, data), null.offset.map(|it| it.chromosome));
     votes.extend(further.into_iter().chain(offset_votes(chromosome, columns)));
     let vote = |&place: &usize| match place {
         FIRST_FORMULA_PLACE.. => formulas.vote(place - FIRST_FORMULA_PLACE),
@@ -270,7 +280,8 @@ pub(super) fn votes_for_partly_shared(null: &NullModel, columns: &Columns) -> Ve
 ///
 /// A combination with a covariate is a sum over at least the sites at which the others do not predict it.
 /// Those votes come last.
-fn further_votes(null: &NullModel, columns: &Columns) -> (Vec<bool>, Formulas) {
+fn further_votes(null: &NullModel, data: &AnalysedData) -> (Vec<bool>, Formulas) {
+    let columns = data.columns;
     let variance = match null.family {
         Family::Linear => null.loss / f64::from(null.samples),
         Family::Logistic => 0.0,
@@ -280,16 +291,17 @@ fn further_votes(null: &NullModel, columns: &Columns) -> (Vec<bool>, Formulas) {
         Some((&columns.covariates[place].values[..], scale, variance))
     });
     let outcome = (&columns.outcome[..], null.outcome_scale, variance);
-    votes_at_scales([outcome].into_iter().chain(covariates), columns)
+    votes_at_scales([outcome].into_iter().chain(covariates), data)
 }
 
 /// Computes [`further_votes`] from the values, the scale and the pooled variance of each `varying` column.
 fn votes_at_scales<'a>(
     varying: impl Iterator<Item = (&'a [f64], ColumnScale, f64)>,
-    columns: &Columns,
+    data: &AnalysedData,
 ) -> (Vec<bool>, Formulas) {
+    let columns = data.columns;
     let outcome = Covariate { name: String::new(), values: columns.outcome.clone() };
-    let mut votes = votes(columns, &[Cow::Owned(outcome)]);
+    let mut votes = votes(data, &[Cow::Owned(outcome)]);
     let mut covariates = Vec::new();
     for (values, scale, variance) in varying {
         covariates
@@ -301,14 +313,14 @@ fn votes_at_scales<'a>(
             votes.extend([squares > 0.0 || side > 0.0, squares > 0.0 || side < 0.0]);
         }
     }
-    let formulas = Formulas::of(&covariates, columns);
+    let formulas = Formulas::of(&covariates, data);
     votes.extend(&formulas.are_unpredicted);
     (votes, formulas)
 }
 
 /// Says for each of the `candidates` whether this site's own columns leave some of it.
-pub(super) fn votes(columns: &Columns, candidates: &[Cow<Covariate>]) -> Vec<bool> {
-    let own = OwnColumns::of(columns);
+pub(super) fn votes(data: &AnalysedData, candidates: &[Cow<Covariate>]) -> Vec<bool> {
+    let (columns, own) = (data.columns, &data.own);
     let regression = own.unweighted();
     let vote = |candidate: &Cow<Covariate>| {
         let mut values = columns.of_analysed(&candidate.values);

@@ -5,24 +5,27 @@ use std::sync::Arc;
 use cofit_core::{Columns, Digest, Family, Firth};
 use serde::{Deserialize, Serialize};
 
-use super::leverage::{curvature_margin, longest, squared_lengths};
+use super::leverage::{curvature_margin, longest};
+use super::mixture::Mixture;
 use super::null_columns::NullColumns;
 use super::sharing::votes_for_partly_shared;
 use super::{AnalysedData, NullModel};
 use crate::batch::{RoundedMean, WeightlessRule};
 use crate::design::{Design, DesignShape};
 use crate::elimination::Elimination;
-use crate::linalg::PackedTriangle;
+use crate::linalg::{PackedTriangle, squared_lengths};
 use crate::logistic::LogisticTerms;
 use crate::{
-    Ancestry, BasisSummary, CoxNull, ModelFit, PartRules, PrivacyGroups, ScanOptions, ShareRule,
-    SiteBasis, WeightlessPeople,
+    Ancestry, BasisOutline, BasisSummary, CoxNull, ModelFit, PartRules, PrivacyGroups, ScanOptions,
+    ShareRule, SiteBasis, WeightlessPeople,
 };
 
 /// The pooled [`NullModel`] together with the [`Design`] that it gives at this site.
 pub struct SiteModel {
     pub(crate) null: NullModel,
     design: Design,
+    mixture: Option<Mixture>,
+    outline: BasisOutline,
     shape: DesignShape,
     /// The number of shared covariates that were requested, of which the last are the conditioning variants.
     covariate_count: usize,
@@ -62,10 +65,7 @@ impl SiteModel {
     ///
     /// May panic if `columns` has fewer covariates than `null` was fitted to.
     pub fn new(null: &NullModel, columns: &Columns) -> Self {
-        let males = columns.male.as_ref().filter(|_| null.male_share.is_some());
-        let halved = males.map(|male| male.iter().map(|&is| is == 1.0).collect());
-        let ancestry = Ancestry::new(Digest::default(), columns.analysed.clone(), [], halved);
-        Self::with_ancestry(null, columns, ancestry.into())
+        Self::with_ancestry(null, columns, ancestry_without_columns(null, columns))
     }
 
     /// Is like [`Self::new`], with planes that other scans can share. If a column of `ancestry` is not
@@ -77,7 +77,11 @@ impl SiteModel {
     pub fn with_ancestry(null: &NullModel, columns: &Columns, ancestry: Arc<Ancestry>) -> Self {
         let mut samples = ancestry.members.iter().zip(&columns.analysed);
         assert!(samples.all(|(&is_member, &is)| is_member || !is), "the planes lack a sample");
-        let at_null = NullColumns::new(null, &AnalysedData::of(columns, null.offset));
+        let data = AnalysedData::of(columns, null.offset);
+        let (exact, votes) = (NullColumns::new(null, &data), votes_for_partly_shared(null, &data));
+        drop(data);
+        let (mixture, mixed) = Mixture::find(null, columns, &exact).unzip();
+        let at_null = mixed.unwrap_or(exact);
         let samples = at_null.outcome.len();
         let curvature_margin =
             (null.firth != Firth::Off && samples > 0).then(|| curvature_margin(&at_null));
@@ -89,17 +93,18 @@ impl SiteModel {
         };
         let longest_row = longest(&squared_lengths(&all[1..], samples));
         let mut design = at_null.into_design(null, columns, ancestry);
-        let basis = SiteBasis::new(&design);
+        let mut basis = SiteBasis::new(&design);
         design.basis_columns = basis.columns.len();
-        if !design.ancestry.serves(&design.analysed, &basis.weights, &basis.columns) {
+        if !basis.ancestry.serve {
             design.ancestry = design.ancestry.without_columns().into();
+            basis.ancestry = design.ancestry.coordinates(&design.analysed, &basis.weights, &[]);
         }
-        let shape = design.shape();
-        let (unweighted, votes) =
-            (Elimination::new(gram, own), votes_for_partly_shared(null, columns));
+        let (shape, unweighted) = (design.shape(), Elimination::new(gram, own));
         Self {
             null: null.clone(),
             design,
+            mixture,
+            outline: basis.outline(),
             shape,
             constant: null.basis.constant(),
             unweighted,
@@ -227,6 +232,8 @@ impl SiteModel {
             options: self.design.options.clone(),
             cox: self.fit.cox().cloned(),
             conditioning: self.design.conditioning.len(),
+            mixture: self.mixture.clone(),
+            outline: self.outline.clone(),
         }
     }
 
@@ -249,6 +256,21 @@ impl SiteModel {
     }
 }
 
+impl NullModel {
+    /// Returns this site's design without planes or options, which costs less than a [`SiteModel`].
+    /// `columns` must be the ones that the model was fitted to.
+    pub fn plain_design(&self, columns: &Columns) -> Design {
+        let at_null = NullColumns::new(self, &AnalysedData::of(columns, self.offset));
+        at_null.into_design(self, columns, ancestry_without_columns(self, columns))
+    }
+}
+
+fn ancestry_without_columns(null: &NullModel, columns: &Columns) -> Arc<Ancestry> {
+    let males = columns.male.as_ref().filter(|_| null.male_share.is_some());
+    let halved = males.map(|male| male.iter().map(|&is| is == 1.0).collect());
+    Ancestry::new(Digest::default(), columns.analysed.clone(), [], halved).into()
+}
+
 /// What a [`SiteModel`] has found out about its design. Finding it again would cost more than the design.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct DesignChoices {
@@ -260,6 +282,8 @@ pub struct DesignChoices {
     cox: Option<CoxNull>,
     /// The number of conditioning variants.
     conditioning: usize,
+    mixture: Option<Mixture>,
+    outline: BasisOutline,
 }
 
 impl DesignChoices {
@@ -269,12 +293,16 @@ impl DesignChoices {
     ///
     /// May panic if `columns` has fewer covariates than `null` was fitted to.
     pub fn design(&self, null: &NullModel, columns: &Columns, ancestry: Arc<Ancestry>) -> Design {
-        let Self { basis_columns, ancestry_key, dither_key, options, cox, conditioning } =
-            self.clone();
+        let Self { basis_columns, ancestry_key, dither_key, conditioning, .. } = *self;
+        let Self { options, cox, mixture, outline, .. } = self.clone();
         let serves = ancestry.key == ancestry_key;
         let ancestry = if serves { ancestry } else { ancestry.without_columns().into() };
-        let at_null = NullColumns::new(null, &AnalysedData::of(columns, null.offset));
+        let at_null = match mixture {
+            Some(mixture) => mixture.apply(null, columns),
+            None => NullColumns::new(null, &AnalysedData::of(columns, null.offset)),
+        };
         Design {
+            basis: Some(outline),
             cox: cox.map(|fit| fit.design(columns, &at_null.columns)),
             basis_columns,
             dither_key,
