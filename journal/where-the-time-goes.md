@@ -99,3 +99,7 @@ The visit held 483 core-hours, of which the two freezes took about 100.
 | a lone scan with 10% cases | 8.94, 9.15, 10.3 | 9.57, 9.69, 9.63 |
 
 **A lone scan gained nothing.**
+
+## The third visit
+
+**The question.** Which limit binds at `79573d56`, whose later kernels and bundles have run only on one machine? The answer needs the target's workers and links, but only a sixth of the genome.
