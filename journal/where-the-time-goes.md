@@ -103,3 +103,18 @@ The visit held 483 core-hours, of which the two freezes took about 100.
 ## The third visit
 
 **The question.** Which limit binds at `79573d56`, whose later kernels and bundles have run only on one machine? The answer needs the target's workers and links, but only a sixth of the genome.
+
+It had 1.5 million variants and no faults but the slow site, and held 58 core-hours. All 128 machines were of the Zen 5 family. Each line is one stretch of a few minutes.
+
+| stretch | rows a second | what was full |
+|---|---|---|
+| the week, own PCs | 84,000, and 47,000 for some seconds | the smallest site's worker: 8.2 µs a row in the process, and 11.9 with its tunnel and what its host took |
+| the same with a second worker at that site, and full stocks | 155,000 | two of the slow site's workers, whose hosts were up to 2.6 times slower than the median. One lent 1.65 chunks a second. |
+| the week, shared PCs, without the slow site | about 75,000, at 65 bytes | the smallest worker |
+| a lone scan | 17,000 to 35,000 | the smallest worker, at 26 µs a row |
+
+**So the bottleneck has moved from the slow site to the smallest.** The slow site read ahead at 160,000 rows a second while it took the later reads of 84,000, which projects to about 135,000, or 0.43 ns a dosage.
+The smallest worker's profile was flat: 72% in our code, 4.5% in copies, 10% in the kernel and 12% in the tunnel. It sent 242 bytes a row and received 53.
+
+The plans took 34 s, the first rows 54 s and the full rate about 75 s. The tail was 8 s. A job had 42 rounds, and took about 16 s at the highest rate. Gateways took 9 µs a row, and the largest 12.
+Idle look-ups took 5.8 and 9.8 s, or 13 s with `--condition`. Two during a week of other models took 30 s. A freeze took 114 s. No rows of this visit were refitted.
