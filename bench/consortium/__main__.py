@@ -13,7 +13,8 @@ room for drawing the shards and freezing them. To rehearse on few variants, shor
 
 The other commands are the steps, for shorter stretches: `prepare` and BUNDLE/start on each machine,
 with `troubles` or `watch`, `slow` and `churn`; then `freeze`, and `whole-week` or `run`, `snapshot`,
-`sample`, `cancel` and `look-ups`.
+`sample`, `cancel` and `look-ups`. After `add-endpoints` on each gateway, `run --load 1000` submits
+a data freeze's traits.
 Delays and bandwidth caps are the network's business. COFIT names the program.
 """
 
@@ -62,6 +63,7 @@ command(unattended.analyst, at=0.0, minute=60.0, pcs="own", out="rows", look_ups
 command(unattended.troubles, "address", at=0.0, minute=60.0, skip="")
 command(unattended.whole_week, at=0.0, minute=60.0, pcs="own", out="rows", look_ups=20)
 command(machines.prepare, "address")
+command(machines.add_endpoints, "address", count=1000)
 command(meters.watch, "address", every=10.0)
 command(meters.rates, "logs+", since=0.0, seconds=float("inf"))
 command(phases.phases, "logs+")

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import TextIO
 
 from bundle import REPOSITORY, Bundle
-from models import week
+from models import endpoints, week
 
 # The rows most likely to be wrong, by column: large effects and errors, rare alleles, small p.
 EXTREMES = {"BETA": abs, "SE": abs, "LOG10P": abs, "ALT_FREQ": lambda f: abs(f - 0.5)}
@@ -115,9 +115,12 @@ def check(bundle: str, samples: list[str], pcs: str) -> None:
     with tempfile.TemporaryDirectory() as scratch:
         data, scans = Path(scratch, "data"), []
         Path(scratch, "ids").write_text("\n".join(ids))
-        Bundle(bundle).synth("--only", f"{scratch}/ids", "--out", data)
+        names = [Path(path).stem for path in samples]
+        count = max((int(name[-4:]) for name in names if name not in week(pcs)), default=0)
+        models = week(pcs) | endpoints(pcs, count)
+        Bundle(bundle).synth("--only", f"{scratch}/ids", "--endpoints", count, "--out", data)
         for path in map(Path, samples):
-            columns = week(pcs)[path.stem]._asdict()
+            columns = models[path.stem]._asdict()
             scan = Scan(path.stem, **columns, site_intercepts=True, needs_voters=True)
             scans.append((data, scan, path))
         report = refit({"all": scans}, 2 * len(ids))["all"]

@@ -13,7 +13,7 @@ from itertools import islice
 from pathlib import Path
 
 from bundle import Bundle
-from models import Model, model, week
+from models import Model, endpoints, model, week
 
 LOOK_UP_VARIANTS = 2000
 
@@ -30,11 +30,12 @@ def freeze(bundle):
 
 
 def run(bundle: str, load: str, pcs: str, region: str, rate_every: float, seconds: float) -> None:
-    """Submits `one` scan or the `week`, named LOAD-PCS, and prints each scan's wait, and the rate
-    every `rate_every` seconds. Held scans are approved, and that time counts. After
-    `seconds` it returns, and the scans run on."""
+    """Submits `one` scan, the `week` or a number of endpoints, named LOAD-PCS, and prints each
+    scan's wait, and the rate every `rate_every` seconds. Held scans are approved, and that time
+    counts. After `seconds` it returns, and the scans run on."""
     consortium, began, waits = Bundle(bundle), time.monotonic(), []
-    models = {"one": {"disease": model(pcs)}, "week": week(pcs)}[load]
+    named = {"one": {"disease": model(pcs)}, "week": week(pcs)}
+    models = named.get(load) or endpoints(pcs, int(load))
     options = ["--name", f"{load}-{pcs}", *(["--region", region] if region else [])]
     say(began=time.time(), load=load, pcs=pcs, region=region)
 

@@ -78,6 +78,16 @@ def prepare(bundle, address):
     print(f"prepared {address} in {time.monotonic() - began:.0f} s")
 
 
+def add_endpoints(bundle: str, address: str, count: int) -> None:
+    """Gives the phenotype files of this machine's gateways so many further traits."""
+    consortium = Bundle(bundle)
+    for site in (it["site"] for it in consortium.nodes_on(address) if it["role"] == "gateway"):
+        with tempfile.TemporaryDirectory(dir=consortium.state) as data:
+            consortium.synth("--endpoints", count, "--site", site, "--no-genotypes", "--out", data)
+            table = Path("sites", site, "phenotypes.tsv")
+            Path(data, table).replace(consortium.data / table)
+
+
 def signal_all(bundle, nodes, number):
     for node in nodes:
         with suppress(ProcessLookupError, ValueError):  # It is down, or just starting.

@@ -22,6 +22,11 @@ def model(pcs: str, *added: str) -> Model:
     return Model(tuple(name for name in columns if name not in own), tuple(own))
 
 
+def endpoints(pcs: str, count: int) -> dict[str, Model]:
+    """Returns the model of each trait of `cofit synth --endpoints`."""
+    return {f"endpoint{number:04}": model(pcs) for number in range(1, count + 1)}
+
+
 def week(pcs: str) -> dict[str, Model]:
     """Returns the model of each of 30 traits: 18 common diseases, 6 rare ones and 6 quantities.
     Twenty have the usual covariates, five add PC10, and five add BMI, which some people lack."""

@@ -28,6 +28,10 @@ pub struct SynthArgs {
     /// How many variants [default: 5000; borealis: 20000 of its 9000000, about 5 GB]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=500_000_000))]
     pub variants: Option<u32>,
+    /// Add this many binary traits, from endpoint0001 on, of which every third has under 1% of cases
+    #[arg(long, value_name = "N", default_value_t, conflicts_with = "arrays")]
+    #[arg(value_parser = clap::value_parser!(u32).range(..=9_999), hide_default_value = true)]
+    pub endpoints: u32,
     /// The same seed and dimensions give the same cohorts on any machine
     #[arg(long, value_name = "S", default_value_t)]
     pub seed: u64,

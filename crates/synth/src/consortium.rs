@@ -199,6 +199,16 @@ mod tests {
     }
 
     #[test]
+    fn every_third_endpoint_is_rare() {
+        let mut register = SyntheticConsortium::new(3, 1, 20_000, 100, None);
+        register.traits.extend(traits::endpoints(3, &register.genome, &register.sizes, 9));
+        let columns = register.site(0).columns();
+        let cases = |it: &OutputColumn| it.values.iter().filter(|&&value| value == 1.0).count();
+        let rare = columns[3..12].iter().filter(|it| cases(it) <= 200).map(|it| it.name.as_str());
+        assert_eq!(Vec::from_iter(rare), ["endpoint0003", "endpoint0006", "endpoint0009"]);
+    }
+
+    #[test]
     fn neighbours_are_linked_without_being_repeats() {
         let consortium = SyntheticConsortium::new(5, 1, 5_000, 100_000, None);
         let site = consortium.site(0);

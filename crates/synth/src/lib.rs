@@ -167,6 +167,8 @@ pub fn run(args: SynthArgs) -> Result<SynthSummary, SynthError> {
     if args.hard_traits {
         consortium.harden_traits();
     }
+    let (genome, sizes) = (&consortium.genome, &consortium.sizes);
+    consortium.traits.extend(traits::endpoints(args.seed, genome, sizes, args.endpoints));
     let names = consortium.site_names();
     if args.arrays {
         return write_arrays(&consortium, variants, args.out.unwrap_or_default());

@@ -49,6 +49,9 @@ const TRAITS_OF_ONE_SEX: [(&str, f64); 6] = [
     ("quant02", 1.0),
 ];
 
+/// Endpoints are numbered from here, so that they do not depend on which other traits there are.
+const FIRST_ENDPOINT_NUMBER: u32 = 1_000;
+
 /// How a liability becomes a trait's value.
 #[derive(Clone, Copy)]
 enum TraitScale {
@@ -94,8 +97,30 @@ pub(crate) fn choose(seed: u64, genome: &Genome, sizes: &[u32]) -> Vec<TraitMode
         scales.extend((1..=5).map(|k| (format!("rare{k:02}"), rare(k))));
         scales.extend((1..=5).map(|k| (format!("quant{k:02}"), quantitative(k))));
     }
+    models(seed, genome, sizes, scales.into_iter().zip(0..))
+}
+
+/// Returns a register's binary traits. Every third has 0.2% to 1% of cases, and the others 2% to 30%.
+pub(crate) fn endpoints(seed: u64, genome: &Genome, sizes: &[u32], count: u32) -> Vec<TraitModel> {
+    let scales = (1..=count).map(|k| {
+        let number = FIRST_ENDPOINT_NUMBER + k;
+        let (least, factor) = if k % 3 == 0 { (0.002, 5.0) } else { (0.02, 15.0) };
+        let power = RandomStream::new(seed, StreamPurpose::Trait, &[number, 2]).unit();
+        let scale = TraitScale::Binary { prevalence: least * libm::pow(factor, power) };
+        ((format!("endpoint{k:04}"), scale), number)
+    });
+    models(seed, genome, sizes, scales)
+}
+
+/// Draws a model for each name and scale. Its number keys its random streams.
+fn models(
+    seed: u64,
+    genome: &Genome,
+    sizes: &[u32],
+    scales: impl Iterator<Item = ((String, TraitScale), u32)>,
+) -> Vec<TraitModel> {
     let total: f64 = sizes.iter().map(|&size| f64::from(size)).sum();
-    let traits = scales.into_iter().zip(0..).map(|((name, scale), number)| {
+    let traits = scales.map(|((name, scale), number)| {
         let mut random = RandomStream::new(seed, StreamPurpose::Trait, &[number]);
         let mut site_factors: Vec<f64> = sizes.iter().map(|_| random.between(0.7, 1.3)).collect();
         let weighted: f64 = site_factors.iter().zip(sizes).map(|(f, &n)| f * f64::from(n)).sum();
