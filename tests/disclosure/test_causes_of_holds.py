@@ -24,14 +24,18 @@ def test_a_hold_carries_the_warning_of_a_site_whose_ids_match_nobody(tmp_path, s
             assert "site b: sample ids in its phenotype file do not match" in reason
 
 
-def alleles_left_out(cluster, first, second, cause):
-    """Approves the second scan, and returns each variant's ALT alleles that only the first has."""
+def rows_of_both(cluster, first, second, *causes):
+    """Approves the second scan, whose hold must name the causes, and returns both scans' rows."""
     whole = pd.read_csv(cluster.scan(*first.split()), sep="\t")
     scan_id = cluster.submit(*second.split())
     status = cluster.outcome(scan_id)
-    assert status["state"] == "held" and cause in status["reason"]
+    assert status["state"] == "held" and all(cause in status["reason"] for cause in causes)
     runs_once_approved(cluster, scan_id)
-    part = pd.read_csv(cluster.results(scan_id), sep="\t")
+    return whole, pd.read_csv(cluster.results(scan_id), sep="\t")
+
+
+def alleles_left_out(whole, part):
+    """Each variant's ALT alleles that only the first scan has."""
     return list((2 * (whole.N_CALLED * whole.ALT_FREQ - part.N_CALLED * part.ALT_FREQ)).round())
 
 
@@ -41,7 +45,7 @@ def test_a_cox_scan_is_held_since_it_would_show_a_person_who_leaves_early(tmp_pa
     study.table = study.table.assign(y=1 * (row % 5 == 0), end=np.where(row == 1, 40, 50 + row % 6))
     scans = "--pheno y --site-intercepts", "--pheno y --model cox --time end"
     with Cluster(study.write(), tmp_path / "state") as cluster:
-        shown = alleles_left_out(cluster, *scans, "at risk at no event")
+        shown = alleles_left_out(*rows_of_both(cluster, *scans, "at risk at no event"))
     assert shown == [dosages[1] for dosages in study.dosages.values()]
 
 
@@ -49,14 +53,17 @@ def test_a_scan_is_held_since_it_would_show_the_people_whom_a_batch_separates(tm
     study = Study(tmp_path)
     row = study.table.index
     is_separated = study.at("a") & (row % 40 == 1)
-    study.table = study.table.assign(
-        y=1 * (row % 3 == 0) * ~is_separated, batch=1 * (row % 40 == 1)
-    )
+    study.table = study.table.assign(y=1 * (row % 3 == 0) * ~is_separated, batch=1 * is_separated)
     scans = "--pheno y --site-intercepts", "--pheno y --site-cat-covar batch"
     with Cluster(study.write(), tmp_path / "state") as cluster:
-        shown = alleles_left_out(cluster, *scans, "who has weight in the fit")
-    # The two fits differ by those people, although their allele counts do not.
-    assert shown == [0] * len(study.dosages)
+        whole, part = rows_of_both(cluster, *scans, "who has weight in the fit", "have no cases")
+    assert alleles_left_out(whole, part) == [0] * len(study.dosages)
+
+    # The allele counts no longer differ by those people, but the scores do.
+    rate = study.table.y[study.at("a")].mean()
+    shown = (part.BETA / part.SE**2 - whole.BETA / whole.SE**2) / rate
+    alleles = [dosages[is_separated].sum() for dosages in study.dosages.values()]
+    assert np.corrcoef(shown, alleles)[0, 1] > 0.9
 
 
 def test_the_hold_of_a_new_trait_says_that_it_may_be_a_near_copy(tmp_path):

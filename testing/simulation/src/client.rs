@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use cofit_client::{Analyst, Error, prove};
-use cofit_core::{Analysis, Digest, Family, Firth, ModelOptions, Segment, SiteSet};
+use cofit_core::{Analysis, Digest, Family, Firth, Segment, SiteSet};
 use cofit_protocol::analyst::{ScanControl, ScanState};
 use cofit_protocol::{OnSiteLoss, ScanId, ScanLabels, ScanRequest, Selection, near_duplicate};
 use cofit_report::{Results, Sidecar, VariantStatus};
@@ -179,10 +179,7 @@ pub(crate) fn draw_request(
         request.analysis.segments = chromosomes.map(segment).collect();
         (request.analysis.site_intercepts, request.analysis.options.polygenic) = (true, true);
     }
-    // A separated variant is deferred only for Firth's fit, and deferred jobs must meet faults too.
-    let Analysis { family, options, conditioning, .. } = &request.analysis;
-    let is_plain = *options == ModelOptions::default() && conditioning.is_empty();
-    if *family == Some(Family::Logistic) && is_plain && !nonce.is_multiple_of(4) {
+    if cluster.dataset.has_firth && family == Family::Logistic {
         request.analysis.firth = Firth::Fallback;
     }
     if cluster.dataset.has_genome_wide_scans() {

@@ -53,6 +53,8 @@ pub struct Dataset {
     pub(crate) is_polygenic: bool,
     /// Whether each scan of the disease is a Cox regression, with height as the time.
     pub(crate) has_cox_models: bool,
+    /// Whether each scan of the disease falls back on Firth's penalty, and not on log-F.
+    pub(crate) has_firth: bool,
     pub(crate) earlier_release: EarlierRelease,
     pub(crate) samples: BTreeMap<SiteName, Vec<Sample>>,
     /// Whether scans have dominant and recessive codings, and frequencies in cases.
@@ -131,6 +133,11 @@ impl Dataset {
     /// Is like [`Self::new`], for scans of the time until the disease.
     pub fn with_cox_models() -> Arc<Self> {
         Arc::new(Self { has_cox_models: true, ..Self::generate(Genetics::EarlyEvents) })
+    }
+
+    /// Is like [`Self::new`], for scans with Firth's fit. Only that defers a separated variant to a later job.
+    pub fn with_firth() -> Arc<Self> {
+        Arc::new(Self { has_firth: true, ..Arc::into_inner(Self::new()).expect("it is new") })
     }
 
     /// Is like [`Self::new`], for scans that condition on a variant.
@@ -225,6 +232,7 @@ impl Dataset {
             samples: SITES.iter().enumerate().map(cohort).collect(),
             has_model_options: false,
             has_cox_models: false,
+            has_firth: false,
             is_conditional: genetics == Genetics::Twins,
             adjusted: BTreeMap::new(),
             expected_fits: Mutex::default(),

@@ -51,6 +51,9 @@ struct Args {
     /// Scan the disease by Cox regression
     #[arg(long, conflicts_with_all = ["loci", "polygenic", "conditional"])]
     cox: bool,
+    /// Fit the disease's separated variants with Firth's penalty, in deferred jobs.
+    #[arg(long)]
+    firth: bool,
     /// Start no more schedules once one has failed
     #[arg(long)]
     fail_fast: bool,
@@ -74,6 +77,8 @@ fn main() -> ExitCode {
         Dataset::with_loci()
     } else if args.polygenic {
         Dataset::polygenic()
+    } else if args.firth {
+        Dataset::with_firth()
     } else if args.cox {
         Dataset::with_cox_models()
     } else if args.conditional {

@@ -32,6 +32,16 @@ fn the_first_schedules_keep_every_promise() {
 }
 
 #[test]
+fn deferred_fits_keep_every_promise() {
+    let dataset = &Dataset::with_firth();
+    std::thread::scope(|scope| {
+        for first in (0..174).step_by(29) {
+            scope.spawn(move || keeps_every_promise(dataset, first..first + 29));
+        }
+    });
+}
+
+#[test]
 fn codings_and_case_frequencies_keep_every_promise() {
     let dataset = &Dataset::with_model_options();
     std::thread::scope(|scope| {

@@ -1,25 +1,42 @@
 //! The dry run of a study gives the verdicts that its scans then get.
 
 use cofit_core::Policy::{Standard, Strict};
-use cofit_disclosure::checks::Submission;
+use cofit_disclosure::checks::{CheckResult, CheckVerdict, Submission};
 
 use crate::cohort::{Model, Random};
 use crate::network::Network;
 use crate::{six_sites, summary};
 
-/// Returns the check that holds each scan of a study, or `admitted`.
-fn verdicts(network: &mut Network, models: &[Model], dry_run: bool) -> Vec<String> {
+/// Returns the checks that hold a scan, or `admitted`.
+fn checks(result: &CheckResult) -> Vec<String> {
+    summary(&result.verdict).split("; ").map(|it| it.split(' ').next().unwrap().into()).collect()
+}
+
+fn rows(network: &mut Network, models: &[Model], dry_run: bool) -> Vec<Submission> {
     let row = |model| Submission { dry_run, study: Some("s".into()), ..network.submission(model) };
-    let rows = Vec::from_iter(models.iter().map(row));
-    let mut summaries = Vec::from_iter(network.decide(&rows).iter().map(|it| summary(&it.verdict)));
-    // A coordinator has a study's holds listed again once all of its scans have been decided.
-    let held =
-        Vec::from_iter((0..rows.len()).filter(|&at| !dry_run && summaries[at] != "admitted"));
-    if !held.is_empty() {
-        let again = network.decide(&Vec::from_iter(held.iter().map(|&at| rows[at].clone())));
-        held.into_iter().zip(again).for_each(|(at, it)| summaries[at] = summary(&it.verdict));
+    models.iter().map(row).collect()
+}
+
+/// Returns the [`checks`] of each scan of a study, as its approver is shown them.
+///
+/// If the first job defers some scans, a coordinator has the holds listed again once those are decided. That may
+/// name other checks, but must release nothing.
+fn run_study(network: &mut Network, models: &[Model]) -> Vec<Vec<String>> {
+    let rows = rows(network, models, false);
+    let mut results = network.admit(&rows).unwrap();
+    let mut decide_again = |results: &mut [CheckResult], is_wanted: fn(&CheckVerdict) -> bool| {
+        let places = Vec::from_iter((0..rows.len()).filter(|&at| is_wanted(&results[at].verdict)));
+        let again = Vec::from_iter(places.iter().map(|&at| rows[at].clone()));
+        let again = if again.is_empty() { Vec::new() } else { network.decide(&again) };
+        places.iter().zip(again).for_each(|(&at, result)| results[at] = result);
+        places
+    };
+    let is_held = |it: &CheckVerdict| matches!(it, CheckVerdict::Held(_));
+    if !decide_again(&mut results, |it| *it == CheckVerdict::Deferred).is_empty() {
+        let held = decide_again(&mut results, is_held);
+        assert!(held.iter().all(|&at| is_held(&results[at].verdict)), "a listing released a scan");
     }
-    summaries.iter().map(|text| text.split(' ').next().unwrap().into()).collect()
+    results.iter().map(checks).collect()
 }
 
 #[test]
@@ -45,10 +62,11 @@ fn the_dry_run_of_a_random_study_foretells_every_verdict() {
         let (earlier, study) = models.split_at(random.below(3));
         earlier.iter().for_each(|model| drop(network.check(model)));
         let records = network.ledger.len();
-        let foretold = verdicts(&mut network, study, true);
+        let dry_runs = rows(&mut network, study, true);
+        let foretold = Vec::from_iter(network.decide(&dry_runs).iter().map(checks));
         assert_eq!(network.ledger.len(), records);
-        assert_eq!(foretold, verdicts(&mut network, study, false), "seed {seed}");
-        all.extend(foretold);
+        assert_eq!(foretold, run_study(&mut network, study), "seed {seed}");
+        all.extend(foretold.concat());
     }
     for verdict in ["admitted", "pair", "distance", "outlier"] {
         assert!(all.iter().any(|it| it == verdict), "no study had the verdict {verdict}");
