@@ -53,11 +53,40 @@ A second model attacked the first version on the real programs.
 
 | attack | outcome |
 |---|---|
-| With `--case-freq`, the score less the cases' alleles is the sites' counts times their case rates. One scan gave a caseless site's count within 16 of 700, and exactly where the other sites had equal rates | Fixed. If one or two sites have people without weight, they must consent to `--case-freq`, and to a scan of the trait's cases or controls, in either order. Scans of *most* of the cases [still pass](bugs/cases-show-site-without-cases.md) |
+| With `--case-freq`, the score less the cases' alleles is the sites' counts times their case rates. One scan gave a caseless site's count within 16 of 700, and exactly where the other sites had equal rates | Fixed. If one or two sites have people without weight, they must consent to `--case-freq`, and to a scan of the trait's cases or controls, in either order. Scans of *most* of the cases [passed](bugs/cases-show-site-without-cases.md), until [the rule below](#how-well-sets-give-the-cases) |
 | One weightless control, in a stratum. The two sets of one scan were not compared, and the plan opens a conditioning variant's total over those with weight | Fixed. Our belief that such a total is never known was wrong, so every set is now compared with every other for its people. Only the rule for sites is waived |
 | With several groups, a group's only carrier has no weight (by reading) | Fixed. Each group's carrying sites are counted again among everybody in `N` |
 
 `BETA` and `SE` of a model without covariates give a table of hard calls by status, so a site's count still follows where the other sites' case rates are equal. That is in the definition of `N`, and the threat model says so.
+
+## How well sets give the cases
+
+The first fix asked whether a set *equals* the cases or the controls. Two strata of the cases, or 99% of them, passed.
+
+| option | verdict |
+|---|---|
+| Take the cases' alleles as known, and hold a scan whose caseless site would have had many cases | It needs no history. But it would hold every consortium that has a cohort of controls, although nobody has asked for the cases. Ruled out on paper |
+| Hold a set that has no control | A filter that keeps a few controls passes it. Ruled out on paper |
+| Let the subtraction check's proposals decide | A site proposes a combination for a set only if under ten people are left, and 99% of the cases leave more. Ruled out by reading |
+| **Regress the trait on all sets, and add up what is left** | Chosen. It covers strata, differences of sets, the controls, and either order |
+
+The site's count has over 90% of the difference only if the sets leave under a ninth of its people times the squared case rate. A quarter of the trait's variation is above that unless the site has most of everybody.
+A set needs the consent when it takes what is left below 1/4, 1/16 or 1/64. So sets that are unrelated to the trait stay free afterwards, and a consent to most of the cases does not cover the last of them.
+
+Three things had to follow, and each has a test.
+
+- A held set would have let its like in the same job pass, since that adds nothing. The later one now waits for it.
+- An approval for one variant would have done the same for all variants. So the regression is repeated without the sets of fewer variants.
+- A consent was recognised by the site's own values, [which are zeros there](bugs/cases-show-site-without-cases.md).
+
+It takes one round in a job that knows a trait with people without weight, a second if that is so at one or two sites, and two more if a limit is passed. Only the Gram matrix of the sets and their products with those traits are computed, by counting bits.
+It does not look among the people with calls, so on Y a set of the male cases passes if the men have under three quarters of the cases.
+
+## The oracle, read against the definition
+
+Somebody who wrote neither compared the tests' oracle with the definition. It counts such people in `N`, `N_CASES`, `N_CALLED`, `ALT_FREQ` and `SITES`, and not as carriers, and it finds them by its own linear program.
+The definition leaves two things open, and the oracle follows the manual in both: a batch without cases fills no missing dosage, and a site that has no case only after a shared covariate has separated its cases leaves `N`.
+The oracle does not model the groups' rule for carriers without weight, which has a test of its own.
 
 ## What it costs
 

@@ -9,7 +9,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 ## Open
 
 - [Some allowances of the error bound are measured and not proved](allowances-are-measured.md)
-- [Scans of most of a trait's cases show the allele count of a site without any](cases-show-site-without-cases.md)
+- [A scan of a trait's cases shows the allele count of a site with another case rate](cases-show-site-of-another-rate.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [The rules on conditioning ignore earlier lists](conditioning-rules-ignore-earlier-lists.md)
 - [Copies at some sites hide a column from the subtraction check](copies-hide-the-nearest-column.md)
@@ -146,6 +146,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A cancel under a new key never reached the sites](cancel-under-new-key-lost.md)
 - [The carrier filter's total can show one site's number of carriers](carrier-total-shows-one-site.md)
 - [A Cox scan and a few logistic ones showed the case who is alone at risk](case-alone-at-risk.md)
+- [Scans of most of a trait's cases show the allele count of a site without any](cases-show-site-without-cases.md)
 - [Some sets of people that have changed are not compared with all others](changed-sets-not-all-compared.md)
 - [`ledger check` passed a damaged index of PostgreSQL](check-passes-damaged-index.md)
 - [`ledger check` passed some ledgers that lack their end](check-passes-older-ledger.md)

@@ -1,6 +1,6 @@
 # Scans of most of a trait's cases show the allele count of a site without any
 
-**Status.** Open. It came with [counting such sites in `N`](../sites-without-cases.md).
+**Status.** Fixed. It came with [counting such sites in `N`](../sites-without-cases.md).
 
 **Found by.** A second model's attack on the fix for `--case-freq`.
 
@@ -8,12 +8,9 @@
 
 **Cause.** The score less the cases' alleles is the sum of the sites' counts times their case rates, and `ALT_FREQ` adds the site without cases. The checks ask that site's consent only for a set that equals the cases or the controls.
 
-**Fix.** None yet. A rule for sets that have no control would fall to a filter that keeps a few. A sturdy rule must ask how well earlier sets together approximate the cases, which the subtraction check does only up to ten people.
+**Fix.** [One regression](../sites-without-cases.md#how-well-sets-give-the-cases) of the trait on all sets of people replaces the tests of equality. A site with a few cases [is still shown](cases-show-site-of-another-rate.md).
 
-## Known issue: One site's data, rank 7
+Its test of a narrow approval found a second fault. A site recognised its consents by its own values, and at a site without cases both the trait and the cases are zeros. So a consent to `--case-freq` for one variant covered every variant, and every other trait that the site lacks.
+Such a consent now covers only columns that are equal at all sites.
 
-**Scans of most of a trait's cases can give the allele count of a site that has none,** if at most two sites have none. It is exact where the other sites have equal case rates.
-
-**Meanwhile.** Use `strict`, or do not let such a trait be a filter or a stratum.
-
-**Shown by.** `test_strata_of_the_cases_do_not_show_a_site_without_any`
+**Test.** `test_strata_of_the_cases_do_not_show_a_site_without_any` and `test_a_consent_to_the_cases_of_one_variant_does_not_cover_the_others`, which both fail on the earlier program.

@@ -98,3 +98,42 @@ def test_a_group_whose_only_carriers_have_no_weight_withholds_the_row(tmp_path):
             cluster.scan("--pheno", "ill", "--stratum", "half=1", "--site-intercepts")
         )
     assert [it["STATUS"] for it in rows] == ["WITHHELD", "OK"]
+
+
+@pytest.fixture
+def equal_rates(tmp_path):
+    """Site a has no case, and half of every other site's people are cases."""
+    study = Study(tmp_path, snps(10), sites=7, people=900)
+    table, person = study.table, np.arange(len(study.home))
+    table["ill"] = ((person % 2 == 0) & ~study.at("a")) * 1
+    table["half"], table["q0"], table["q1"] = person // 20 % 2, study.normal(), study.normal()
+    table["most"] = (table.ill == 1) * (person % 200 != 0) * 1
+    with Cluster(study.write(), tmp_path / "state") as cluster:
+        yield cluster
+
+
+def is_held_for_site_a(cluster, *options):
+    status = cluster.outcome(cluster.submit(*options, "--site-intercepts"))
+    return status["state"] == "held" and "The sites concerned are a." in status["reason"]
+
+
+def test_strata_of_the_cases_do_not_show_a_site_without_any(equal_rates):
+    cases = ["--keep-if", "ill==1", "--stratum"]
+    equal_rates.scan("--pheno", "ill", "--site-intercepts")
+    assert is_held_for_site_a(equal_rates, "--pheno", "q0", "--keep-if", "most==1")
+    equal_rates.scan("--pheno", "q0", *cases, "half=0", "--site-intercepts")
+    assert is_held_for_site_a(equal_rates, "--pheno", "q1", *cases, "half=1")
+
+
+def test_a_consent_to_the_cases_of_one_variant_does_not_cover_the_others(equal_rates):
+    model, one = ["--pheno", "ill", "--case-freq"], ["--region", "1:1000000-1000001"]
+    narrow = equal_rates.submit(*model, *one, "--site-intercepts")
+    assert equal_rates.outcome(narrow)["state"] == "held"
+    equal_rates.approve(narrow)
+    assert equal_rates.outcome(narrow)["state"] == "complete"
+    equal_rates.scan(*model, *one, "--site-intercepts")
+    assert is_held_for_site_a(equal_rates, *model)
+    assert equal_rates.outcome(wide := equal_rates.submit(*model, "--site-intercepts"))["hold"]
+    equal_rates.approve(wide)
+    assert equal_rates.outcome(wide)["state"] == "complete"
+    equal_rates.scan(*model, "--site-intercepts")

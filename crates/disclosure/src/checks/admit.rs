@@ -12,7 +12,7 @@ use super::controls;
 use super::coverage::approved_distances;
 use super::decide::{CheckTotals, JobVerdicts, decide};
 use super::differences::{CloseDifference, close_differences};
-use super::distance::{Classes, Distances, combinations, polygenic, subtraction, unlisted};
+use super::distance::{Classes, Distances, cases, combinations, polygenic, subtraction, unlisted};
 use super::dominance::dominated_pairs;
 use super::evaluate::Evaluator;
 use super::former_sites;
@@ -30,7 +30,6 @@ use super::share::{Shares, find_exposures};
 use super::study::{decide_deferred, is_dry_run_of_study, list_holds};
 use super::verdict::{Cause, CheckResult, CheckVerdict, Hold};
 use super::versions;
-use super::weightless::shown_by_cases;
 use crate::Consortium;
 
 /// About how much a [`ClosingStatement`] takes for each scan and for each new entry.
@@ -186,16 +185,21 @@ pub(super) async fn check_together(
         |mut sum| async move { subtraction::subtract(inputs, &mut sum).await },
     )
     .await;
-    let subtractions = subtractions?;
+    let mut subtractions = subtractions?;
     if !subtractions.summands.is_empty() {
         let summands = Some(&subtractions.summands);
         dominated.extend(
             dominated_pairs(&job, &pairs, &weighed, summands, &evaluator, source, sum).await,
         );
     }
-    let shown = shown_by_cases(&job, &pairs, &weighed, &unequal.same_part, sum).await;
-    pairs.shown_by_cases = shown.keys().copied().collect();
-    dominated.extend(shown);
+    let shown = cases::shown_by_cases(&job, &pairs, &weighed, &evaluator, sum).await?;
+    pairs.shown_by_cases = shown.pairs.keys().copied().collect();
+    for (pair, exposure) in shown.pairs {
+        dominated.entry(pair).and_modify(|known| known.add(exposure)).or_insert(exposure);
+    }
+    for (column, sets) in shown.rests_on {
+        subtractions.rests_on.entry(column).or_default().extend(sets);
+    }
     if !dominated.is_empty() || !subtractions.exposing.is_empty() {
         pairs.note_isolating(dominated.keys().copied());
         pairs.dominated = dominated;

@@ -85,7 +85,6 @@ pub(crate) async fn add_isolating<'a>(
     let mut results = results.into_iter();
     for among_everyone in results.by_ref().take(views) {
         found.few_people.extend(among_everyone.few_people);
-        found.same_part.extend(among_everyone.same_part);
         let few_sites = among_everyone.few_sites.into_iter();
         found.of_controls.extend(few_sites.filter(|it| !found.few_sites.contains(it)));
     }
@@ -129,8 +128,6 @@ async fn isolating(
             found.few_people.insert(it.pair);
         } else if parts.iter().any(has_few_sites) {
             found.few_sites.push(it.pair);
-        } else if parts.contains(&[0, 0]) {
-            found.same_part.insert(it.pair);
         }
     }
     found

@@ -21,6 +21,7 @@ use super::history::{Consent, Known, View};
 use super::job::{CheckJob, Target};
 use super::pair::Pairs;
 use super::tested_variants::Extent;
+use super::versions::Pair;
 use crate::counts::count_sites;
 
 /// Returns the entries of the history whose approval covers a column if [`has_changed`] is false at
@@ -95,6 +96,28 @@ pub(crate) fn consented_against(job: &CheckJob, column: usize) -> BTreeSet<Colum
         }
     }
     digests
+}
+
+/// Returns whether this site has agreed to a pair of columns that equal these at every site.
+///
+/// [`consented_against`] goes by this site's own values, which cannot tell pairs apart where both are zero.
+pub(crate) fn has_consented_to_same(job: &CheckJob, pairs: &Pairs, (column, target): Pair) -> bool {
+    let is_same = |one: Target, entry: usize| match one {
+        Target::Column(at) => {
+            job.columns[at].spec.role == job.view.entries[entry].entry.spec.role
+                && pairs.pair(at, Target::Entry(entry)).differs == 0
+        }
+        _ => one == Target::Entry(entry),
+    };
+    job.view.consents.iter().any(|&consent @ Consent { approved, other }| {
+        let Some(other) = other else { return false };
+        let is_pair = |one, two| is_same(Target::Column(column), one) && is_same(target, two);
+        let is_covered = |column| covers_variants(job, column, approved);
+        is_pair(approved, other) && is_covered(column)
+            || is_pair(other, approved)
+                && keeps_overlap(job, column, consent)
+                && !matches!(target, Target::Column(at) if !is_covered(at))
+    })
 }
 
 /// Returns the pairs of sets of people whose difference this site has agreed to show, at all of a column's variants.

@@ -120,9 +120,9 @@ impl fmt::Display for Explanation<'_> {
             ),
             Cause::WithoutCases { column, role, listed } => write!(
                 f,
-                "{}{} gives the allele count of a trait's cases or controls, and one or two sites have \
-                 people without weight in that trait's fit{}, so the results could expose those sites' own \
-                 counts. Leave out --case-freq or the scan of only those people, or {APPROVE}, and those \
+                "{}{} nearly gives the allele count of a trait's cases, alone or with earlier scans, and one or two \
+                 sites have people without weight in that trait's fit{}, so the results could expose those sites' own \
+                 counts. Leave out --case-freq or the scans of mostly cases or controls, or {APPROVE}, and those \
                  sites must then consent",
                 Check::Pair.heading(),
                 describe(column, *role),

@@ -75,7 +75,7 @@ pub(crate) struct Pairs {
     /// Those, and the pairs that fail only because some sites [dominate](super::dominance) their difference. Only the
     /// sites that they expose object.
     pub(crate) dominated: BTreeMap<(usize, Target), Dominance>,
-    /// Those of them that show the allele count of [people without weight](super::weightless::shown_by_cases).
+    /// Those of them that show the allele count of [people without weight](super::distance::cases).
     pub(crate) shown_by_cases: BTreeSet<(usize, Target)>,
     pub(crate) site_sets: SiteSets,
     pub(crate) changes: Changes,
@@ -319,8 +319,7 @@ impl Pairs {
     pub(crate) fn note_remainders(&mut self, found: &Subtractions) {
         for (&pair, &exposure) in &found.exposing {
             if let Some(known) = self.dominated.get_mut(&pair) {
-                known.objectors += exposure.objectors;
-                known.needs_my_consent |= exposure.needs_my_consent;
+                known.add(exposure);
             } else if !self.pair(pair.0, pair.1).needs_consent() {
                 self.dominated.insert(pair, exposure);
                 self.remainders.insert(pair);

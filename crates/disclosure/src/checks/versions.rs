@@ -39,8 +39,6 @@ pub(crate) struct IsolatingVersions {
     pub(crate) of_controls: BTreeSet<Pair>,
     /// Those that differ in too few people, for all that the sites can tell.
     pub(crate) few_people: BTreeSet<Pair>,
-    /// The pairs that pass although one's cases or controls are exactly a set of the other's.
-    pub(crate) same_part: BTreeSet<Pair>,
     /// Those that fail only among the people who have calls. The distance check holds these, so they need no consent.
     pub(crate) among_called: BTreeSet<Pair>,
 }

@@ -6,20 +6,16 @@
 //! therefore all pass, whichever sites have no case of them.
 //!
 //! There are two exceptions. If a trait equals an earlier one at nearly every site, the scores cancel too. And a score
-//! less the [cases' own allele count](shown_by_cases) is nearly the count of the people with weight.
+//! less the [cases' own allele count](super::distance::cases) is nearly the count of the people with weight.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use cofit_core::SecureSum;
+use std::collections::BTreeSet;
 
 use super::column::{ColumnSpec, Role};
-use super::dominance::Dominance;
 use super::evaluate::Summary;
 use super::job::{CheckJob, NewColumn, Target};
-use super::pair::{Comparer, Pairs};
+use super::pair::Pairs;
 use super::versions::Pair;
 use crate::MIN_SITES;
-use crate::counts::count_sites;
 
 impl CheckJob<'_> {
     /// Gives the last scan, whose columns begin at `start`, its second set of people. This site has
@@ -101,44 +97,4 @@ pub(super) fn differing_in_weight(job: &CheckJob, pairs: &Pairs) -> BTreeSet<Pai
         }
     }
     found
-}
-
-/// Returns the pairs of a trait and a set of people that show the allele count of one or two sites' people without weight.
-///
-/// Such a set is the trait's cases, as under `--case-freq`, or is among those with the `same_part`, which are its
-/// controls. It takes one round if there is any.
-pub(super) async fn shown_by_cases(
-    job: &CheckJob<'_>,
-    pairs: &Pairs,
-    columns: &[usize],
-    same_part: &BTreeSet<Pair>,
-    sum: &mut impl SecureSum,
-) -> BTreeMap<Pair, Dominance> {
-    let equal = columns.iter().flat_map(|&column| {
-        let is_equal = move |&it: &Target| pairs.pair(column, it).differs == 0;
-        pairs.notable_targets(column).filter(is_equal).map(move |target| (column, target))
-    });
-    let with_weighted_people = |pair @ (column, target): Pair| {
-        let outcome = match (job.columns[column].spec.role, job.spec_of(target)?.role) {
-            (Role::Outcome, Role::Analysed) => Target::Column(column),
-            (Role::Analysed, Role::Outcome) => target,
-            _ => return None,
-        };
-        let people = job.people_in(outcome)?;
-        Some((pair, [people, job.counted_beside(people)])).filter(|(_, sets)| sets[0] != sets[1])
-    };
-    let all = equal.chain(same_part.iter().copied()).filter_map(with_weighted_people);
-    let answers = BTreeMap::from_iter(all.map(|(pair @ (column, target), sets)| {
-        let has_weightless = job.stored_digest(sets[0]) != job.stored_digest(sets[1]);
-        let comparer = Comparer::new(job, column);
-        let needs_consent = has_weightless && !comparer.has_consented_to(target);
-        (pair, [has_weightless, needs_consent, needs_consent && !comparer.has_consent])
-    }));
-    let totals = count_sites(answers.values().flatten().copied().collect(), sum).await;
-    let all = answers.into_iter().zip(totals.as_chunks().0);
-    all.filter(|&(_, &[sites, unconsented, _])| sites < MIN_SITES && unconsented > 0)
-        .map(|((pair, mine), &[.., objectors])| {
-            (pair, Dominance { objectors, needs_my_consent: mine[1] })
-        })
-        .collect()
 }

@@ -1,10 +1,12 @@
 //! People without weight count in `N`, and hide nobody.
 
+use cofit_core::Digest;
 use cofit_core::Policy::Standard;
+use cofit_disclosure::checks::{Submission, TestedVariants};
 
 use crate::cohort::Model;
-use crate::network::Network;
-use crate::six_sites;
+use crate::network::{Network, approved};
+use crate::{six_sites, summary};
 
 /// Adds a disease of which the first `spared` people of each site have no case, and no weight.
 fn add_disease(network: &mut Network, name: &str, spared: [usize; 6]) {
@@ -128,4 +130,94 @@ fn a_scan_of_the_cases_or_the_controls_needs_the_consent_of_a_site_without_cases
             assert_eq!(network.check_all(&models), ["admitted"; 2]);
         }
     }
+}
+
+/// Returns six sites, of which the last has no case of `ill`. `tenth` is a case's tenth, from 1 to 10. For a
+/// control it is 0, or 11 for one in a hundred.
+fn with_tenths_of_cases() -> Network {
+    let mut network = six_sites(Standard);
+    add_disease(&mut network, "ill", [0, 0, 0, 0, 0, ALL]);
+    network.add("tenth", |random, _, _| random.below(10) as f64 + 1.0);
+    for site in 0..6 {
+        let ill = network.column(site, "ill").clone();
+        for (person, tenth) in network.column(site, "tenth").iter_mut().enumerate() {
+            if ill[person] == 0.0 {
+                *tenth = if person % 100 == 7 { 11.0 } else { 0.0 };
+            }
+        }
+    }
+    (0..4).for_each(|at| network.add(&format!("level{at}"), |random, _, _| random.normal()));
+    network
+}
+
+fn of_tenths(name: usize, tenths: std::ops::RangeInclusive<u8>) -> Model {
+    let range = f64::from(*tenths.start())..f64::from(tenths.end() + 1);
+    Model::of(&format!("level{name}")).keep("tenth", range)
+}
+
+#[test]
+fn sets_that_nearly_give_the_cases_need_that_consent_in_any_order() {
+    let attacks = [
+        vec![of_tenths(0, 1..=5), of_tenths(1, 6..=10)],
+        vec![of_tenths(0, 1..=9)],
+        vec![of_tenths(0, 1..=11)],
+        vec![of_tenths(0, 0..=1)],
+        vec![of_tenths(0, 0..=4), of_tenths(1, 1..=4)],
+    ];
+    for (attack, sets) in attacks.iter().enumerate() {
+        for place in 0..=sets.len() {
+            let (mut network, mut models) = (with_tenths_of_cases(), sets.clone());
+            models.insert(place, Model::of("ill"));
+            let (last, earlier) = models.split_last().unwrap();
+            assert_eq!(network.check_all(earlier), vec!["admitted"; earlier.len()]);
+            assert!(network.check(last).starts_with("without cases"), "{attack} {place}");
+            assert_eq!(network.approve(last), "admitted");
+            assert_eq!(network.check_all(&models), vec!["admitted"; models.len()]);
+
+            let verdicts = with_tenths_of_cases().check_all(&models);
+            assert!(verdicts[sets.len()].starts_with("without cases"), "{attack} {verdicts:?}");
+        }
+    }
+}
+
+#[test]
+fn a_held_set_does_not_let_a_like_one_of_the_same_job_pass() {
+    let mut network = with_tenths_of_cases();
+    assert_eq!(network.check(&Model::of("ill")), "admitted");
+    let verdicts = network.check_all(&[of_tenths(0, 1..=10), of_tenths(1, 1..=11)]);
+    assert!(verdicts.iter().all(|it| it != "admitted"), "{verdicts:?}");
+}
+
+#[test]
+fn a_consent_to_most_cases_covers_unrelated_sets_but_not_the_other_cases() {
+    let mut network = with_tenths_of_cases();
+    assert_eq!(network.check(&Model::of("ill")), "admitted");
+    assert_eq!(network.approve(&of_tenths(0, 1..=9)), "admitted");
+    assert_eq!(network.check(&Model::of("height")), "admitted");
+    assert!(network.check(&of_tenths(1, 10..=11)).starts_with("without cases"));
+}
+
+#[test]
+fn a_consent_for_one_variant_does_not_cover_like_sets_at_the_others() {
+    let mut network = with_tenths_of_cases();
+    assert_eq!(network.check(&Model::of("ill")), "admitted");
+    let variants = TestedVariants::new(Digest::default(), [3]);
+    let narrow = Submission { variants, ..network.submission(&of_tenths(0, 1..=10)) };
+    let hold = network.decide(std::slice::from_ref(&narrow)).remove(0);
+    assert_eq!(summary(&network.decide(&[approved(&narrow, &hold)])[0].verdict), "admitted");
+    for tenths in [1..=10, 1..=11] {
+        let verdict = network.check(&of_tenths(1, tenths));
+        assert!(verdict.starts_with("without cases"), "{verdict}");
+    }
+}
+
+#[test]
+fn a_consent_for_one_trait_does_not_cover_another_in_other_people() {
+    let mut network = with_tenths_of_cases();
+    add_disease(&mut network, "other", [0, 0, 0, 0, 0, ALL]);
+    (0..6).for_each(|site| network.column(site, "other")[..400].fill(f64::NAN));
+    assert_eq!(network.check_all(&[Model::of("ill"), Model::of("other")]), ["admitted"; 2]);
+    assert_eq!(network.approve(&of_tenths(0, 1..=10)), "admitted");
+    let verdict = network.check(&Model::of("level1").keep("other", 1.0..2.0));
+    assert!(verdict.starts_with("without cases"), "{verdict}");
 }

@@ -63,13 +63,7 @@ impl Factor {
         let new: Vec<usize> = (self.rows.len()..length).collect();
         for positions in new.chunks(BATCH_COLUMNS) {
             let batch = read_all(positions, read)?;
-            let mut products = vec![Vec::new(); batch.len()];
-            for old in self.basis.chunks(BATCH_COLUMNS) {
-                let block = cross_products(&batch, &read_all(old, read)?, people);
-                products.iter_mut().zip(block.rows()).for_each(|(all, more)| all.extend(more));
-            }
-            let old_rank = self.basis.len();
-            products.par_chunks_mut(SOLVED_TOGETHER).for_each(|some| self.solve_forward(some, 0));
+            let (products, old_rank) = (self.coordinates(&batch, people, read)?, self.basis.len());
             let gram = cross_products(&batch, &batch, people);
             for (index, mut coordinates) in products.into_iter().enumerate() {
                 coordinates.extend(
@@ -87,6 +81,22 @@ impl Factor {
             }
         }
         Ok(())
+    }
+
+    /// Returns the coordinates of some `others` in the orthonormal basis of the columns.
+    pub(super) fn coordinates(
+        &self,
+        others: &[Vector],
+        people: usize,
+        read: &impl Reader,
+    ) -> Result<Vec<Vec<f64>>, HistoryError> {
+        let mut products = vec![Vec::new(); others.len()];
+        for old in self.basis.chunks(BATCH_COLUMNS) {
+            let block = cross_products(others, &read_all(old, read)?, people);
+            products.iter_mut().zip(block.rows()).for_each(|(all, more)| all.extend(more));
+        }
+        products.par_chunks_mut(SOLVED_TOGETHER).for_each(|some| self.solve_forward(some, 0));
+        Ok(products)
     }
 
     /// Returns how many of the first `length` columns are independent.

@@ -11,6 +11,7 @@
 
 mod ballot;
 mod called;
+pub(crate) mod cases;
 pub(crate) mod combinations;
 mod factor;
 mod other_people;

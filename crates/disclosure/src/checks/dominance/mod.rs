@@ -65,6 +65,14 @@ pub(crate) struct Dominance {
     pub needs_my_consent: bool,
 }
 
+impl Dominance {
+    /// Adds the sites that another rule finds exposed by the same pair.
+    pub(crate) fn add(&mut self, other: Self) {
+        self.objectors += other.objectors;
+        self.needs_my_consent |= other.needs_my_consent;
+    }
+}
+
 /// Compares the scans of the job's sorted `columns` with those before them, and returns the pairs that expose
 /// a site. It takes one round if no traits correlate, and usually six if some do. Given some pairs of
 /// traits, it compares `only` those.
