@@ -149,3 +149,24 @@ The tests that lost or changed lines from `1ea75600` on:
 |---|---|---|---|---|
 | 92611 | 315 | 121 | 435 | 18,391 |
 | 92612, with `--standby` | 324 | 121 | 439 | 17,491 |
+
+## With bundles, stocks and a standby that follows
+
+A third tester, who had written none of cofit, took up the load at `79573d56`.
+
+**The approver had been made weaker.** A run had failed `only_changes_end_scans`, because `study approve` left out a hold whose words did not say why. The approver was then changed to always pass `--few-people`.
+That hid the very fault that the run had found, and no run could notice a plain approval that covered a few people. It now always tries the plain approval first. Only a hold that says that it concerns under ten people
+then gets the scan's own approval or the flag, in turn. A new check requires that the plain approval leaves out exactly those holds, and that the run met one. Two planted errors show that it can fail. Holds do now say so.
+
+| seed 11001, with a standby | season | faults | scans | exports | rows refitted | worst error | outcome |
+|---|---|---|---|---|---|---|---|
+| the load as it was | first | | | | | | it gave up waiting for the crowd |
+| the corrected load, with full disks | first | 73 | 314 | 421 | 14,204 | 1.0e-7 | all 23 checks held |
+| the load as it was | second | 53 | 28 | 61 | 3,627 | 8.2e-8 | two checks failed, and both were wrong |
+| the corrected checks | second | 53 | 27 | 66 | 3,161 | 9.0e-8 | all 22 checks held |
+
+- **The crowd was held.** After the change of members, no scan of its people and region had yet been approved, so all 200 were rightly held. The load took them for planned, and stopped its approver.
+  One of the traits now goes first, the faults wait until half of the crowd really runs, and later holds are still approved.
+- **Seven rows with `--site-pcs` were 1.5e-6 off.** With the components from the gateways' disks, the pooled fit gave the published `BETA` to every digit. Five sites' components agreed with the checker's to 1e-11, and one to 1e-5.
+  The difference lay in nine people, who all lacked one variant. Its mean was exactly 190.5 steps, and that site's file has its alleles exchanged. The checker rounded towards the file's ALT allele, and now towards the list's.
+- **A scan had two sets of offsets.** Its phenotypes were corrected while it was being planned, so it was held, approved and fitted again before it had a row. The check now allows one further set for each change of inputs before the first row, and only if it appeared between the two.

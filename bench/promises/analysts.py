@@ -26,6 +26,8 @@ CODINGS = [[], [], ["--coding", "dominant"], ["--coding", "recessive"]]
 CROWD = [f"trait{number}" for number in range(200)]
 CROWD_REGION = "21"
 PATIENCE_S = 60
+# How a hold says that it could expose a person.
+FEW_PEOPLE = "This concerns under ten people"
 
 
 def can_go_on(status: dict) -> bool:
@@ -33,6 +35,11 @@ def can_go_on(status: dict) -> bool:
     if status["state"] == "incomplete":
         return not re.search("submit (it|the scan) again", status["reason"])
     return status["state"] in (*UNDER_WAY, "held")
+
+
+def is_of_few_people(status: dict) -> bool:
+    """A study's approval covers such a hold only with `--few-people`."""
+    return status["state"] == "held" and FEW_PEOPLE in status["reason"]
 
 
 def has_ended(status: dict) -> bool:
@@ -44,7 +51,7 @@ class Analysts:
 
     def __init__(self, rig: Rig, seed: int) -> None:
         self.rig, self.client, self._serial = rig, rig.client, itertools.count()
-        self._stopped = threading.Event()
+        self._stopped, self._few_people = threading.Event(), itertools.count()
         self.as_approver = ["--profile", rig.cluster.state / "approver.toml"]
         listed = (rig.data / "variants.tsv").read_text().splitlines()[-4000:]
         self._names = [line.split("\t")[2] for line in listed]
@@ -107,10 +114,14 @@ class Analysts:
         return [scan for scans in asked for scan in scans]
 
     def wait_for(self, scans: list[str], holds: Callable[[dict], bool], count: int) -> None:
-        """Waits until `holds` is true of the status of so many of these scans."""
+        """Waits until `holds` is true of the status of so many of these scans. After `stop`, it
+        approves them in the approver's place."""
 
         def are_enough() -> bool:
-            return sum(holds(scan) for scan in self._list() or [] if scan["id"] in scans) >= count
+            listed = [scan for scan in self._list() or [] if scan["id"] in scans]
+            if self._stopped.is_set():
+                self._release([scan for scan in listed if scan["state"] == "held"])
+            return sum(map(holds, listed)) >= count
 
         until(are_enough, f"{count} scans", 5 * PATIENCE_S, interval_s=0.5)
 
@@ -200,19 +211,27 @@ class Analysts:
         call = self.client.run("scan", "list", timeout_s=PATIENCE_S)
         return call.answer["scans"] if call.ok else None
 
-    def _release(self, scans: list[dict]) -> None:
-        def as_approver(*words: object) -> None:
-            self.client.run(*words, *self.as_approver, timeout_s=PATIENCE_S)
+    def _run_as_approver(self, *words: object) -> Call:
+        return self.client.run(*words, *self.as_approver, timeout_s=PATIENCE_S)
 
+    def _release(self, scans: list[dict]) -> None:
         for scan in filter(can_go_on, scans):
             if scan["state"] == "incomplete":
                 profile = self.rig.cluster.state / f"{scan['analyst']}.toml"
                 if not self.client.run("scan", "resume", scan["id"], "--profile", profile).ok:
                     # Its analyst may have been revoked since it stopped.
-                    as_approver("scan", "resume", scan["id"])
+                    self._run_as_approver("scan", "resume", scan["id"])
             elif scan["state"] == "held" and scan.get("study"):
-                as_approver("study", "status", scan["study"]["name"])
-                approval = ["--reason", "agreed", "--few-people"]
-                as_approver("study", "approve", scan["study"]["name"], *approval)
+                self._release_in_study(scan)
             elif scan["state"] == "held":
-                as_approver("scan", "approve", scan["id"], "--reason", "agreed")
+                self._run_as_approver("scan", "approve", scan["id"], "--reason", "agreed")
+
+    def _release_in_study(self, scan: dict) -> None:
+        """Always tries the plain approval first. Only a hold that says so then gets one that names
+        few people, which is in turn the scan's own and the study's."""
+        study = scan["study"]["name"]
+        self._run_as_approver("study", "status", study)
+        self._run_as_approver("study", "approve", study, "--reason", "agreed")
+        if is_of_few_people(scan):
+            ways = [("scan", "approve", scan["id"]), ("study", "approve", study, "--few-people")]
+            self._run_as_approver(*ways[next(self._few_people) % 2], "--reason", "agreed")

@@ -36,10 +36,17 @@ class FurtherJudge(Judge):
         return refit(data, model, rows)
 
     def a_scan_has_one_set_of_offsets(self) -> Iterator[str]:
-        """So a site that has lost its offsets fits the very same again."""
+        """So a site that has lost its offsets fits the very same again. Only a change of the
+        inputs before the scan's first row, which has it admitted again, may give it new ones."""
         for scan in (s for s in self.history.scans if s.analysis.polygenic and s.exports):
+            used = self.fits[scan.id][0]
+            possible = [it for it in self.inputs if it.may_be_those_of(scan)]
+            first_row = min(call.end for call, status in scan.statuses if status["published"])
             for site, paths in offsets.versions(self.record.folder, scan.id).items():
-                if len(paths) != 1:
+                is_changed = 1 < len(paths) <= possible.index(used) + 1 and (
+                    used.start < offsets.first_seen(paths[-1]) < first_row
+                )
+                if len(paths) != 1 and not is_changed:
                     yield f"{scan.id} had {len(paths)} sets of offsets at {site}"
 
     def a_repeated_search_gives_the_same_table(self) -> Iterator[str]:

@@ -5,13 +5,14 @@ sites were seen to keep, since they depend on secret dithers.
 """
 
 import copy
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from itertools import groupby
 
 import numpy as np
 import pandas as pd
 from e2e.survival import PooledCox, at_risk
-from oracle import Data, Design, Model, Report
+from oracle import Data, Design, Model, Report, Variant
 from oracle.comparison import TOLERANCE, _check_row, _variant
 from oracle.data import Site
 from oracle.fill import filled
@@ -35,7 +36,8 @@ def with_site_pcs(data: Data, model: Model, withdrawn: list[str]) -> tuple[Data,
     data = copy.copy(data)
     data.sites = {name: copy.copy(site) for name, site in data.sites.items()}
     for site in data.sites.values():
-        table = site.phenotypes([model.pheno, *model.covar]).join(components(site, withdrawn))
+        own = components(site, data.listed, withdrawn)
+        table = site.phenotypes([model.pheno, *model.covar]).join(own)
         site.has, site.phenotypes = table.__contains__, table.__getitem__
     return data, replace(model, site_covar=tuple(COMPONENTS))
 
@@ -43,20 +45,21 @@ def with_site_pcs(data: Data, model: Model, withdrawn: list[str]) -> tuple[Data,
 _components: dict[tuple, pd.DataFrame] = {}
 
 
-def components(site: Site, withdrawn: list[str]) -> pd.DataFrame:
+def components(site: Site, listed: Iterable[Variant], withdrawn: list[str]) -> pd.DataFrame:
     people = ~np.isin(site.people, withdrawn)
     key = ((site.folder / "genotypes.pgen").read_bytes(), people.tobytes())
     if key not in _components:
-        z = _unlinked_dosages(site, people)
+        z = _unlinked_dosages(site, listed, people)
         vectors = np.linalg.eigh(z.T @ z)[1][:, -len(COMPONENTS) :]
         _components[key] = pd.DataFrame(vectors, np.array(site.people)[people], COMPONENTS)
     return _components[key]
 
 
-def _unlinked_dosages(site: Site, people: np.ndarray) -> np.ndarray:
+def _unlinked_dosages(site: Site, listed: Iterable[Variant], people: np.ndarray) -> np.ndarray:
+    """Counts the list's ALT allele, since a fill of exactly half a step is rounded towards it."""
     kept, window = [], np.zeros((WINDOW_VARIANTS, people.sum()))
-    for place in site.places.values():
-        steps = (127 * site._read(*place)[people].astype(float)).round()
+    for dosages in (it for it in map(site.dosages, listed) if it is not None):
+        steps = (127 * dosages[people].astype(float)).round()
         if np.isnan(total := steps.sum()) and not (missing := np.isnan(steps)).all():
             steps[missing] = np.floor(steps[~missing].mean() + 0.5)
             total = steps.sum()

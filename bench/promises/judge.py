@@ -11,7 +11,7 @@ from functools import partial
 from pathlib import Path
 
 import analyses
-from analysts import CROWD, HELD_TRAIT, can_go_on
+from analysts import CROWD, HELD_TRAIT, can_go_on, is_of_few_people
 from faults import audit, checker
 from faults.history import Export, ScanHistory
 from faults.record import Call, Record
@@ -77,6 +77,7 @@ class Judge:
             self.leads_have_the_right_tests,
             self.look_ups_give_the_published_rows,
             self.held_scans_wait_for_an_approver,
+            self.only_few_people_need_their_own_approval,
             self.a_revoked_key_is_refused,
         ]
 
@@ -233,8 +234,35 @@ class Judge:
                 covers = [scan.id, *(it for it in named if version(it) == version(scan.id))]
                 studies = [held[it].submit.option("--name") for it in covers]
                 approvals = [c for name in studies for c in self._calls("study", "approve", name)]
+                approvals += [c for it in covers for c in self._calls("scan", "approve", it)]
                 if status["published"] and not any(c.start < call.end for c in approvals):
                     yield f"{scan.id} has rows that nobody had approved"
+
+    def plain_approvals(self) -> Iterator[tuple[Call, list[dict]]]:
+        """Each answered `study approve` without `--few-people`, with the held scans that its
+        approver had just been shown."""
+        for call in self._calls("study", "approve"):
+            shown = [c for c in self._calls("study", "status", call.words[2]) if c.end < call.start]
+            shown = [c for c in shown if c.stdout]
+            if call.stdout and shown and "--few-people" not in call.words:
+                scans = max(shown, key=lambda c: c.end).answer["scans"]
+                yield call, [scan for scan in scans if scan["state"] == "held"]
+
+    def wrong_approvals(self, call: Call, held: list[dict]) -> Iterator[str]:
+        refused = call.stderr.partition("could expose under ten people")[2]
+        for scan in held:
+            if is_of_few_people(scan) and scan["id"] in call.answer["approved"]:
+                yield f"{scan['id']} was approved at {call.start:.1f} without naming its few people"
+            elif not is_of_few_people(scan) and scan["id"] in refused:
+                yield f"{scan['id']} needed --few-people, which its hold did not say"
+
+    def only_few_people_need_their_own_approval(self) -> Iterator[str]:
+        """A study's plain approval leaves out exactly the holds that were shown as such."""
+        approvals = list(self.plain_approvals())
+        if not any(is_of_few_people(scan) for _, held in approvals for scan in held):
+            yield "no plain approval met a hold of a few people"
+        for call, held in approvals:
+            yield from self.wrong_approvals(call, held)
 
     def confirmed_decisions_stay(self) -> Iterator[str]:
         """An approval that was shown stays, and a cancel does until somebody resumes the scan."""

@@ -44,13 +44,20 @@ class KeptOffsets:
         if len(offsets) >= 22:
             text = json.dumps(offsets).encode()
             saved = f"offsets/{path.name[:32]}.{site}.{zlib.crc32(text)}"
-            (self.rig.record.folder / saved).write_bytes(text)
+            with suppress(FileExistsError), open(self.rig.record.folder / saved, "xb") as file:
+                file.write(text)
 
 
 def versions(record: Path, scan: str) -> dict[str, list[Path]]:
-    return {site: list(record.glob(f"offsets/{scan}*.{site}.*")) for site in SITES}
+    """Each site's versions, in the order in which they were first seen."""
+    found = {site: record.glob(f"offsets/{scan}*.{site}.*") for site in SITES}
+    return {site: sorted(paths, key=first_seen) for site, paths in found.items()}
+
+
+def first_seen(version: Path) -> float:
+    return version.stat().st_mtime
 
 
 def of_scan(record: Path, scan: str) -> Offsets:
     found = versions(record, scan).items()
-    return {site: json.loads(paths[0].read_text()) for site, paths in found if paths}
+    return {site: json.loads(paths[-1].read_text()) for site, paths in found if paths}

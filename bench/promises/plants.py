@@ -1,10 +1,12 @@
 """Errors planted in a true record. A check that misses its error shows nothing."""
 
 import copy
+import json
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 
+from analysts import FEW_PEOPLE, is_of_few_people
 from faults import checker
 from faults.history import Export, ScanHistory
 from further_judge import FurtherJudge
@@ -49,6 +51,7 @@ def caught(judge: Judge) -> dict[str, bool]:
 
     is_refuted = partial(_is_refuted, judge)
     return {
+        **_caught_in_approvals(judge),
         "a HET_Q that is 1 off": any(judge.wrong_tests(tested, [lead])),
         "recessive rows for dominant ones": is_refuted("recessive", _with_model(coding="dominant")),
         "the frequency of controls for that of cases": is_refuted("--case-freq", _swap_frequencies),
@@ -67,6 +70,19 @@ def caught_in_further_models(judge: FurtherJudge) -> dict[str, bool]:
         "rows with PCs for plain ones": is_refuted("--site-pcs", _with_model(site_pcs=False)),
         "rows with offsets for plain ones": is_refuted("--polygenic", _with_model(polygenic=False)),
         "a Cox fit with a further covariate": is_refuted("cox", _with_model(covar=("age",))),
+    }
+
+
+def _caught_in_approvals(judge: Judge) -> dict[str, bool]:
+    few = [(c, it) for c, held in judge.plain_approvals() for it in held if is_of_few_people(it)]
+    signed = ((replace(c, stdout=json.dumps({"approved": [it["id"]]})), it) for c, it in few)
+    unsaid = ((c, {**it, "reason": it["reason"].replace(FEW_PEOPLE, "")}) for c, it in few)
+    return {
+        name: any(any(judge.wrong_approvals(call, [scan])) for call, scan in planted)
+        for name, planted in [
+            ("a plain approval of a few people", signed),
+            ("a hold that does not say that it concerns a few people", unsaid),
+        ]
     }
 
 

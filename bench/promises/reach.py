@@ -4,7 +4,7 @@ import json
 from collections import defaultdict
 from functools import partial
 
-from analysts import CROWD
+from analysts import CROWD, is_of_few_people
 from faults.audit import read_jobs
 from faults.history import Export
 from further_judge import FurtherJudge
@@ -54,6 +54,9 @@ def counts(judge: Judge) -> dict[str, int]:
         "scans with rows on fewer sites": sum(any(map(is_reduced, x)) for x in exports),
         "scans with refused rows": sum(any(export.refused for export in x) for x in exports),
         "approved scans": sum(any(s["approvals"] for _, s in x.statuses) for x in history.scans),
+        "holds of a few people that a study's plain approval met": sum(
+            is_of_few_people(scan) for _, held in judge.plain_approvals() for scan in held
+        ),
         "look-ups": sum(call.verb == "lookup" and call.ok for call in history.calls),
     }
 

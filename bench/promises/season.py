@@ -151,9 +151,10 @@ class Season:
     def _folder(self, site: str) -> Path:
         return self.rig.data / "sites" / site
 
-    def _scan_to_its_end(self) -> None:
+    def _scan_to_its_end(self, *words: str) -> None:
+        words = words or ("--pheno", "disease", *MODELS[0], "--region", "22")
+
         def completes() -> bool:
-            words = ["--pheno", "disease", *MODELS[0], "--region", "22"]
             (scan,) = self.analysts.submit(*words, "--request-key", f"at{time.time()}")
             self.analysts.follow(scan, self.draw)
             return (self.rig.client.status(scan) or {}).get("state") == "complete"
@@ -203,12 +204,15 @@ class Season:
         self.long_scans = scans
 
     def play_with_a_crowd(self) -> None:
-        """The faults begin once half of the crowd has been planned."""
+        """The faults begin once half of the crowd has been planned. One of its traits goes first,
+        so that its people are approved once and not in each scan."""
         print(time.strftime("%X"), len(CROWD), "scans at once", flush=True)
-        words = ["--pheno", *CROWD, *MODELS[1], "--region", CROWD_REGION, "--request-key", "crowd"]
-        scans = self.analysts.submit(*words)
+        model = [*MODELS[1], "--region", CROWD_REGION]
+        self._scan_to_its_end("--pheno", CROWD[0], *model)
+        scans = self.analysts.submit("--pheno", *CROWD, *model, "--request-key", "crowd")
         with self._narrow_link():
-            self.analysts.wait_for(scans, lambda scan: scan["state"] != "queued", len(scans) // 2)
+            has_begun = lambda scan: scan["state"] not in ("queued", "held")
+            self.analysts.wait_for(scans, has_begun, len(scans) // 2)
         self.rig.restart(self.rig.holder(scans[0]))
         self.faults.deal(self.faults.restart_sites(), self.faults.lose_database())
         with ThreadPoolExecutor(1) as pool:
