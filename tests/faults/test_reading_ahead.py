@@ -59,13 +59,13 @@ def workers(cluster, expected):
 
 
 @contextmanager
-def read_ahead(cluster, workers):
+def read_ahead(cluster, workers, model=MODEL):
     """Yields a scan that waits for another site, once every worker has read some of it ahead."""
     # A restarted site must count again as soon as the doctor says so, with no request in between.
     wait_until_uploaded(cluster)
     pause(cluster.node(name="site02-gateway")["pid"])
     try:
-        scan = cluster.submit(*MODEL)
+        scan = cluster.submit(*model)
         cluster.hold_midway(scan, "site02-gateway")
         until(lambda: all(worker.reads("made") >= 20 for worker in workers), "reads ahead")
         yield scan
