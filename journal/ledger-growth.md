@@ -84,6 +84,3 @@ A large backup's old part is read again only after one backup for each 256 MB, a
    while the entries stay, so every remembered position can still be checked. A recall uploads the file again. Look-ups must say which scans they have skipped. None of this is built.
 2. **An empty database that serves at once.** The leader would sign a summary of each segment of the log, with its events and each scan's count. A refill would check the summaries, serve, and fetch the batches' entries as it now fetches rows.
 3. **Background checks that go on where they stopped,** so that a node which restarts daily still reaches the end of a large copy.
-4. SQLite's removal of an unpublished tail deletes claims by value. If a kept entry of 0.2.0 repeats one, the check of claims finds that, and the database is set aside and refilled. It was found by reading, and has no test.
-5. **Backpressure is 32 times weaker with bundles,** since only the job that makes them due stays in the window. If the keepers or the ledger hang, a wide pass can run on for about nine minutes, and hold 1.6 GB of rows that are then computed again. Its site timeout does not run meanwhile.
-   A review found this by reading, and it has no test. The remedy is to hold every fitted job while one of its scans has two unwritten bundles.

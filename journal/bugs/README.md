@@ -27,7 +27,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [An import and an online verification need memory for every variant](import-and-verify-memory.md)
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
 - [LDSC finds no rows in a quantitative trait's TSV](ldsc-drops-quantitative-rows.md)
-- [Four faults of the following standby and of bundles, found by reading](ledger-faults-found-by-reading.md)
 - [A list of answers has a sound column with three decimals refused](list-of-answers-doubts-column.md)
 - [The ledger's log can take a site past its quota](log-exceeds-quota.md)
 - [A cancel that the ledger has lost strands its scan](lost-cancel-strands-scan.md)
@@ -436,6 +435,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A sound embedded ledger that was stopped at 1 GiB did not start again](ledger-at-one-gibibyte-refused.md)
 - [No replica streamed from a host that also had an IPv6 address](ledger-dual-stack-hosts.md)
 - [The replicated ledger elected a replica that lacked commits](ledger-elects-lagging-replica.md)
+- [Four faults of the following standby and of bundles, found by reading](ledger-faults-found-by-reading.md)
 - [A member that began on an empty disk can look empty again for a moment](ledger-first-run-forgets-log.md)
 - [A former primary went on committing](ledger-former-primary-commits.md)
 - [The replicated ledger did not come back after a power cut](ledger-member-does-not-start.md)

@@ -1,27 +1,14 @@
 # Four faults of the following standby and of bundles, found by reading
 
-**Status.** Open. None has been run, and none has a test.
+**Status.** Fixed.
 
-**Found by.** Two second readings of [the ledger's changes for growth](../ledger-growth.md).
+**Found by.** Two second readings of [the ledger's changes for growth](../ledger-growth.md). Each was then shown by a test, which fails without its fix.
 
-- **A standby may drop published entries.** It imports them and dies before it raises its watermark. The sites then lose that end and publish another. The standby takes its own for unpublished, and moves it to `dropped_entries`, which nothing reads
-  (`replication/following.rs`). The leader's database must be lost too, so this is beyond [what the ledger survives](../../docs/limits.md#lost-disks), but no loss would be recorded. The reader was 60% sure.
-- **SQLite deletes a dropped tail's claims by value.** If a kept entry of 0.2.0 repeats one, the database counts as damaged and is refilled.
-- **`ledger check` can report false damage.** On a live file of schema 2 it creates a temporary `claimed_runs`, which hides the real table if the coordinator migrates the file meanwhile. The reader was 70% sure.
-- **Bundles weaken backpressure,** since only the job that makes them due stays in the window.
+| fault | cause | fix | test |
+|---|---|---|---|
+| A standby that was killed while it copied published entries later dropped them as unpublished, with no loss recorded, if the leader and all sites had lost them. | The import and the watermark were two commits. A leader's refill had the same gap. | An import raises the watermark in its own commit. A standby stores the term that dates the entries before them. | `test_it_keeps_a_history_that_the_others_have_lost` |
+| After a tail was dropped, a SQLite database counted as damaged if a kept entry of 0.2.0 had the same claim as a dropped one. | Claims have no sequence number there, and were deleted by value. | The kept entries of those scans claim their variants again. | `repeated_keys_and_variants_are_imported` |
+| `ledger check` reported false damage if a coordinator migrated the file meanwhile. | The empty stand-in for `claimed_runs` lasted as long as the connection, and hid the real table. | It lasts for one transaction. | `a_reader_sees_the_tables_that_a_migration_adds_while_it_is_open` |
+| While the keepers or the ledger hung, a long scan went on fitting for 32 times as long as without bundles. | Only the job that made a bundle due stayed in the window. | Any other job stays there too, until all but the last of the bundles before it are written. | `test_a_scan_stops_fitting_while_its_bundles_cannot_be_written` |
 
-## Known issue: The ledger, rank 95
-
-**A standby may set published entries aside without recording a loss,** if it was killed while it copied them, and the leader and all sites have then lost them. This was found by reading.
-
-**Meanwhile.** After such a loss, look for a table `dropped_entries` in the standby's database, and keep that database.
-
-**Shown by.** none yet
-
-## Known issue: Hangs and dead ends, rank 95
-
-**If the keepers or the ledger hang, a week's scans may run on for about nine minutes before their site timeout starts,** and the coordinator may hold 1.6 GB of rows. Both figures are estimates.
-
-**Meanwhile.** Leave the coordinator memory to spare.
-
-**Shown by.** none yet
+Holding every job while its scan has two unwritten bundles was rejected. In a scan's first seconds a bundle is due more often than one is written, so that could have held a job for as long as that phase lasts.

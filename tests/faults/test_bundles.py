@@ -3,16 +3,18 @@
 import json
 import shutil
 import sqlite3
+import time
 from contextlib import ExitStack, closing
 
 import pytest
 from e2e.browser import fetch, sign_in
-from e2e.cluster import NO_ADMISSION, Cluster, cofit, synth, until
+from e2e.cluster import NO_ADMISSION, Cluster, audit_files, cofit, synth, until
 from oracle import Data, Scan, compare
 
 from .plain_postgres import Server
 from .test_keepers import copy_of, keepers, lose_coordinators_disk, wait_for_upload
 from .test_ledger_damage import COORDINATOR, batch_of, damage, ledger, wait_until_sound
+from .test_setting_aside import closed
 
 BATCHES = 160
 MODEL = Scan("height", ["age"])
@@ -108,3 +110,31 @@ def test_a_damaged_bundle_and_a_lost_copy_come_back(cluster):
     assert rows_of(cluster, scan) == whole
     until(lambda: len(keepers(cluster, scan)) == 3, "every copy")
     wait_until_sound(cluster.state / "ledger")
+
+
+def test_a_scan_stops_fitting_while_its_bundles_cannot_be_written(tmp_path):
+    batches = 1024
+    data = synth(tmp_path / "data", sites=3, people=150, variants=512 * batches, format="bed")
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+
+        def count_jobs():
+            logs = audit_files(cluster.state / "state/site01-gateway")
+            return sum(log.read_text().count("signature") for log in logs)
+
+        def has_come_to_rest():
+            before = count_jobs()
+            time.sleep(3)
+            return count_jobs() == before
+
+        (point := cluster.state / "pause-points/batch").mkdir(parents=True)
+        (point / "permit").touch()
+        scan = cluster.submit(*MODEL.arguments())
+        until(lambda: cluster.scan_status(scan)["published"], "the first rows")
+        time.sleep(16)  # An older scan gathers more batches in each bundle.
+        with closed(cluster, "commit") as wait:
+            shutil.rmtree(point)
+            wait()
+            until(has_come_to_rest, "the sites to stop signing")
+            signed = count_jobs()
+        cluster.wait(scan)
+        assert signed < count_jobs() / 2

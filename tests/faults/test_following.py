@@ -117,11 +117,23 @@ def test_a_former_leader_drops_only_its_unpublished_end(cluster, is_killed):
     cluster.ledger("check", check=True)
 
 
-def test_it_keeps_a_history_that_the_others_have_lost(cluster):
+@pytest.mark.parametrize("is_killed_after_import", [False, True])
+def test_it_keeps_a_history_that_the_others_have_lost(cluster, is_killed_after_import):
+    if is_killed_after_import:
+        wait_until_alike(cluster)
+        cluster.kill(STANDBY)
     old, lost = cluster.backup(), cluster.finish(*DISEASE)
     rows = cluster.unseen_rows(lost)
-    wait_until_alike(cluster)
-    cluster.stop(STANDBY, HUB, *GATEWAYS)
+    if is_killed_after_import:
+        with closed(cluster, "imported") as wait:
+            cluster.start(STANDBY)
+            wait()
+            cluster.kill(STANDBY)
+        assert select(cluster, STANDBY, f"SELECT 1 FROM entries WHERE {batch_of(lost)}")
+    else:
+        wait_until_alike(cluster)
+        cluster.kill(STANDBY)
+    cluster.stop(HUB, *GATEWAYS)
     before = select(cluster, STANDBY, "SELECT * FROM entries")
     cluster.forget(*GATEWAYS)
     for file in database(cluster, HUB).glob("ledger.sqlite*"):
@@ -137,4 +149,7 @@ def test_it_keeps_a_history_that_the_others_have_lost(cluster):
     refusal = until(lambda: "two histories" in (it := cluster.refusal()) and it, "the refusal")
     keep = refusal.partition("--keep ")[2][:16]
     cluster.as_approver("ledger", "accept-loss", "--reason", "a fire", "--keep", keep)
-    assert cluster.results(lost).read_bytes() == rows
+    if is_killed_after_import:  # It had fetched no row, so only the record of them is left.
+        assert cluster.scan_status(lost)["published"] > 0
+    else:
+        assert cluster.results(lost).read_bytes() == rows

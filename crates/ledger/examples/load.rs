@@ -73,7 +73,8 @@ async fn refill(ledger: &dyn Ledger) -> Result<(), Box<dyn std::error::Error>> {
     println!("set the database aside in {}", ledger.set_aside(&[]).await?);
     let (start, mut head) = (Instant::now(), Default::default());
     for page in log.chunks(4096) {
-        head = ledger.import(head, page.iter().map(|(_, entry)| entry.clone()).collect()).await?;
+        head =
+            ledger.import(head, page.iter().map(|(_, entry)| entry.clone()).collect(), 0).await?;
     }
     println!("imported {} entries in {:.2?}", head.sequence, start.elapsed());
     let start = Instant::now();

@@ -191,13 +191,18 @@ pub trait Ledger: Send + Sync {
     async fn position_at(&self, sequence: u64) -> Result<Option<LedgerPosition>>;
 
     /// Appends all of another copy's `entries` or none, with the bodies of batches missing, and
-    /// returns the durable head.
+    /// returns the durable head. The same commit raises the watermark to `published`, or to the head if
+    /// that is lower, so that no crash lets published entries pass for an unpublished tail.
     ///
     /// # Errors
     ///
     /// Returns [`LedgerError::Fenced`] unless the head is `after`.
-    async fn import(&self, after: LedgerPosition, entries: Vec<LogEntry>)
-    -> Result<LedgerPosition>;
+    async fn import(
+        &self,
+        after: LedgerPosition,
+        entries: Vec<LogEntry>,
+        published: u64,
+    ) -> Result<LedgerPosition>;
 
     /// Moves the entries after the first `keep` to the table `dropped_entries`, with their keys and claims
     /// freed, and returns the new head. It is for a tail in whose place the sites have other entries.

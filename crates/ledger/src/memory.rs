@@ -244,6 +244,7 @@ impl Ledger for MemoryLedger {
         &self,
         after: LedgerPosition,
         entries: Vec<LogEntry>,
+        published: u64,
     ) -> Result<LedgerPosition> {
         let contents: Vec<_> = entries.into_iter().map(EntryColumns::from).collect();
         self.write(|disk| {
@@ -251,6 +252,7 @@ impl Ledger for MemoryLedger {
                 return Err(LedgerError::Fenced);
             }
             contents.into_iter().for_each(|content| disk.import(content));
+            disk.witnessed = disk.witnessed.max(published.min(disk.head().sequence));
             Ok(disk.head())
         })
     }

@@ -186,8 +186,9 @@ impl Ledger for FlakyLedger {
         &self,
         after: LedgerPosition,
         entries: Vec<LogEntry>,
+        published: u64,
     ) -> Result<LedgerPosition> {
-        self.write(self.server().import(after, entries)).await
+        self.write(self.server().import(after, entries, published)).await
     }
 
     async fn drop_tail(&self, head: LedgerPosition, keep: u64) -> Result<LedgerPosition> {

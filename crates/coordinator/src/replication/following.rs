@@ -95,15 +95,20 @@ impl Replicator<'_> {
             view.set_following(false);
             return Ok(Refill::Forked);
         }
-        let outcome = self.continue_from(base, &sources, target).await?;
+        let log = match self.prepare_import(base, &sources, target, target).await? {
+            Ok(log) => log,
+            Err(outcome) => return Ok(outcome),
+        };
+        self.mark_as_behind().await?;
+        // The term dates the entries, for an approver's later decision, and so must be stored before them.
+        // The leader's own number would show that this is the leader's database.
+        match view.ledger.begin_term(term.number.saturating_sub(1)).await {
+            Ok(_) | Err(LedgerError::Fenced) => {}
+            Err(error) => return Err(error),
+        }
+        let outcome = self.import(log, &sources).await?;
         if outcome == Refill::Done {
-            self.mark_as_behind().await?;
-            // The term dates the entries, for an approver's later decision. The leader's own number would
-            // show that this is the leader's database.
-            match view.ledger.begin_term(term.number.saturating_sub(1)).await {
-                Ok(_) | Err(LedgerError::Fenced) => view.publish(target.sequence).await?,
-                Err(error) => return Err(error),
-            }
+            view.publish(target.sequence).await?;
         }
         Ok(outcome)
     }

@@ -53,12 +53,21 @@ pub(super) struct Base {
     pub shared: LedgerPosition,
 }
 
+/// Entries that continue the database, and lead to a signed position.
+pub(super) struct CheckedLog {
+    pieces: Vec<CheckedPiece>,
+    /// The sequence number up to which the sites know them to be published.
+    published: u64,
+}
+
 /// A part of a site's log that has been checked.
 struct CheckedPiece {
     after: LedgerPosition,
     end: LedgerPosition,
     /// Whether it has the position that must be kept.
     has_kept: bool,
+    /// Whether it has the newest position that a site knows to be published.
+    has_published: bool,
     /// The entries, if there was room to keep them.
     entries: Option<Vec<LogEntry>>,
 }
@@ -101,9 +110,13 @@ impl Replicator<'_> {
         target: LedgerPosition,
         keep: u64,
     ) -> Result<Refill, LedgerError> {
-        match self.find_base(sources, target, keep).await? {
-            Some(base) => self.continue_from(base, sources, target).await,
-            None => Ok(Refill::Failed),
+        let Some(base) = self.find_base(sources, target, keep).await? else {
+            return Ok(Refill::Failed);
+        };
+        let published = self.links.newest_published().map(|it| it.1).unwrap_or_default();
+        match self.prepare_import(base, sources, target, published).await? {
+            Ok(log) => self.import(log, sources).await,
+            Err(outcome) => Ok(outcome),
         }
     }
 
@@ -131,35 +144,50 @@ impl Replicator<'_> {
         Ok(Some(Base { own, kept, shared: LedgerPosition::default() }))
     }
 
-    /// Checks the sites' log from `base` to `target`, and then puts it in the place of what follows `base`.
-    pub(super) async fn continue_from(
+    /// Checks the sites' log from `base` to `target`, and then removes what follows `base` in the database.
+    /// The inner error is the outcome of a refill that cannot go on.
+    pub(super) async fn prepare_import(
         &mut self,
         Base { own, kept, shared }: Base,
         sources: &Sources,
         target: LedgerPosition,
-    ) -> Result<Refill, LedgerError> {
+        published: LedgerPosition,
+    ) -> Result<Result<CheckedLog, Refill>, LedgerError> {
         let ledger = &self.coordinator.view.ledger;
-        let Some(pieces) = self.check_log(sources, [shared, kept, target]).await else {
-            return Ok(Refill::Failed);
+        let Some(pieces) = self.check_log(sources, [shared, target], [kept, published]).await
+        else {
+            return Ok(Err(Refill::Failed));
         };
         if kept.sequence > shared.sequence && !pieces.iter().any(|piece| piece.has_kept) {
-            return Ok(Refill::Forked);
+            return Ok(Err(Refill::Forked));
         }
         // A coordinator that shares the database may have refilled it meanwhile.
         if shared != own && ledger.head().await? != own {
-            return Ok(Refill::Failed);
+            return Ok(Err(Refill::Failed));
         } else if shared != own && shared.sequence > 0 {
             self.drop_tail(own, shared).await?;
         } else if shared != own {
             let reason = "the ledger has entries that the sites' log does not have";
             self.set_aside(reason, marks_beyond(&**ledger, target).await?, target).await?;
         }
+        let has_published = pieces.iter().any(|piece| piece.has_published);
+        Ok(Ok(CheckedLog { pieces, published: if has_published { published.sequence } else { 0 } }))
+    }
+
+    /// Appends checked entries to the database.
+    pub(super) async fn import(
+        &self,
+        CheckedLog { pieces, published }: CheckedLog,
+        sources: &Sources,
+    ) -> Result<Refill, LedgerError> {
+        let view = &self.coordinator.view;
         let pieces = pieces.into_iter().map(|piece| self.with_entries(sources, piece));
         let mut pieces = stream::iter(pieces).buffered(MAX_PARALLEL_FETCHES);
         while let Some(piece) = pieces.next().await {
             let Some(Piece { after, entries }) = piece else { return Ok(Refill::Failed) };
-            ledger.import(after, entries).await?;
-            self.coordinator.view.set_status(LedgerStatus::Unverified);
+            let head = view.ledger.import(after, entries, published).await?;
+            view.set_status(LedgerStatus::Unverified);
+            crate::pause::point("imported", head.sequence).await;
         }
         Ok(Refill::Done)
     }
@@ -201,7 +229,8 @@ impl Replicator<'_> {
     async fn check_log(
         &self,
         sources: &Sources,
-        [base, kept, target]: [LedgerPosition; 3],
+        [base, target]: [LedgerPosition; 2],
+        sought: [LedgerPosition; 2],
     ) -> Option<Vec<CheckedPiece>> {
         // Each span goes to the site that has been idle for longest, so a slow link holds up only its own.
         let (bytes, idle) =
@@ -210,7 +239,7 @@ impl Replicator<'_> {
         let spans = stream::iter(spans).map(|after| async move {
             let upto = after.saturating_add(SPAN_ENTRIES).min(target.sequence);
             let sources = lock(idle).pop_front().expect("there is an order for each fetch");
-            let span = self.fetch_span(&sources, (after, upto), kept, bytes).await;
+            let span = self.fetch_span(&sources, (after, upto), sought, bytes).await;
             lock(idle).push_back(sources);
             span
         });
@@ -223,13 +252,13 @@ impl Replicator<'_> {
         (pieces.iter().try_fold(base, link) == Some(target)).then_some(pieces)
     }
 
-    /// Fetches the entries with `after < sequence <= upto`, and looks for `kept` in them. It adds
+    /// Fetches the entries with `after < sequence <= upto`, and looks for two positions in them. It adds
     /// their size to `bytes`. The caller must check that each piece continues the one before.
     async fn fetch_span(
         &self,
         sources: &Sources,
         (mut after, upto): (u64, u64),
-        kept: LedgerPosition,
+        [kept, published]: [LedgerPosition; 2],
         bytes: &AtomicUsize,
     ) -> Option<Vec<CheckedPiece>> {
         let (mut pieces, mut borrowed) = (Vec::new(), 0);
@@ -243,6 +272,7 @@ impl Replicator<'_> {
                 after: piece.after,
                 end,
                 has_kept: positions.contains(&kept),
+                has_published: positions.contains(&published),
                 entries: has_room.then_some(piece.entries),
             });
             after = end.sequence;

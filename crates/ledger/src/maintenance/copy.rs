@@ -396,13 +396,12 @@ impl<'a> Chain<'a> {
                 target.confirm(self.witnessed).await?;
                 return Ok(after);
             }
-            target.import(after, entries).await.map_err(|error| match error {
+            target.import(after, entries, self.witnessed).await.map_err(|error| match error {
                 LedgerError::Fenced => LedgerError::Unavailable(
                     "something else is writing to the destination; stop its coordinators".into(),
                 ),
                 error => error,
             })?;
-            target.confirm(self.witnessed).await?;
             target.fill(bodies).await?;
         }
     }

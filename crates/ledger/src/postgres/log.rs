@@ -59,10 +59,14 @@ impl Queries<'_> {
         self,
         after: LedgerPosition,
         contents: &[EntryColumns],
+        published: u64,
     ) -> Result<LedgerPosition> {
-        let sequence = to_sql_integer(after.sequence);
-        self.insert("import", &[(&sequence, Type::INT8), (&after.hash.0, Type::BYTEA)], contents)
-            .await
+        let first: [SqlParameter; 3] = [
+            (&to_sql_integer(published), Type::INT8),
+            (&to_sql_integer(after.sequence), Type::INT8),
+            (&after.hash.0, Type::BYTEA),
+        ];
+        self.insert("import_published", &first, contents).await
     }
 
     pub(super) async fn drop_tail(self, head: LedgerPosition, keep: u64) -> Result<LedgerPosition> {

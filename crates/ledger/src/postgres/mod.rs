@@ -207,9 +207,10 @@ impl Ledger for PostgresLedger {
         &self,
         after: LedgerPosition,
         entries: Vec<LogEntry>,
+        published: u64,
     ) -> Result<LedgerPosition> {
         let contents: Vec<_> = entries.into_iter().map(EntryColumns::from).collect();
-        with_connection!(self.writes, import(after, &contents))
+        with_connection!(self.writes, import(after, &contents, published))
     }
 
     async fn drop_tail(&self, head: LedgerPosition, keep: u64) -> Result<LedgerPosition> {

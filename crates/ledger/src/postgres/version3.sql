@@ -79,3 +79,20 @@ BEGIN
     ALTER TABLE cofit.claims ENABLE TRIGGER insert_only;
     RETURN cofit.reply('done');
 END $$;
+
+-- Imports entries, and raises the watermark over those that are published in the same commit.
+CREATE OR REPLACE FUNCTION cofit.import_published(
+    known bigint, known_hash bytea, published bigint, after bigint, after_hash bytea,
+    kinds text[], names text[], variants text[], counts bigint[],
+    digests bytea[], notes bytea[], bodies bytea[], body_digests bytea[], missing boolean[]
+) RETURNS cofit.answer LANGUAGE plpgsql AS $$
+DECLARE
+    imported cofit.answer = cofit.import(
+        known, known_hash, after, after_hash, kinds, names, variants, counts, digests, notes, bodies,
+        body_digests, missing);
+BEGIN
+    IF imported.outcome = 'done' THEN
+        UPDATE cofit.watermark SET witnessed = greatest(witnessed, least(published, imported.sequence));
+    END IF;
+    RETURN imported;
+END $$;

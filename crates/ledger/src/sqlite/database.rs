@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, ErrorCode, MAIN_DB, OpenFlags, TransactionBehavior, ffi};
+use rusqlite::{Connection, ErrorCode, MAIN_DB, OpenFlags, Transaction, TransactionBehavior, ffi};
 use serde::Serialize;
 
 use super::files::{DATABASE_FILE, LOG_FILE, LOG_INDEX_FILE};
@@ -119,6 +119,9 @@ impl SqliteDatabase {
             true => TransactionBehavior::Immediate,
             false => TransactionBehavior::Deferred,
         })?;
+        if transaction.is_readonly(MAIN_DB)? {
+            add_absent_tables(&transaction)?;
+        }
         if !queries::contains(&transaction, acknowledged)? {
             return Err(LedgerError::rolled_back(acknowledged));
         }
@@ -204,15 +207,17 @@ pub(super) fn connect(path: &Path) -> Result<Connection> {
     Ok(connection)
 }
 
-/// Lets a connection that cannot migrate an earlier release's database read it as the present one.
-pub(super) fn add_absent_tables(connection: &Connection, version: i64) -> Result<()> {
+/// Lets a transaction that cannot migrate an earlier release's database read it as the present one.
+///
+/// It must be rolled back. The empty tables would otherwise hide the real ones once another process has
+/// migrated the database.
+pub(super) fn add_absent_tables(transaction: &Transaction) -> Result<()> {
     let tables = [
         "body_digests (sequence INTEGER PRIMARY KEY, digest)",
         "claimed_runs (scan, first_word, last_word)",
     ];
-    for table in &tables[version as usize - 1..] {
-        connection
-            .execute_batch(&format!("PRAGMA temp_store = MEMORY; CREATE TEMP TABLE {table}"))?;
+    for table in &tables[check_version(transaction)? as usize - 1..] {
+        transaction.execute_batch(&format!("CREATE TEMP TABLE {table}"))?;
     }
     Ok(())
 }
@@ -224,8 +229,7 @@ fn connect_without_room(path: &Path) -> Option<Connection> {
     let connection = Connection::open_with_flags(uri_of(path) + "?readonly_shm=1", flags).ok()?;
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).ok()?;
     connection.execute_batch("PRAGMA cell_size_check = ON; PRAGMA temp_store = MEMORY").ok()?;
-    let version = check_version(&connection).ok().filter(|&version| version > 1)?;
-    add_absent_tables(&connection, version).ok().map(|()| connection)
+    check_version(&connection).is_ok_and(|version| version > 1).then_some(connection)
 }
 
 pub(super) fn uri_of(path: &Path) -> String {
@@ -265,7 +269,9 @@ fn run(db: &Connection, request: SqliteRequest) -> Result<Vec<u8>> {
             encode_ok(log::read(db, after, upto, max_bytes)?)
         }
         SqliteRequest::PositionAt(sequence) => encode_ok(log::position_at(db, sequence)?),
-        SqliteRequest::Import { after, entries } => encode_ok(log::import(db, after, entries)?),
+        SqliteRequest::Import { after, entries, published } => {
+            encode_ok(log::import(db, after, entries, published)?)
+        }
         SqliteRequest::DropTail { head, keep } => encode_ok(log::drop_tail(db, head, keep)?),
         SqliteRequest::MissingBodies { after, limit } => {
             encode_ok(log::missing_bodies(db, after, limit)?)

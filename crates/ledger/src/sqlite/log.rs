@@ -41,6 +41,7 @@ pub(super) fn import(
     db: &Connection,
     after: LedgerPosition,
     entries: Vec<LogEntry>,
+    published: u64,
 ) -> Result<LedgerPosition> {
     let mut head = queries::head(db)?;
     if head != after {
@@ -55,7 +56,7 @@ pub(super) fn import(
         queries::insert(db, head, position, earlier, &content)?;
         head = position;
     }
-    Ok(head)
+    Ok(queries::confirm(db, published.min(head.sequence))?.head)
 }
 
 pub(super) fn drop_tail(
@@ -68,12 +69,18 @@ pub(super) fn drop_tail(
     }
     // This concerns no other connection.
     db.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
+    // A claim has no sequence number, and an earlier release may have let a kept entry make the same one.
     let dropped = db.execute_batch(&format!(
         "CREATE TABLE IF NOT EXISTS dropped_entries AS SELECT * FROM entries LIMIT 0;
          INSERT INTO dropped_entries SELECT * FROM entries WHERE sequence > {keep};
          DELETE FROM claims WHERE (scan, word, bits) IN (
              SELECT name, json_extract(value, '$[0]'), json_extract(value, '$[1]')
              FROM entries, json_each(variants) WHERE sequence > {keep});
+         INSERT OR IGNORE INTO claims
+             SELECT name, json_extract(value, '$[0]'), json_extract(value, '$[1]')
+             FROM entries INDEXED BY entries_by_name, json_each(variants)
+             WHERE kind = 'batch' AND sequence <= {keep} AND name IN (
+                 SELECT name FROM entries NOT INDEXED WHERE kind = 'batch' AND sequence > {keep});
          DELETE FROM claimed_runs WHERE sequence > {keep};
          DELETE FROM body_digests WHERE sequence > {keep};
          DELETE FROM entries WHERE sequence > {keep}"

@@ -54,7 +54,11 @@ impl SqliteCopy {
         let connection = self.connection.clone()?;
         in_thread(move || {
             let mut db = connection.lock().expect("no reader panicked");
-            let mut attempt = || read(&*db.transaction()?);
+            let mut attempt = || {
+                let transaction = db.transaction()?;
+                add_absent_tables(&transaction)?;
+                read(&transaction)
+            };
             match attempt() {
                 Err(LedgerError::Corrupt(_)) => attempt(),
                 result => result,
@@ -93,8 +97,8 @@ fn connect(directory: &Path, index_access: &str) -> Result<Connection> {
         (false, _) => Connection::open_with_flags(uri + "?immutable=1", flags)?,
     };
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
-    connection.execute_batch("PRAGMA cell_size_check = ON")?;
-    add_absent_tables(&connection, check_version(&connection)?)?;
+    connection.execute_batch("PRAGMA cell_size_check = ON; PRAGMA temp_store = MEMORY")?;
+    check_version(&connection)?;
     Ok(connection)
 }
 
@@ -189,5 +193,29 @@ impl CopyReader for SqliteCopy {
     async fn set_aside_names(&self) -> Result<Vec<String>> {
         let folders = files::set_aside_folders(&self.directory);
         Ok(folders.iter().map(|folder| folder.display().to_string()).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Entry;
+    use crate::record::EntryColumns;
+
+    #[tokio::test]
+    async fn a_reader_sees_the_tables_that_a_migration_adds_while_it_is_open() {
+        let folder = tempfile::tempdir().unwrap();
+        let writer = Connection::open(folder.path().join(DATABASE_FILE)).unwrap();
+        let earlier = concat!(include_str!("schema.sql"), include_str!("version2.sql"));
+        writer.execute_batch(&format!("PRAGMA journal_mode = WAL; {earlier}")).unwrap();
+        let copy = SqliteCopy::open(folder.path()).unwrap();
+        copy.claims("a").await.unwrap().verify("a").unwrap();
+
+        writer.execute_batch(include_str!("version3.sql")).unwrap();
+        let (variants, body, note) = ((0..9000).collect(), vec![1], Vec::new());
+        let bundle = Entry::Batch { scan: "a".into(), variants, body, note };
+        queries::append(&writer, Vec::new(), EntryColumns::all(vec![bundle]).unwrap()).unwrap();
+        let claims = copy.claims("a").await.unwrap();
+        assert_eq!((claims.count(), claims.verify("a")), (9000, Ok(())));
     }
 }

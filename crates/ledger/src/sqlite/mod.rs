@@ -54,7 +54,7 @@ enum SqliteRequest {
     ConfirmByReading,
     Log { after: u64, upto: u64, max_bytes: usize },
     PositionAt(u64),
-    Import { after: LedgerPosition, entries: Vec<LogEntry> },
+    Import { after: LedgerPosition, entries: Vec<LogEntry>, published: u64 },
     MissingBodies { after: u64, limit: usize },
     Fill(Vec<(u64, serde_bytes::ByteBuf)>),
     NoteBodies(Vec<BodyState>),
@@ -202,8 +202,9 @@ impl Ledger for SqliteLedger {
         &self,
         after: LedgerPosition,
         entries: Vec<LogEntry>,
+        published: u64,
     ) -> Result<LedgerPosition> {
-        self.extend(SqliteRequest::Import { after, entries }).await
+        self.extend(SqliteRequest::Import { after, entries, published }).await
     }
 
     async fn drop_tail(&self, head: LedgerPosition, keep: u64) -> Result<LedgerPosition> {

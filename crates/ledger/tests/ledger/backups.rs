@@ -227,7 +227,7 @@ async fn rows_are_salvaged_from_a_database_that_was_set_aside() {
         let sites = MemoryLedger::new();
         sites.append(None, vec![batch("a", [0], "same"), batch("a", [1], "other")]).await.unwrap();
         let log = sites.log(0, ALL, usize::MAX).await.unwrap().into_iter().map(|(_, entry)| entry);
-        ledger.import(Default::default(), log.collect()).await.unwrap();
+        ledger.import(Default::default(), log.collect(), 0).await.unwrap();
         scrub(&*ledger).await.unwrap();
         let missing = ledger.missing_bodies(0, 9).await.unwrap();
         assert_eq!(salvage(&*ledger, &missing).await, [Some("same".into()), None]);

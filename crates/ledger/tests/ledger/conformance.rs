@@ -17,6 +17,7 @@ macro_rules! conformance {
             renewing_extends_only_the_leases_that_are_still_held,
             positions_depend_on_the_entries_alone, a_backup_restores_the_same_chain,
             a_log_is_imported_and_filled, repeated_keys_and_variants_are_imported, a_new_term_fences,
+            an_import_publishes_as_far_as_it_reaches,
             setting_aside_starts_afresh, only_an_unpublished_tail_is_dropped, long_stretches_are_claimed_and_found, batches_are_found_by_their_variants);
     };
     ($fresh:ident: $($check:ident),*) => {$(
@@ -254,8 +255,8 @@ pub(crate) async fn a_log_is_imported_and_filled([writer, ledger]: Handles) {
     let (original, start) = (MemoryLedger::new(), LedgerPosition::default());
     let head = original.append(None, entries_of_every_kind()).await.unwrap();
     let log = whole_log(&original).await;
-    assert_eq!(writer.import(start, log.clone()).await, Ok(head));
-    assert_eq!(writer.import(start, log).await, Err(LedgerError::Fenced));
+    assert_eq!(writer.import(start, log.clone(), 0).await, Ok(head));
+    assert_eq!(writer.import(start, log, 0).await, Err(LedgerError::Fenced));
     for (after, upto, max_bytes, length) in
         [(0, ALL, usize::MAX, 7), (2, 5, 999, 3), (3, 7, 0, 1), (9, ALL, 9, 0)]
     {
@@ -297,14 +298,28 @@ pub(crate) async fn repeated_keys_and_variants_are_imported([ledger, _]: Handles
     let (variants, body) = ("[[0,1]]".into(), LogEntry::body_digest(b"rows"));
     let batch = LogEntry::Batch { scan: "a".into(), variants, note: vec![], body };
     let log = [log, vec![batch; 2]].concat();
-    let head = ledger.import(LedgerPosition::default(), log.clone()).await.unwrap();
+    let head = ledger.import(LedgerPosition::default(), log.clone(), 0).await.unwrap();
     assert_eq!((head.sequence, whole_log(&*ledger).await), (4, log.clone()));
     assert_eq!(ledger.published("a").await, Ok(vec![1]));
-    let head = ledger.import(head, log.clone()).await.unwrap();
+    let head = ledger.import(head, log.clone(), 0).await.unwrap();
     assert_eq!((head.sequence, whole_log(&*ledger).await), (8, [log.clone(), log].concat()));
     assert_eq!(ledger.progress("a", 8).await.unwrap().published, 4);
+    // Dropping a repetition must not free the variant.
+    ledger.drop_tail(head, 3).await.unwrap();
+    assert_eq!(ledger.published("a").await, Ok(vec![1]));
     let again = ledger.append(None, vec![self::batch("a", [0], "rows")]).await;
     assert_eq!(again, Err(LedgerError::AlreadyPublished));
+}
+
+pub(crate) async fn an_import_publishes_as_far_as_it_reaches([one, two]: Handles) {
+    let log = || vec![LogEntry::Event { key: None, body: "event".into() }; 2];
+    let head = one.import(LedgerPosition::default(), log(), 3).await.unwrap();
+    assert_eq!(two.witnessed().await, Ok(2));
+    assert_eq!(two.drop_tail(head, 1).await, Err(LedgerError::Fenced));
+    assert_eq!(one.import(LedgerPosition::default(), log(), 4).await, Err(LedgerError::Fenced));
+    let head = one.import(head, log(), 3).await.unwrap();
+    one.import(head, log(), 0).await.unwrap();
+    assert_eq!(two.witnessed().await, Ok(3));
 }
 
 pub(crate) async fn a_new_term_fences([one, two]: Handles) {
@@ -351,7 +366,7 @@ pub(crate) async fn long_stretches_are_claimed_and_found([one, two]: Handles) {
         // The second turn has the same claims from an import, and has dropped those of the first.
         let log = whole_log(&*one).await;
         one.set_aside(&[]).await.unwrap();
-        one.import(LedgerPosition::default(), log).await.unwrap();
+        one.import(LedgerPosition::default(), log, 0).await.unwrap();
         one.drop_tail(head, 2).await.unwrap();
     }
 }
@@ -384,7 +399,7 @@ pub(crate) async fn setting_aside_starts_afresh([one, two]: Handles) {
     let log = whole_log(&*one).await;
     one.set_aside(&[]).await.unwrap();
     starts_empty([one.clone(), two.clone()]).await;
-    assert_eq!(one.import(LedgerPosition::default(), log).await, Ok(head));
+    assert_eq!(one.import(LedgerPosition::default(), log, 0).await, Ok(head));
     assert_eq!(two.append(Some(&lease), vec![]).await, Err(LedgerError::Fenced));
     assert_eq!(two.head().await, Ok(head));
 }

@@ -88,8 +88,9 @@ impl Ledger for StallingLedger {
         &self,
         after: LedgerPosition,
         entries: Vec<LogEntry>,
+        published: u64,
     ) -> Result<LedgerPosition> {
-        self.inner.import(after, entries).await
+        self.inner.import(after, entries, published).await
     }
 
     async fn drop_tail(&self, head: LedgerPosition, keep: u64) -> Result<LedgerPosition> {

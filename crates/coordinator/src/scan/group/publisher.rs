@@ -22,6 +22,8 @@ pub(super) async fn publish(
     coordinator: &Coordinator,
     scans: Vec<ScanEntries>,
 ) -> Vec<(MemberId, LedgerError)> {
+    let head = coordinator.view.head.borrow().sequence;
+    crate::pause::point("commit", head).await;
     let mut appending = Vec::new();
     for scan in &scans {
         coordinator.scans.publications.note(&scan.member.driver.scan.id);

@@ -69,6 +69,8 @@ pub(super) struct Scheduler {
     nearly_finished: (mpsc::UnboundedSender<JobSerial>, mpsc::UnboundedReceiver<JobSerial>),
     /// The jobs that have finished since the last look at the scans' gatherings.
     fitted: Vec<FittedJob>,
+    /// Finished jobs that stay in the window, since earlier rows of their scans are still unwritten.
+    held: Vec<FittedJob>,
     /// The bundles that are on their way to their keepers.
     storing: JoinSet<(Rows, Result<(), JobFailure>)>,
     /// The bundles that wait for the next commit.
@@ -108,8 +110,8 @@ struct FittedJob {
     serial: JobSerial,
     /// For each part, its scan and the variants that it has deferred.
     deferred: Vec<(MemberId, Vec<VariantIndex>)>,
-    /// The scans that have got rows.
-    advanced: Vec<MemberId>,
+    /// The scans that have got rows, each with the number of bundles that it had made before.
+    advanced: BTreeMap<MemberId, usize>,
 }
 
 struct JoinedScan {
@@ -120,11 +122,11 @@ struct JoinedScan {
     /// Whether a job has fitted some of its rows, and so the sites have built its model.
     has_model: bool,
     gathering: Gathering,
-    /// How many of its bundles are on their way to the ledger.
-    unwritten: usize,
-    /// Whether one has got there. Until then it waits for no further batch, since gathered rows count as an
-    /// advance, and would keep a full keeper from ever timing out.
-    has_written: bool,
+    /// How many bundles it has made.
+    made: usize,
+    /// How many of them are in the ledger. Until one is, it waits for no further batch, since gathered rows
+    /// count as an advance, and would keep a full keeper from ever timing out.
+    written: usize,
     /// What its driver is told once all of its rows are written, if it has left the schedule.
     ending: Option<Result<(), RunError>>,
 }
@@ -166,6 +168,7 @@ impl Scheduler {
             attempts: JoinSet::new(),
             nearly_finished: mpsc::unbounded_channel(),
             fitted: Vec::new(),
+            held: Vec::new(),
             storing: JoinSet::new(),
             stored: Rows::default(),
             commit: JoinSet::new(),
@@ -219,8 +222,8 @@ impl Scheduler {
                     outcome,
                     has_model: false,
                     gathering: Gathering::new(is_long, Instant::now()),
-                    unwritten: 0,
-                    has_written: false,
+                    made: 0,
+                    written: 0,
                     ending: None,
                 };
                 self.scans.insert(id, scan);
@@ -291,7 +294,7 @@ impl Scheduler {
 
     fn end_written_scans(&mut self) {
         let is_written = |_: &_, scan: &mut JoinedScan| {
-            scan.ending.is_some() && scan.unwritten == 0 && scan.gathering.is_empty()
+            scan.ending.is_some() && scan.written == scan.made && scan.gathering.is_empty()
         };
         for (_, scan) in self.scans.extract_if(.., is_written) {
             drop(scan.ending.map(|outcome| scan.outcome.send(outcome)));
@@ -371,37 +374,52 @@ impl Scheduler {
     }
 
     fn gather(&mut self, serial: JobSerial, parts: Vec<FittedPart>) {
-        let mut job = FittedJob { serial, deferred: Vec::new(), advanced: Vec::new() };
+        let mut job = FittedJob { serial, deferred: Vec::new(), advanced: BTreeMap::new() };
         for mut part in parts {
             job.deferred.push((part.id, std::mem::take(&mut part.deferred)));
             let Some(scan) = self.scans.get_mut(&part.id) else { continue };
             scan.has_model = true;
             if !part.done.is_empty() {
-                job.advanced.push(part.id);
+                job.advanced.insert(part.id, scan.made);
                 scan.gathering.add(part, Instant::now());
             }
         }
         self.fitted.push(job);
     }
 
-    /// Gives the bundles that are due to their keepers. If there are none, the finished jobs leave the window.
+    /// Gives the bundles that are due to their keepers. If there are none, the finished jobs wait only for earlier ones.
     fn start_storing(&mut self) {
         let (now, mut bundles) = (Instant::now(), Vec::new());
         for scan in self.scans.values_mut() {
-            for parts in scan.gathering.take_due(scan.ending.is_some() || !scan.has_written, now) {
+            for parts in scan.gathering.take_due(scan.ending.is_some() || scan.written == 0, now) {
                 bundles.push(Bundle::new(&scan.member, &self.sites, parts));
-                scan.unwritten += 1;
+                scan.made += 1;
             }
         }
-        let rows = Rows { bundles, jobs: std::mem::take(&mut self.fitted) };
-        if rows.bundles.is_empty() {
-            return self.release(rows.jobs);
+        if bundles.is_empty() {
+            self.held.append(&mut self.fitted);
         }
+        self.release_held();
+        if bundles.is_empty() {
+            return;
+        }
+        let rows = Rows { bundles, jobs: std::mem::take(&mut self.fitted) };
         let (coordinator, sites) = (self.coordinator.clone(), self.sites.clone());
         self.storing.spawn(async move {
             let outcome = gathering::store(&coordinator, &sites, &rows.bundles).await;
             (rows, outcome)
         });
+    }
+
+    /// Releases each held job whose scans have written all but the last of the bundles that came before it.
+    /// So if the keepers or the ledger hang, a scan stops after two bundles.
+    fn release_held(&mut self) {
+        let is_free = |job: &mut FittedJob| {
+            let mut scans = job.advanced.iter();
+            scans.all(|(id, &made)| self.scans.get(id).is_none_or(|it| it.written + 1 >= made))
+        };
+        let free = self.held.extract_if(.., is_free).collect();
+        self.release(free);
     }
 
     fn end_storing(&mut self, (rows, outcome): (Rows, Result<(), JobFailure>)) {
@@ -437,10 +455,7 @@ impl Scheduler {
         }
         failures.into_iter().for_each(|(id, error)| self.end_scan(id, Err(error.into())));
         for bundle in rows.bundles {
-            self.scans.entry(bundle.id).and_modify(|scan| {
-                scan.unwritten -= 1;
-                scan.has_written = true;
-            });
+            self.scans.entry(bundle.id).and_modify(|scan| scan.written += 1);
         }
         self.release(rows.jobs);
         self.end_written_scans();
@@ -450,7 +465,7 @@ impl Scheduler {
     fn release(&mut self, jobs: Vec<FittedJob>) {
         for (&id, scan) in self.scans.iter().filter(|_| !jobs.is_empty()) {
             let advances = &mut lock(&scan.member.driver.advances);
-            if jobs.iter().any(|job| job.advanced.contains(&id)) {
+            if jobs.iter().any(|job| job.advanced.contains_key(&id)) {
                 advances.own += 1;
             } else if !self.schedule.has_job(id) {
                 advances.in_queue += 1;
