@@ -127,7 +127,11 @@ def main(state):
     first = scans[0]
 
     page, start = restart(cluster, "web-index"), time.monotonic()
-    until(lambda: set(scans) <= set(page.json("api/traits")), "the indexes", interval_s=0.2)
+
+    def indexed():
+        return {scan for scan, headline in page.json("api/traits")["items"] if headline}
+
+    until(lambda: set(scans) <= indexed(), "the indexes", interval_s=0.2)
     page.say(f"indexed {len(scans)} scans in {time.monotonic() - start:.1f} s")
 
     page = restart(cluster)

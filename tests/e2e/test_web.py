@@ -2,6 +2,7 @@
 
 import gzip
 import io
+import json
 import math
 import os
 import select
@@ -234,6 +235,19 @@ def test_a_scan_is_followed_through_a_stalled_site_and_a_restart(browser, cluste
     until(lambda: not browser.text("#outage"), "the page to come back")
     until(lambda: not browser.text("#miss"), "the message to go")
     assert browser.text("#phenotype") == "disease"
+
+
+def test_a_poll_gets_only_what_has_changed(cluster, finished):
+    address, token = sign_in(cluster)
+
+    def poll(version):
+        return json.loads(fetch(f"{address}/api/consortium?scans={version}&scan={finished}", token)[1])
+
+    first = poll(0)
+    assert finished in dict(first["scans"]["items"]) and first["shown"]["id"] == finished
+    cluster.wait(new := cluster.submit("--pheno", "height", "--covar", "PC5"))
+    changed = dict(poll(first["scans"]["version"])["scans"]["items"])
+    assert changed[new]["state"] == "complete" and finished not in changed
 
 
 def test_a_running_scan_tells_its_time_left(cluster):

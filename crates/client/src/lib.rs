@@ -27,6 +27,7 @@ mod position;
 mod provenance;
 mod reader;
 mod results;
+mod significant;
 mod spool;
 pub mod stepwise;
 mod study;

@@ -92,7 +92,7 @@ impl Analyst {
         Ok(FoundVariants { indices: (0..list.len()).collect(), list })
     }
 
-    async fn excerpt(
+    pub(crate) async fn excerpt(
         &mut self,
         digest: Digest,
         outline: &FreezeOutline,

@@ -106,7 +106,7 @@ pub struct ScanReader {
     /// The certified tests of heterogeneity, once they have been read.
     pub(crate) heterogeneity: Option<Vec<u8>>,
     /// The variants that those have tested.
-    tested_leads: Option<Vec<cofit_core::VariantIndex>>,
+    pub(crate) tested_leads: Option<Vec<cofit_core::VariantIndex>>,
 }
 
 /// [`Results::new`] or [`Results::paged`].
@@ -114,13 +114,13 @@ pub(crate) type NewResults = fn(Arc<VariantList>, Provenance) -> Results;
 
 /// A batch whose signatures and plan have been verified.
 pub struct CheckedBatch {
-    cohort: SiteSetId,
+    pub(crate) cohort: SiteSetId,
     /// The batch's sequence number in the ledger.
     pub sequence: u64,
     /// The batch's results, one for each variant.
     pub rows: Vec<Row>,
-    extra_cells: cofit_core::ExtraCells,
-    may_repeat: bool,
+    pub(crate) extra_cells: cofit_core::ExtraCells,
+    pub(crate) may_repeat: bool,
     /// The batch with its signatures, as the ledger stores it.
     pub certified: ByteBuf,
 }

@@ -357,7 +357,7 @@ impl RequestHandler<'_> {
         self.coordinator.wait_for_leaving_sites().await.map_err(request_error)?;
         // Until the list's parts are published, they would go with a database that is set aside.
         self.coordinator.confirm_job().await?;
-        self.coordinator.excerpts.check_list(self.coordinator, &request.body).await?;
+        let hashes = self.coordinator.excerpts.check_list(self.coordinator, &request.body).await?;
         self.coordinator.accept_freeze(&request).await?;
         let (event_key, uploaded) =
             (format!("frozen/{}", request.body.digest()), UploadedBytes::default());
@@ -381,12 +381,12 @@ impl RequestHandler<'_> {
         let CertifiedOutput::<Freeze> { certified, record } = finished
             .ok_or_else(|| RequestError::Unavailable("a site was lost during the freeze".into()))?;
         let digest = certified.digest();
-        self.record_entries(vec![
+        let entries = [
             Entry::Document { key: keys::freeze(&digest), body: certified.to_bytes() },
             LedgerEvent::Frozen(FreezeSummary { digest, variants: record.eligibility.variants() })
                 .entry(Some(event_key)),
-        ])
-        .await
+        ];
+        self.record_entries(hashes.into_iter().chain(entries).collect()).await
     }
 
     /// Lists the traits of those privacy groups whose sites are all ready, and answer in time.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cofit_core::Digest;
 use cofit_genotypes::{ExcerptSource, OfferedExcerpt, VariantList, VariantQuery};
-use cofit_ledger::LedgerError;
+use cofit_ledger::{Entry, LedgerError};
 use cofit_protocol::analyst::RequestError;
 use cofit_protocol::{Certified, Freeze, FreezeRequest, keys};
 use tokio::runtime::{Handle, RuntimeFlavor};
@@ -47,11 +47,13 @@ impl ExcerptCache {
 
     /// Rejects a freeze unless its parts are in the ledger, and make up the list that it describes.
     /// No scan on any other freeze could be exported. One list is checked at a time.
+    ///
+    /// It returns the entry that spares every coordinator the hashing of a long list.
     pub(crate) async fn check_list(
         &self,
         coordinator: &Coordinator,
         request: &FreezeRequest,
-    ) -> Result<(), RequestError> {
+    ) -> Result<Option<Entry>, RequestError> {
         let _guard = self.0.lock().await;
         let bytes = list_bytes(coordinator, &request.parts).await;
         let bytes = bytes.map_err(request_error)?.ok_or_else(|| {
@@ -60,16 +62,20 @@ impl ExcerptCache {
                  analyst; ask its operator to raise `peer_memory_mb`",
             )
         })?;
-        let is_described = |list: VariantList| {
-            (list.digest(), list.identities()) == (request.list, request.identities)
-                && list.layout() == request.layout
+        let is_described = |source: &ExcerptSource| {
+            (source.list().digest(), source.identities()) == (request.list, request.identities)
+                && source.list().layout() == request.layout
         };
-        match block_in_place(|| VariantList::from_bytes(&bytes).is_ok_and(is_described)) {
-            true => Ok(()),
-            false => Err(rejected(
+        let check =
+            || VariantList::from_bytes(&bytes).ok().map(ExcerptSource::new).filter(is_described);
+        let source = block_in_place(check).ok_or_else(|| {
+            rejected(
                 "the freeze's parts are not the variant list that it describes; run `cofit freeze`",
-            )),
-        }
+            )
+        })?;
+        let key = keys::list_hashes(&request.list);
+        Ok((source.list().len() >= MIN_PRELOADED_VARIANTS)
+            .then(|| Entry::Document { key, body: source.block_hashes() }))
     }
 
     /// Returns a freeze's whole list, or `None` if it is too large or unreadable.
@@ -113,9 +119,17 @@ async fn load(
         .and_then(|certified| certified.verify_outline(&coordinator.charter()));
     let Ok(outline) = outline else { return Ok(None) };
     let bytes = list_bytes(coordinator, &outline.parts).await?;
+    let hashes = coordinator.view.ledger.document(&keys::list_hashes(&outline.list)).await;
+    let hashes = hashes.map_err(|error| coordinator.view.invalidate_if_corrupt(error))?;
     Ok(block_in_place(|| {
-        let list = VariantList::from_bytes(&bytes?).ok();
-        list.filter(|list| list.digest() == outline.list).map(ExcerptSource::new)
+        let list =
+            VariantList::from_bytes(&bytes?).ok().filter(|it| it.digest() == outline.list)?;
+        Some(match hashes.zip(outline.identities) {
+            Some((hashes, identities)) => {
+                ExcerptSource::with_block_hashes(list, &hashes, identities)
+            }
+            None => ExcerptSource::new(list),
+        })
     }))
 }
 

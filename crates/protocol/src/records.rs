@@ -294,6 +294,11 @@ pub mod keys {
         format!("piece/{digest}")
     }
 
+    /// Returns the key of the hashes of the blocks of the variant list with this digest.
+    pub fn list_hashes(list: &Digest) -> String {
+        format!("list-hashes/{list}")
+    }
+
     /// Returns the digest that identifies a variant-list part.
     pub fn list_part_digest(bytes: &[u8]) -> Digest {
         Digest::of_bytes("cofit piece", bytes)

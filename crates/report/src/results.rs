@@ -237,14 +237,32 @@ impl Results {
             }
         }
         (stored.state, stored.site_set) = (state, site_set);
+        self.count(site_set, row.outcome);
+        Ok(())
+    }
+
+    /// Counts a published row without keeping it, as for a variant that `list` leaves out.
+    ///
+    /// # Panics
+    ///
+    /// May panic if `site_set` was issued by another table.
+    pub fn count(&mut self, site_set: SiteSetId, outcome: Outcome) {
         let site_set = &mut self.site_sets[usize::from(site_set.0)];
         site_set.rows += 1;
-        match state {
-            RowState::Fitted(_) => self.counts.add_estimate(stored.chisq, site_set.people),
-            RowState::Withheld(rule) => self.counts.add_withheld(rule),
+        match outcome {
+            Outcome::Fitted(_, fit) => self.counts.add_estimate(fit.chisq, site_set.people),
+            Outcome::Withheld(rule) => self.counts.add_withheld(rule),
             _ => self.counts.unfitted += 1,
         }
-        Ok(())
+    }
+
+    /// Puts `list`, with every variant pending, in the place of a list of which no row has been kept.
+    pub fn replace_list(&mut self, list: Arc<VariantList>) {
+        self.rows = Table::filled(StoredRow::default(), list.len() as usize, self.may_page);
+        self.list = list;
+        if self.has_info() {
+            self.keep_info();
+        }
     }
 
     /// Adds a batch's rows as [`Results::insert`] does, and gives the exports its extra columns.

@@ -29,8 +29,33 @@ export async function signIn(token) {
 }
 
 export const signOut = () => localStorage.removeItem("pass");
-export const consortium = async () => (await request("consortium")).json();
-export const traits = async () => (await request("traits")).json();
+
+/** The page's copies of the lists whose changes the coordinator sends. */
+const lists = Object.fromEntries(["sites", "scans", "headlines"].map((name) => [name, { version: 0, items: new Map() }]));
+
+/** Applies changes to the copy that a request has named. Copies never change, so requests may overlap. */
+function applied(known, { version, is_whole: isWhole, items: changes }) {
+  const items = new Map(isWhole ? [] : known.items);
+  changes.forEach(([id, fields]) => items.set(id, { id, ...items.get(id), ...fields }));
+  return { version, items };
+}
+
+/** Returns the sites, a short status of each scan, and as `shown` the whole status of the scan `id`. */
+export async function consortium(id) {
+  const { sites, scans } = lists;
+  const query = new URLSearchParams({ sites: sites.version, scans: scans.version, scan: id ?? "" });
+  const answer = await (await request(`consortium?${query}`)).json();
+  Object.assign(lists, { sites: applied(sites, answer.sites), scans: applied(scans, answer.scans) });
+  return { ...answer, sites: [...lists.sites.items.values()], scans: [...lists.scans.items.values()] };
+}
+
+/** Returns each scan's headline, by its id. */
+export async function traits() {
+  const { headlines } = lists;
+  lists.headlines = applied(headlines, await (await request(`traits?headlines=${headlines.version}`)).json());
+  return lists.headlines.items;
+}
+
 export const genes = async (region) => (await request(`genes?${new URLSearchParams(region)}`)).json();
 export const searchAll = async (query, id) => (await request(`search?${new URLSearchParams({ query, ...(id && { id }) })}`)).json();
 export const scan = async (id) => (await ofScan(id)).json();

@@ -29,19 +29,22 @@ function showAccess(isGranted) {
 }
 
 /** Shows what the URL's fragment asks for: `traits`, `find=QUERY`, or `scan=ID` with an optional `at=QUERY`. */
-function showView({ scans: all, steps, why_no_genes: whyNoGenes }) {
+function showView({ scans: all, shown, why_no_genes: whyNoGenes }) {
   const scans = inQueueOrder(all);
-  const stepIds = new Set(steps);
-  const traits = scans.filter((scan) => !stepIds.has(scan.id));
+  const traits = scans.filter((scan) => !scan.is_step);
   const given = fragment();
   const [id, query, isTraits] = [given.get("scan"), given.get("find"), given.has("traits")];
   const isScan = !query && !isTraits;
   // There can be dozens of dry runs and of steps towards signals, which are of no interest once they end.
-  const isLasting = (scan) => scan.variants && (!stepIds.has(scan.id) || scan.state === "held");
+  const isLasting = (scan) => scan.variants && (!scan.is_step || scan.state === "held");
   const listed = scans.filter((scan) => isLasting(scan) || isOpen(scan) || scan.id === id);
-  const chosen = isScan && (id ? scans.find((scan) => scan.id === id) : listed.find((scan) => !stepIds.has(scan.id)));
+  const chosen = isScan && (id ? scans.find((scan) => scan.id === id) : listed.find((scan) => !scan.is_step));
   if (!chosen) hideScan();
-  else if (!id) history.replaceState(null, "", fragmentOf({ scan: chosen.id }));
+  else if (chosen.id !== shown?.id) {
+    // Only the scan that the fragment named has its whole status.
+    if (!id) history.replaceState(null, "", fragmentOf({ scan: chosen.id }));
+    return api.consortium(chosen.id).then(showView);
+  }
   byId("empty").hidden = Boolean(!isScan || chosen || id);
   byId("unknown").hidden = Boolean(!isScan || chosen || !id);
   byId("traits").hidden = !isTraits;
@@ -51,14 +54,14 @@ function showView({ scans: all, steps, why_no_genes: whyNoGenes }) {
   showScans(listed, chosen);
   if (isTraits) return showTraits(traits);
   if (query) return showAcross(query, given.get("id"), traits, whyNoGenes);
-  return chosen && showScan(chosen, all.filter((scan) => stepIds.has(scan.id)).map((scan) => scan.state).join());
+  return chosen && showScan(shown, all.filter((scan) => scan.is_step).map((scan) => scan.state).join());
 }
 
 async function refresh() {
   let outage = "";
   try {
     await redeemToken();
-    const consortium = await api.consortium();
+    const consortium = await api.consortium(fragment().get("scan"));
     showAccess(true);
     fill("consortium", consortium.name);
     fill("analyst", consortium.analyst);

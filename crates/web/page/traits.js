@@ -26,7 +26,7 @@ let [traits, order] = [[], { heading: "Top p", sign: -1 }];
 
 export async function showTraits(scans) {
   const headlines = await api.traits();
-  traits = scans.filter((scan) => scan.published).map((scan) => ({ ...scan, ...headlines[scan.id] }));
+  traits = scans.filter((scan) => scan.published).map((scan) => ({ ...scan, ...headlines.get(scan.id) }));
   draw();
 }
 

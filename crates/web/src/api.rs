@@ -15,11 +15,13 @@ use axum::{Json, Router};
 use cofit_client::stepwise;
 use cofit_core::VariantIndex;
 use cofit_protocol::ScanId;
+use cofit_protocol::analyst::ScanStatus;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
 use crate::access::TokenPurpose;
 use crate::across_scans::{self, Matches};
+use crate::changes::Changes;
 use crate::error::HttpError;
 use crate::genome::lay_out;
 use crate::local_client::LocalClient;
@@ -87,24 +89,74 @@ async fn download_token(State(state): State<Arc<AppState>>, client: LocalClient)
     state.access.issue_token(client.analyst(), TokenPurpose::Download)
 }
 
-async fn consortium(State(state): State<Arc<AppState>>, mut client: LocalClient) -> ApiResult {
-    let (overview, scans) = (client.overview().await?, client.known_scans().await?);
-    let steps =
-        scans.iter().filter(|scan| scan.name.as_deref().is_some_and(stepwise::is_scan_name));
-    Ok(Json(json!({
-        "name": client.charter.name,
-        "analyst": client.charter.analyst_with_key(&client.analyst()).map(|analyst| &analyst.name),
-        "sites": overview.sites,
-        "scans": scans,
-        "steps": Vec::from_iter(steps.map(|scan| &scan.id)),
-        "why_no_genes": state.genes.get().err(),
-    })))
+/// The versions of the lists that the page has, and the scan that it shows.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct PollQuery {
+    sites: u64,
+    scans: u64,
+    headlines: u64,
+    scan: String,
 }
 
-/// Returns the strongest variant, the number of loci and the inflation of each indexed scan, by id.
-async fn traits(State(state): State<Arc<AppState>>, mut client: LocalClient) -> ApiResult {
-    let (scans, genes) =
-        (state.with_indexes(client.known_scans().await?).await?, state.genes.clone());
+/// Returns the changes of the sites and of the scans, and the whole status of one scan.
+async fn consortium(
+    State(state): State<Arc<AppState>>,
+    mut client: LocalClient,
+    Query(known): Query<PollQuery>,
+) -> ApiResult {
+    let (overview, scans) = (client.overview().await?, client.known_scans().await?);
+    let (shared, analyst) = (state.clone(), client.analyst());
+    let describe = move || {
+        let sites = overview.sites.iter().map(|it| (it.name.to_string(), fields_of(json!(it))));
+        let listed = scans.iter().map(|scan| (scan.id.0.clone(), listed_fields(scan)));
+        Json(json!({
+            "name": client.charter.name,
+            "analyst": client.charter.analyst_with_key(&analyst).map(|analyst| &analyst.name),
+            "sites": shared.lists.sites.update(sites.collect(), known.sites),
+            "scans": shared.lists.scans.update(listed.collect(), known.scans),
+            "shown": scans.iter().find(|scan| scan.id.0 == known.scan),
+            "why_no_genes": shared.genes.get().err(),
+        }))
+    };
+    state.compute(describe).await
+}
+
+/// Returns what the page's lists show of a scan. Its waits and its traffic change every second, even while
+/// it is queued, and so are left out.
+fn listed_fields(scan: &ScanStatus) -> Map<String, Value> {
+    fields_of(json!({
+        "name": scan.name,
+        "phenotype": scan.phenotype,
+        "model": scan.model,
+        "analyst": scan.analyst,
+        "study": scan.study,
+        "is_step": scan.name.as_deref().is_some_and(stepwise::is_scan_name),
+        "state": scan.state,
+        "unconfirmed": scan.unconfirmed,
+        "priority": scan.priority,
+        "variants": scan.variants,
+        "people": scan.people,
+        "cases": scan.cases,
+        "published": scan.published,
+        "seconds_left": scan.seconds_left,
+    }))
+}
+
+fn fields_of(object: Value) -> Map<String, Value> {
+    match object {
+        Value::Object(fields) => fields,
+        _ => Map::new(),
+    }
+}
+
+/// Returns the changes of each indexed scan's strongest variant, number of loci and inflation.
+async fn traits(
+    State(state): State<Arc<AppState>>,
+    mut client: LocalClient,
+    Query(known): Query<PollQuery>,
+) -> ApiResult<Json<Changes>> {
+    let (scans, shared) = (state.with_indexes(client.known_scans().await?).await?, state.clone());
     let mut builds = BTreeMap::new();
     for freeze in
         BTreeSet::from_iter(scans.iter().filter(|it| it.1.is_some()).map(|it| it.0.freeze))
@@ -112,12 +164,15 @@ async fn traits(State(state): State<Arc<AppState>>, mut client: LocalClient) -> 
         builds.insert(freeze, state.builds.get(client.clone(), freeze).await?);
     }
     let headlines = move || {
-        let headlines = scans.into_iter().filter_map(|(status, index)| {
-            let mut headline = serde_json::from_str::<Value>(&index?.head.headline).ok()?;
-            genes.annotate(&mut headline["top"], &builds[&status.freeze]);
-            Some((status.id.0, headline))
+        let headlines = scans.into_iter().map(|(status, index)| {
+            let headline = index.and_then(|index| {
+                let mut headline = serde_json::from_str::<Value>(&index.head.headline).ok()?;
+                shared.genes.annotate(&mut headline["top"], &builds[&status.freeze]);
+                Some(fields_of(headline))
+            });
+            (status.id.0, headline.unwrap_or_default())
         });
-        Json(Map::from_iter(headlines).into())
+        Json(shared.lists.headlines.update(headlines.collect(), known.headlines))
     };
     state.compute(headlines).await
 }

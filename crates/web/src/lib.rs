@@ -27,6 +27,7 @@ mod api;
 mod assets;
 mod builds;
 mod cache_budget;
+mod changes;
 mod coverage;
 mod description;
 mod download;
@@ -61,6 +62,7 @@ use tokio::sync::Semaphore;
 
 use access::AccessControl;
 use builds::FreezeBuilds;
+use changes::ChangingList;
 use error::HttpError;
 use genes::GeneFile;
 use index_folder::IndexFolder;
@@ -91,9 +93,18 @@ struct AppState {
     cache: Arc<ScanCache>,
     genes: GeneFile,
     builds: FreezeBuilds,
+    lists: PolledLists,
     queries: Arc<Semaphore>,
     /// Allows one download at a time, because each takes about 100 MB.
     downloads: Arc<Semaphore>,
+}
+
+/// The lists that every open page asks for once a second.
+#[derive(Default)]
+struct PolledLists {
+    sites: ChangingList,
+    scans: ChangingList,
+    headlines: ChangingList,
 }
 
 impl AppState {
@@ -169,6 +180,7 @@ pub async fn serve(
         cache: Arc::new(ScanCache::new(IndexFolder::new(files.index))),
         genes: GeneFile::read(files.genes),
         builds: FreezeBuilds::default(),
+        lists: PolledLists::default(),
         queries: Arc::new(Semaphore::new(MAX_CONCURRENT_QUERIES)),
         downloads: Arc::new(Semaphore::new(1)),
         coordinator,

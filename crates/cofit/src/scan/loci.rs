@@ -53,7 +53,10 @@ pub(super) async fn run(analyst: &mut Analyst, args: LociArgs, output: &Printer)
             Err(problem) => bail!("{problem}; pass a file of that build as --genes"),
         }
     }
-    let results = analyst.results(&id).await?;
+    let results = match args.stepwise {
+        true => analyst.results(&id).await?,
+        false => analyst.significant_results(&id).await?,
+    };
     require_replaceable(analyst, &results, &args.out).await?;
     print_notices(&results, &id);
     let loci = match args.stepwise {

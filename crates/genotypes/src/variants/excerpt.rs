@@ -54,14 +54,34 @@ pub struct Excerpt {
 pub struct ExcerptSource {
     list: VariantList,
     hashes: SubtreeHashes,
+    identities: Digest,
 }
 
 impl ExcerptSource {
     /// Hashes the whole list.
     pub fn new(list: VariantList) -> Self {
-        let mut hashes = SubtreeHashes::default();
-        list.hash_into(0..list.len(), &mut hashes);
-        Self { list, hashes }
+        let (hashes, identities) = SubtreeHashes::build(&list, |block| list.subtree(block));
+        Self { list, hashes, identities }
+    }
+
+    /// Takes the [`block_hashes`](Self::block_hashes) of a list that has these `identities`, which is
+    /// twenty times quicker than hashing it. If they do not give those, it hashes the list after all.
+    pub fn with_block_hashes(list: VariantList, stored: &[u8], identities: Digest) -> Self {
+        let mut stored = stored.as_chunks().0.iter().copied().map(Digest);
+        match SubtreeHashes::build(&list, |_| stored.next().unwrap_or_default()) {
+            (hashes, found) if found == identities => Self { list, hashes, identities },
+            _ => Self::new(list),
+        }
+    }
+
+    /// Returns the hashes of the list's blocks of several hundred variants, one after the other.
+    pub fn block_hashes(&self) -> Vec<u8> {
+        self.hashes.of_blocks().flat_map(|hash| hash.0).collect()
+    }
+
+    /// Returns the list's [`identities`](VariantList::identities), without hashing it again.
+    pub fn identities(&self) -> Digest {
+        self.identities
     }
 
     /// Returns the whole list.
@@ -184,6 +204,23 @@ mod tests {
             }
             assert!(source.answer(&query).unwrap().verify(&query, Digest::default()).is_none());
         }
+    }
+
+    #[test]
+    fn stored_hashes_are_used_only_if_they_give_the_identities() {
+        let (first, query) = (source(), span("2", 7, 9));
+        let (sound, identities) = (first.block_hashes(), first.list.identities());
+        assert_eq!((sound.len(), first.identities()), (4 * 32, identities));
+        for stored in [&sound[..], &sound[32..], &[7; 128], &[]] {
+            let again = ExcerptSource::with_block_hashes(first.list.clone(), stored, identities);
+            assert!(again.answer(&query).unwrap().verify(&query, identities).is_some());
+        }
+        // Another list of that length shows that sound hashes are not computed again.
+        let other = first.list.iter().map(|variant| Variant { id: ".", ..variant }).collect();
+        assert_eq!(
+            ExcerptSource::with_block_hashes(other, &sound, identities).block_hashes(),
+            sound
+        );
     }
 
     #[test]

@@ -26,8 +26,43 @@ pub struct IdentityProof {
 #[derive(Default)]
 pub(super) struct SubtreeHashes(BTreeMap<(u32, u32), Digest>);
 
-/// Smaller subtrees are hashed again when they are needed, which takes under a millisecond.
-const MIN_KEPT_SUBTREE_VARIANTS: usize = 512;
+/// The largest subtrees with fewer variants are the list's *blocks*. What lies within one is hashed again
+/// when it is needed, which takes under a millisecond. Stored hashes of blocks depend on this value.
+const BLOCK_LIMIT_VARIANTS: usize = 1024;
+
+impl SubtreeHashes {
+    /// Builds the tree of `list` from the hash of each block, in order, and returns it with the list's
+    /// identities.
+    pub(super) fn build(
+        list: &VariantList,
+        mut block_hash: impl FnMut(Range<u32>) -> Digest,
+    ) -> (Self, Digest) {
+        let mut hashes = Self::default();
+        let tree = hashes.add(0..list.len(), &mut block_hash);
+        (hashes, list.root(list.len(), tree))
+    }
+
+    fn add(
+        &mut self,
+        range: Range<u32>,
+        block_hash: &mut impl FnMut(Range<u32>) -> Digest,
+    ) -> Digest {
+        let hash = if range.len() < BLOCK_LIMIT_VARIANTS {
+            block_hash(range.clone())
+        } else {
+            let [left, right] = halves(&range).map(|half| self.add(half, block_hash));
+            node(left, right)
+        };
+        *self.0.entry((range.start, range.end)).or_insert(hash)
+    }
+
+    /// Iterates over the hashes of the blocks, in order.
+    pub(super) fn of_blocks(&self) -> impl Iterator<Item = Digest> {
+        let blocks =
+            self.0.iter().filter(|((start, end), _)| (*start..*end).len() < BLOCK_LIMIT_VARIANTS);
+        blocks.map(|(_, hash)| *hash)
+    }
+}
 
 impl VariantList {
     /// Returns the digest that fixes the chromosome, position, ID and alleles at every index.
@@ -65,15 +100,6 @@ impl VariantList {
         IdentityProof { variants: self.len(), others }
     }
 
-    /// Hashes `range`, and notes the hashes of its larger subtrees in `kept`.
-    pub(super) fn hash_into(&self, range: Range<u32>, kept: &mut SubtreeHashes) -> Digest {
-        if range.len() < MIN_KEPT_SUBTREE_VARIANTS {
-            return self.subtree(range);
-        }
-        let [left, right] = halves(&range).map(|half| self.hash_into(half, kept));
-        *kept.0.entry((range.start, range.end)).or_insert(node(left, right))
-    }
-
     pub(super) fn excerpt_with(
         &self,
         known: &SubtreeHashes,
@@ -104,7 +130,7 @@ impl VariantList {
         Digest::of("cofit variant identities", &(variants, self.is_reference_aligned, tree))
     }
 
-    fn subtree(&self, range: Range<VariantIndex>) -> Digest {
+    pub(super) fn subtree(&self, range: Range<VariantIndex>) -> Digest {
         match range.len() {
             0 => Digest::default(),
             1 => leaf(&self.get(range.start)),
