@@ -148,6 +148,8 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [copying-the-log](copying-the-log.md) | How does the coordinator copy its log, and whom does it believe? |
 | [keepers](keepers.md) | Which sites keep a scan's rows, and what does that cost? |
 | [ledger-growth](ledger-growth.md) | What may grow with the ledger, and what does a start, a takeover or a backup cost? |
+| [standby-gateway](standby-gateway.md) | How does a second gateway take over, without a site ever counting twice? |
+| [long-lists](long-lists.md) | What do thousands of scans cost the page, and 50 million variants a look-up and `scan loci`? |
 | [refilling-the-database](refilling-the-database.md) | How does a coordinator's database heal, and what replaced the code that served damaged copies? |
 | [review-of-caches](review-of-caches.md) | Do reading ahead, stored null fits, merged rounds and hundreds of scans keep the promises? |
 | [promises-under-change](promises-under-change.md) | Do the promises hold while nodes fail and the data and members change? |

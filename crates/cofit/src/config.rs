@@ -97,6 +97,8 @@ pub struct GatewayConfig {
     pub accept_approved_amendments: bool,
     /// The directory for the audit log, running scans' columns and, by default, the store.
     pub state_dir: PathBuf,
+    /// `primary` or `standby`, if the site has two gateways. Both must say which they are.
+    pub role: Option<cofit_protocol::site::GatewayRole>,
     /// The `host:port` at which the site's own workers connect.
     pub listen: String,
     /// The workers' public keys. Many workers may share one.
@@ -164,6 +166,8 @@ pub struct WorkerConfig {
     pub key: PathBuf,
     /// The gateway's `host:port`.
     pub gateway: String,
+    /// The same for the site's standby gateway, if it has one.
+    pub standby_gateway: Option<String>,
     /// The site's public key.
     pub gateway_key: PublicKey,
     /// The gateway's store as this machine sees it, or the directory for this worker's shard.

@@ -213,6 +213,7 @@ pub fn configured_gateway(config: &Loaded<GatewayConfig>) -> Result<Gateway> {
             &*config.charter(&settings.charter)?,
             config.identity(&settings.key)?,
         ),
+        role: settings.role,
         state_dir: config.path(&settings.state_dir),
         phenotypes: config.path(&settings.phenotypes),
         allowed_columns: settings.column_limit().map(Vec::from),
@@ -270,7 +271,7 @@ pub(crate) fn worker(WorkerArgs { node: args, exit_when_idle }: &WorkerArgs) -> 
         "a worker's [imputation] table cannot have `exclude` or declarations; move them to the gateway's"
     );
     let tls = TlsDialer::new(config.identity(&settings.key)?);
-    let dialer = Arc::new(GatewayDialer { tls, settings_path: args.config.clone() });
+    let dialer = Arc::new(GatewayDialer::new(tls, args.config.clone()));
     let host = crate::host_name();
     let worker = Worker {
         name: format!("{host}:{}", args.config.display()),

@@ -7,6 +7,8 @@
 use std::io;
 use std::os::unix::net::UnixDatagram;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -356,14 +358,29 @@ impl NodeFiles {
 
 /// Dials a worker's gateway. It reads `gateway_key` from the settings file each time, so that the
 /// site can rotate its key without restarting its workers.
+///
+/// If the site has a standby gateway, every other attempt goes there. Only the one that serves keeps a worker.
 pub(crate) struct GatewayDialer {
-    pub tls: TlsDialer,
-    pub settings_path: PathBuf,
+    tls: TlsDialer,
+    settings_path: PathBuf,
+    is_standby_next: AtomicBool,
+}
+
+impl GatewayDialer {
+    pub(crate) fn new(tls: TlsDialer, settings_path: PathBuf) -> Self {
+        Self { tls, settings_path, is_standby_next: AtomicBool::new(false) }
+    }
 }
 
 impl Dial for GatewayDialer {
     fn dial(&self, address: &str, peer: PublicKey) -> BoxFuture<'static, io::Result<Link>> {
-        let settings = Loaded::<WorkerConfig>::read(&self.settings_path);
-        self.tls.dial(address, settings.map_or(peer, |config| config.settings.gateway_key))
+        let Ok(config) = Loaded::<WorkerConfig>::read(&self.settings_path) else {
+            return self.tls.dial(address, peer);
+        };
+        let WorkerConfig { gateway, standby_gateway, gateway_key, .. } = &config.settings;
+        // An imputing worker also dials another address, which has no standby.
+        let is_standbys_turn = address == gateway && self.is_standby_next.fetch_not(Relaxed);
+        let standby = standby_gateway.as_deref().filter(|_| is_standbys_turn);
+        self.tls.dial(standby.unwrap_or(address), *gateway_key)
     }
 }

@@ -44,8 +44,18 @@ impl Coordinator {
         claims.keys().cloned().collect()
     }
 
-    /// Says what to do if a key for which too few sites can vouch may keep some of the `awaited` away.
-    pub(crate) fn advice_on_keys(&self, awaited: &SiteSet) -> Option<String> {
+    /// Says what to do if some of the `awaited` sites are turned away: for their release, or for a key for
+    /// which too few sites can vouch.
+    pub(crate) fn advice_on_rejections(&self, awaited: &SiteSet) -> Option<String> {
+        let version_of = |site| self.site_connections.counters_of(site).other_protocol.get();
+        if let Some(version) = awaited.iter().find_map(version_of) {
+            let alike = awaited.iter().filter(|site| version_of(site) == Some(version));
+            let (sites, release) = (
+                SiteSet::from_iter(alike.cloned()),
+                cofit_protocol::analyst::other_release(version),
+            );
+            return Some(format!("The gateways of {sites} run {release}"));
+        }
         let unknown: SiteSet =
             self.sites_with_unknown_key().intersection(awaited).cloned().collect();
         if !unknown.is_empty() {

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
+use cofit_core::SiteName;
 use cofit_masking::PublicKey;
 use cofit_protocol::history::ConsentGiven;
 use cofit_protocol::peer::FromRelay;
-use cofit_protocol::site::ToSite;
+use cofit_protocol::site::{FromSite, GatewayRole, ToSite};
 use cofit_transport::{HandshakeError, Link, handshake};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -47,6 +48,9 @@ pub(crate) async fn serve(
             return;
         }
         Err(error) => {
+            if let Some(site) = &site {
+                coordinator.site_connections.counters_of(site).other_protocol.note(&error);
+            }
             let before = lock(&rejections).insert(link.peer, error.to_string());
             if before != Some(error.to_string()) {
                 tracing::warn!("turned {role} {name} away: {error}");
@@ -59,6 +63,7 @@ pub(crate) async fn serve(
     }
     match site {
         Some(site) => {
+            let Some(opening) = await_session(&coordinator, &site, &mut link).await else { return };
             let sending = coordinator.send_charters(
                 link.sender.clone(),
                 link.peer,
@@ -76,7 +81,7 @@ pub(crate) async fn serve(
             tokio::select! {
                 biased;
                 _ = rare.next() => {}
-                () = coordinator.site_connections.serve(site.clone(), link, &coordinator.replication, &reports, hear) => {}
+                () = coordinator.site_connections.serve(site.clone(), link, opening, &coordinator.replication, &reports, hear) => {}
             }
         }
         None if role == "coordinator" => {
@@ -98,4 +103,26 @@ pub(crate) async fn serve(
             coordinator.serve_analyst(link).await;
         }
     }
+}
+
+/// Returns a gateway's role and the first message of its session. One of a pair may first stand by, and is
+/// meanwhile shown only the charter's editions.
+async fn await_session(
+    coordinator: &Coordinator,
+    site: &SiteName,
+    link: &mut Link,
+) -> Option<(Option<GatewayRole>, FromSite)> {
+    let (mut role, mut message) = (None, link.receiver.recv().await.ok()?);
+    while let FromSite::Paired(status) = message {
+        if role.is_none() {
+            let (sender, peer) = (link.sender.clone(), link.peer);
+            role = Some(tokio::select! {
+                biased;
+                role = coordinator.site_connections.await_turn(site, link, status) => role?,
+                () = coordinator.send_charters(sender, peer, Some(site), ToSite::Charter) => return None,
+            });
+        }
+        message = link.receiver.recv().await.ok()?;
+    }
+    Some((role, message))
 }

@@ -71,7 +71,9 @@ impl Coordinator {
         Err(RequestError::Unpublished(format!(
             "the request is recorded, and is confirmed once half of the sites have stored it; \
              waiting for {lagging}{}",
-            self.advice_on_keys(&lagging).map(|advice| format!(". {advice}")).unwrap_or_default()
+            self.advice_on_rejections(&lagging)
+                .map(|advice| format!(". {advice}"))
+                .unwrap_or_default()
         )))
     }
 }

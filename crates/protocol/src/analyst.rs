@@ -265,6 +265,12 @@ pub struct SiteHealth {
     pub has_disk_error: bool,
     /// Whether two gateways have been connecting with the site's key in the last few seconds.
     pub has_duplicate_gateway: bool,
+    /// Which of the site's two gateways serves, if it has two.
+    pub gateway_role: Option<crate::site::GatewayRole>,
+    /// Whether its other gateway is connected, and can take over.
+    pub has_spare_gateway: bool,
+    /// The other protocol version for which its gateway is being turned away or, if that is reachable, its workers.
+    pub other_protocol: Option<u32>,
     /// Whether published rows that the site may have lost are still being copied. It takes part in
     /// jobs meanwhile.
     pub is_catching_up: bool,
@@ -288,6 +294,15 @@ impl SiteHealth {
     pub fn is_ready(&self) -> bool {
         self.reachable && !self.has_disk_error && self.worker_threads > 0
     }
+}
+
+/// Describes the release of a node that speaks another `version` of the protocol, and says what to do.
+pub fn other_release(version: u32) -> String {
+    let own = cofit_core::PROTOCOL_VERSION;
+    format!(
+        "{} release of cofit, with protocol version {version} and not {own}; install one release on every node",
+        if version < own { "an earlier" } else { "a later" }
+    )
 }
 
 /// The stage that a scan has reached.

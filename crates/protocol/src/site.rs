@@ -86,6 +86,10 @@ pub enum ToSite {
     /// Says that batch jobs under the plan in this context will follow, so that the site can build its model
     /// and give it to the workers meanwhile.
     BatchesFollow(ContextId),
+    /// Answers [`FromSite::Paired`]: the site's other gateway serves this coordinator.
+    StandBy,
+    /// Answers it too, at once or later: this gateway is to begin its session.
+    Serve,
 }
 
 /// The rounds of earlier attempts that a job replays from each site's own disk.
@@ -229,6 +233,37 @@ pub enum FromSite {
     ReadOverdue(bool),
     /// Reports the chunks that the site's remaining workers cannot read, whenever those change.
     MissingChunks(MissingChunks),
+    /// Comes first from each of a site's two gateways, and again after any change until [`ToSite::Serve`].
+    Paired(PairStatus),
+    /// Reports the other protocol version of the workers that are being turned away, if any are.
+    WorkerProtocol(Option<u32>),
+}
+
+/// Which of a site's two gateways one is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum GatewayRole {
+    /// The one that serves if both could.
+    Primary,
+    /// The one that serves in its place.
+    Standby,
+}
+
+impl std::fmt::Display for GatewayRole {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+/// What a coordinator needs to choose between a site's two gateways.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PairStatus {
+    /// Which one this is.
+    pub role: GatewayRole,
+    /// Whether it serves another coordinator.
+    pub is_serving: bool,
+    /// Whether its copy of the ledger passes its checks.
+    pub is_sound: bool,
 }
 
 /// The part of a site's genotypes that is out of reach while some of its workers are absent.

@@ -12,6 +12,8 @@
 //!    half of the sites hold it under the leader's term.
 //! 4. A restarted site may be on an old disk, so it is unsteady until it has stored the log in a
 //!    round that counted. Every count leaves out unsteady sites, up to a quarter of all.
+//!    A site with two gateways cannot know that it is on its newer disk, so an election always takes it
+//!    for unsteady.
 //! 5. While the sites change, every count needs both the old and the new ones ([`Voters`]).
 //! 6. A coordinator that may have been replaced asks the sites before each answer ([`ReadRound`]).
 //!

@@ -42,6 +42,7 @@ function entry(scan, isChosen) {
 }
 
 function fault(site) {
+  if (site.other_protocol != null && !site.worker_threads) return "another release";
   if (!site.reachable) return "unreachable";
   if (site.has_disk_trouble) return "disk trouble";
   return site.worker_threads ? null : "no workers";

@@ -192,6 +192,7 @@ impl Consortium {
                 phenotypes: home.join("phenotypes.tsv"),
                 allowed_columns: None,
                 delegates_consent: true,
+                role: None,
                 allows_founder_variants: false,
                 history_dir: home.join("history"),
                 withdrawn: Some(home.join("withdrawn")),

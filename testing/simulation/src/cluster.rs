@@ -380,6 +380,7 @@ impl Cluster {
             phenotypes: self.phenotypes(site),
             allowed_columns: None,
             delegates_consent: true,
+            role: None,
             allows_founder_variants: false,
             history_dir: self.history_dir(site),
             withdrawn: reads_withdrawals.then(|| self.withdrawals(site)),

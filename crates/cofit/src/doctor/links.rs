@@ -117,6 +117,14 @@ impl DialTarget<'_> {
     }
 }
 
+/// Returns whether the gateway at `address` takes workers now. One that stands by does not.
+pub(crate) async fn takes_workers(identity: &Identity, address: &str, key: PublicKey) -> bool {
+    let Ok(mut link) = TlsDialer::new(identity.clone()).dial(address, key).await else {
+        return false;
+    };
+    handshake(&mut link, None).await.is_ok()
+}
+
 /// Checks that the gateway accepts this worker and its store, and names the site's slow workers.
 pub(crate) async fn gateway(
     identity: &Identity,
@@ -375,13 +383,37 @@ fn clock(
 
 /// Records one site's health as a coordinator sees it.
 fn site(coordinator: &str, health: &SiteHealth, findings: &mut Findings) {
+    if let Some(role) = health.gateway_role.filter(|_| health.reachable) {
+        let serving = format!("{coordinator} is served by the {role} gateway of {}", health.name);
+        match health.has_spare_gateway {
+            true => findings.ok("site", format!("{serving}, and the other stands by")),
+            false => findings.warn(
+                "site",
+                format!("{serving}, and the other cannot take over"),
+                "start the other gateway, or read its log",
+            ),
+        }
+    }
     let (state, remedy) = match health {
         SiteHealth { has_disk_error: true, .. } => (
             "cannot use its disk",
             "read its gateway's log, and free disk space in its `state_dir` and `history_dir`",
         ),
-        SiteHealth { has_duplicate_gateway: true, .. } => {
-            ("has two gateways that use one key", "stop the duplicate gateway")
+        SiteHealth { has_duplicate_gateway: true, .. } => (
+            "has two gateways that use one key",
+            "stop the duplicate gateway, or give each a `role`",
+        ),
+        SiteHealth { other_protocol: Some(version), name, reachable, .. } if !health.is_ready() => {
+            let nodes = if *reachable { "workers" } else { "a gateway" };
+            let state = format!(
+                "{name} has {nodes} of {}",
+                cofit_protocol::analyst::other_release(*version)
+            );
+            return findings.warn(
+                "site",
+                format!("{coordinator} sees that {state}"),
+                "see Upgrades in docs/operating.md",
+            );
         }
         SiteHealth { reachable: false, .. } => {
             ("is not connected", "start its gateway, or read that gateway's log")

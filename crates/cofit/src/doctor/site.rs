@@ -56,7 +56,12 @@ pub(crate) async fn worker(config: &Loaded<WorkerConfig>, findings: &mut Finding
         let finding = "a worker does not start with `exclude` in its [imputation] table";
         findings.fail("imputation", finding, "move it to the gateway's");
     }
-    links::gateway(&identity?, &settings.gateway, settings.gateway_key, &store, findings).await;
+    let (identity, key) = (identity?, settings.gateway_key);
+    let address = match &settings.standby_gateway {
+        Some(standby) if !links::takes_workers(&identity, &settings.gateway, key).await => standby,
+        _ => &settings.gateway,
+    };
+    links::gateway(&identity, address, key, &store, findings).await;
     Some(())
 }
 

@@ -246,6 +246,7 @@ impl LocalCluster {
             None => None,
         };
         let settings = GatewayConfig {
+            role: None,
             proxy: None,
             charter: self.charter_path(),
             key: self.key_path(&gateway.name),
@@ -292,6 +293,7 @@ impl LocalCluster {
         self.node_list.nodes.push(gateway);
 
         let mut settings = WorkerConfig {
+            standby_gateway: None,
             memory_mb: None,
             key: self.key_path(&worker_key),
             gateway: address,

@@ -94,7 +94,9 @@ impl Replicator<'_> {
         } else {
             let lagging = self.coordinator.replication.summary().lagging;
             let mut obstacle = format!("{WAITING}; not ready: {lagging}");
-            obstacle.extend(self.coordinator.advice_on_keys(&lagging).map(|it| format!(". {it}")));
+            obstacle.extend(
+                self.coordinator.advice_on_rejections(&lagging).map(|it| format!(". {it}")),
+            );
             self.coordinator.replication.set_obstacle(obstacle);
         }
         Ok(())
@@ -249,7 +251,7 @@ impl Replicator<'_> {
                  the present one has"
             )
         } else if let Some(advice) =
-            self.coordinator.advice_on_keys(missing).filter(|_| !is_skipped)
+            self.coordinator.advice_on_rejections(missing).filter(|_| !is_skipped)
         {
             advice
         } else if is_skipped && is_minority {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use cofit_core::SiteName;
 use cofit_protocol::REQUEST_EXPIRED;
-use cofit_protocol::analyst::SiteHealth;
+use cofit_protocol::analyst::{SiteHealth, other_release};
 use serde::{Deserialize, Serialize};
 
 /// The least time between two records. A wait that is shorter than this is not recorded at all.
@@ -54,6 +54,10 @@ pub(crate) enum WaitCause {
     NoReplyElsewhere,
     /// The site is making a long computation, which does not count towards its timeout.
     Computing,
+    /// The gateway is turned away, since it speaks this other version of the protocol.
+    GatewayOfOtherRelease(u32),
+    /// The gateway lacks workers, and turns some away for that reason.
+    WorkersOfOtherRelease(u32),
 }
 
 impl WaitCause {
@@ -61,6 +65,7 @@ impl WaitCause {
     pub(crate) fn is_absence(&self) -> bool {
         use WaitCause::{DiskError, DuplicateGateway, NoWorkers, Reconnecting, Unreachable};
         matches!(self, Unreachable | NoWorkers | DiskError | DuplicateGateway | Reconnecting)
+            || matches!(self, Self::GatewayOfOtherRelease(_) | Self::WorkersOfOtherRelease(_))
     }
 
     /// Returns why a site is not ready, or `None` if it is.
@@ -69,6 +74,10 @@ impl WaitCause {
             _ if health.is_ready() => None,
             SiteHealth { has_disk_error: true, .. } => Some(Self::DiskError),
             SiteHealth { has_duplicate_gateway: true, .. } => Some(Self::DuplicateGateway),
+            &SiteHealth { other_protocol: Some(version), reachable, .. } => Some(match reachable {
+                true => Self::WorkersOfOtherRelease(version),
+                false => Self::GatewayOfOtherRelease(version),
+            }),
             SiteHealth { reachable: false, .. } => Some(Self::Unreachable),
             _ => Some(Self::NoWorkers),
         }
@@ -107,6 +116,12 @@ impl fmt::Display for SiteWait {
                 "the disk of site {site} is full or failing; the scan goes on once it is fixed"
             ),
             WaitCause::DuplicateGateway => f.write_str(&duplicate_gateway_notice(site)),
+            WaitCause::GatewayOfOtherRelease(version) => {
+                write!(f, "the gateway of site {site} runs {}", other_release(*version))
+            }
+            WaitCause::WorkersOfOtherRelease(version) => {
+                write!(f, "the workers of site {site} run {}", other_release(*version))
+            }
             WaitCause::Reconnecting => write!(
                 f,
                 "the gateway of site {site} keeps reconnecting, which restarts the unfinished \

@@ -10,8 +10,10 @@ use cofit_core::{SiteName, SiteSet};
 use cofit_protocol::CharterChain;
 use cofit_protocol::analyst::SiteHealth;
 use cofit_protocol::room::Room;
-use cofit_protocol::site::{AnyId, FromSite, GatewayInstance, MissingChunks, Reply, ToSite};
-use cofit_transport::{Frame, Link, LinkError, Reservation, Sender};
+use cofit_protocol::site::{
+    AnyId, FromSite, GatewayInstance, GatewayRole, MissingChunks, Reply, ToSite,
+};
+use cofit_transport::{Frame, Link, LinkError, OtherProtocol, Reservation, Sender};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
@@ -50,13 +52,18 @@ pub(crate) struct SiteConnection {
     pub counters: Arc<SiteCounters>,
     /// The replies that exchanges are waiting for on this connection.
     pub debts: Mutex<Debts>,
+    role: Option<GatewayRole>,
     worker_threads: AtomicU32,
+    worker_protocol: Mutex<Option<u32>>,
     missing_chunks: Mutex<MissingChunks>,
     are_workers_silent: AtomicBool,
     has_overdue_read: AtomicBool,
     is_computing: AtomicBool,
     is_open: AtomicBool,
 }
+
+/// A gateway's process, with its role if the site has two.
+type Process = (GatewayInstance, Option<GatewayRole>);
 
 /// The statistics of a site that are kept across its connections.
 #[derive(Default)]
@@ -70,8 +77,11 @@ pub(crate) struct SiteCounters {
     room: Mutex<Option<Room>>,
     last_disk_error: Mutex<Option<Instant>>,
     /// The gateway processes that have been accepted, with the current one last.
-    instances: Mutex<VecDeque<GatewayInstance>>,
-    last_duplicate: Mutex<Option<Instant>>,
+    instances: Mutex<VecDeque<Process>>,
+    pub(super) last_duplicate: Mutex<Option<Instant>>,
+    /// When the site's other gateway was last heard standing by.
+    pub(super) last_spare: Mutex<Option<Instant>>,
+    pub other_protocol: OtherProtocol,
 }
 
 /// Counts a site's links that ended because their work needed more memory than a node allows.
@@ -126,46 +136,56 @@ impl SiteConnections {
         DebtId(self.debt_counter.fetch_add(1, Relaxed))
     }
 
-    /// Makes `link` the site's current connection, and routes its messages until it closes.
+    pub(crate) fn counters_of(&self, site: &SiteName) -> Arc<SiteCounters> {
+        lock(&self.counters).entry(site.clone()).or_default().clone()
+    }
+
+    /// Makes `link` the site's current connection, and routes its messages until it closes. It takes the
+    /// gateway's role, if it has one, and the first message of its session.
     pub(crate) async fn serve(
         &self,
         site: SiteName,
         link: Link,
+        (role, first): (Option<GatewayRole>, FromSite),
         replication: &Replication,
         withdrawals: &WithdrawalReports,
         hear_charter: impl Fn(CharterChain),
     ) {
         let Link { sender, mut receiver, .. } = link;
-        let instance = match receiver.recv().await {
-            Ok(FromSite::Instance(instance)) => instance,
+        let instance = match first {
+            FromSite::Instance(instance) => instance,
             // A site that cannot write its audit log gets no further than this, and any other
             // fault of its disk can overtake its first message.
-            Ok(FromSite::DiskError) => {
-                if !self.health(&site).reachable {
+            FromSite::DiskError => {
+                let health = self.health(&site);
+                if !health.reachable {
                     self.keepers.connect(site.clone(), sender).receive_disk_error();
+                } else if health.gateway_role.is_some() {
+                    return; // The site's other gateway serves.
                 }
-                let counters = lock(&self.counters).entry(site).or_default().clone();
-                return *lock(&counters.last_disk_error) = Some(Instant::now());
+                return *lock(&self.counters_of(&site).last_disk_error) = Some(Instant::now());
             }
             _ => return,
         };
-        if !self.accept_instance(&site, instance, &sender) {
+        if !self.accept_instance(&site, (instance, role), &sender) {
             return;
         }
         let connection = Arc::new(SiteConnection {
             id: ConnectionId(self.next_id().0),
-            counters: lock(&self.counters).entry(site.clone()).or_default().clone(),
+            counters: self.counters_of(&site),
             site,
             sender,
             debts: Mutex::default(),
+            role,
             worker_threads: AtomicU32::new(0),
+            worker_protocol: Mutex::default(),
             missing_chunks: Mutex::default(),
             are_workers_silent: AtomicBool::default(),
             has_overdue_read: AtomicBool::default(),
             is_computing: AtomicBool::default(),
             is_open: AtomicBool::new(true),
         });
-        tracing::info!(site = %connection.site, "connected");
+        tracing::info!(site = %connection.site, gateway = role.map(tracing::field::display), "connected");
         let mut replaced = None;
         self.connections.send_modify(|connections| {
             replaced = connections.insert(connection.site.clone(), connection.clone())
@@ -184,7 +204,8 @@ impl SiteConnections {
             connection.counters.bytes_up.fetch_add(bytes as u64, Relaxed);
             match message {
                 FromSite::Log(message) => log.deliver(message, receiver.keep_last()),
-                FromSite::Instance(_) => {}
+                FromSite::Instance(_) | FromSite::Paired(_) => {}
+                FromSite::WorkerProtocol(version) => *lock(&connection.worker_protocol) = version,
                 FromSite::OverBudget => lock(&connection.counters.overruns).at_gateway += 1,
                 FromSite::Charter(charter) => hear_charter(*charter),
                 FromSite::Withdrawals(part) => drop(withdrawals.lacking.send_replace(Some(part))),
@@ -234,10 +255,15 @@ impl SiteConnections {
     /// A process that has not been seen before is accepted, since the gateway may have restarted
     /// without closing its link. If a process returns after it was replaced, two are running. Both
     /// are warned, and the current one stays while it is ready, so that scans continue.
-    fn accept_instance(&self, site: &SiteName, instance: GatewayInstance, sender: &Sender) -> bool {
-        let counters = &lock(&self.counters).entry(site.clone()).or_default().clone();
-        let health = self.health(site);
+    fn accept_instance(&self, site: &SiteName, instance: Process, sender: &Sender) -> bool {
+        let (counters, health) = (self.counters_of(site), self.health(site));
         let mut instances = lock(&counters.instances);
+        let last_role = instances.back().and_then(|(_, role)| *role);
+        if last_role.zip(instance.1).is_some_and(|(last, role)| last != role) {
+            // The site's two gateways take turns, and the other one's faults end with its turn.
+            instances.clear();
+            *lock(&counters.last_disk_error) = None;
+        }
         if instances.back() == Some(&instance) {
             return true;
         }
@@ -398,6 +424,13 @@ impl SiteConnections {
         SiteHealth {
             has_disk_error,
             has_duplicate_gateway,
+            gateway_role: connection.as_ref().and_then(|connection| connection.role),
+            has_spare_gateway: lock(&counters.last_spare)
+                .is_some_and(|at| at.elapsed() < MAX_SILENCE),
+            other_protocol: match &connection {
+                Some(connection) => *lock(&connection.worker_protocol),
+                None => counters.other_protocol.get(),
+            },
             is_catching_up: connection.is_some() && self.keepers.is_catching_up(site),
             ledger_space: self.keepers.space(site),
             name: site.clone(),

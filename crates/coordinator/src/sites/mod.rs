@@ -11,6 +11,7 @@ mod epoch;
 mod exchange;
 mod job_context;
 mod overruns;
+mod pairs;
 mod steadiness;
 
 pub(crate) use census::{Census, SiteState, TICK};

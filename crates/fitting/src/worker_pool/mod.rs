@@ -97,6 +97,7 @@ struct JoinSignals {
     turned_away: fresh_genotypes::TurnedAway,
     /// Is notified when a worker's link ends before the worker has described its store.
     failed: Notify,
+    other_protocol: cofit_transport::OtherProtocol,
     /// Changes when the gateway has replaced the store.
     store_replaced: watch::Sender<()>,
 }
@@ -163,6 +164,11 @@ impl WorkerPool {
         let observer_bytes = manifest.chunks().len() * CHUNK_VARIANTS as usize / 8;
         let scan_bytes = MODEL_BYTES_PER_SAMPLE * manifest.samples.len() + observer_bytes;
         Some(workers.min(Room::of(budget_bytes / BUDGET_PARTS, scan_bytes)))
+    }
+
+    /// Returns the protocol version of the workers of another release that are trying to join, if any are.
+    pub fn other_protocol(&self) -> Option<u32> {
+        self.joining.other_protocol.get()
     }
 
     /// Returns a receiver of whether a task is overdue, while no worker answers.

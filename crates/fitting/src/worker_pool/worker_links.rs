@@ -50,7 +50,7 @@ async fn serve(
     pool: &WorkerPool,
     importer: Option<Arc<StoreImporter>>,
 ) -> Result<Infallible, BoxError> {
-    handshake(link, None).await?;
+    handshake(link, None).await.inspect_err(|error| pool.joining.other_protocol.note(error))?;
     link.receiver.set_frame_limit(MAX_FRAME_BYTES);
     let hello: WorkerHello =
         link.receiver.recv().await.inspect_err(|_| pool.joining.failed.notify_one())?;

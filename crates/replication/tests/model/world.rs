@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::rc::Rc;
 
 use cofit_core::{Digest, LedgerPosition, SiteName, SiteSet};
-use cofit_replication::{Action, Follower, Leader, Reply, Request, SiteState, Status};
+use cofit_replication::{Action, Follower, Leader, Reply, ReplyBody, Request, SiteState, Status};
 use fastrand::Rng;
 
 /// The broken promise that ends a schedule.
@@ -51,6 +51,8 @@ pub(crate) struct Site {
     pub name: SiteName,
     pub disk: Disk,
     pub follower: Follower,
+    /// The disk and the process of the site's gateway that stands by, if it has two.
+    pub standby: Option<(Disk, Follower)>,
     pub is_running: bool,
     /// When the site got an old or empty disk, unless it has caught up since.
     pub behind_since: Option<u32>,
@@ -103,6 +105,7 @@ impl World {
             name,
             disk: Disk { state: SiteState::default(), log: empty.clone() },
             follower: Follower::new(SiteState::default()),
+            standby: None,
             is_running: true,
             behind_since: None,
             reaches: [true; 2],
@@ -145,6 +148,15 @@ impl World {
     pub(crate) fn restart_site(&mut self, site: usize) {
         self.sites[site].follower = Follower::new(self.sites[site].disk.state.clone());
         (0..2).for_each(|coordinator| self.close_link(site, coordinator));
+    }
+
+    /// Lets the site's other gateway serve. Neither restarts, so each is as steady as it last was.
+    pub(crate) fn switch_gateway(&mut self, index: usize) {
+        (0..2).for_each(|coordinator| self.close_link(index, coordinator));
+        let site = &mut self.sites[index];
+        let (disk, follower) = site.standby.as_mut().expect("the site has two gateways");
+        std::mem::swap(disk, &mut site.disk);
+        std::mem::swap(follower, &mut site.follower);
     }
 
     /// Closes the site's end of a link. Replies that are under way still arrive.
@@ -210,7 +222,10 @@ impl World {
         let Disk { state, log } = &mut site.disk;
         let positions: Vec<_> = piece.iter().map(|entry| entry.position).collect();
         let contains = |position| Ok::<_, Infallible>(log.contains(position));
-        let Ok(step) = site.follower.handle(link.id, &request, &positions, contains);
+        let Ok(mut step) = site.follower.handle(link.id, &request, &positions, contains);
+        if let ReplyBody::Report(report) = &mut step.reply.body {
+            report.is_paired = site.standby.is_some();
+        }
         if let Some(write) = step.write {
             if write.keep < state.floor && write.state.generation == state.generation {
                 return Err("a site set aside what it knew to be published");

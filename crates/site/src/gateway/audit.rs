@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cofit_protocol::site::{AnyId, FromSite, Reply};
+use cofit_protocol::site::{AnyId, FromSite, PairStatus, Reply};
 use cofit_transport::{AbortOnDrop, Frame, Reservation, Sender, spawn};
 use metrics::counter;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -161,6 +161,17 @@ fn describe(message: &FromSite) -> String {
         }
         FromSite::MissingChunks(missing) => {
             return format!("sent which chunks its workers lack, {} in all", missing.chunks.len());
+        }
+        FromSite::Paired(PairStatus { role, is_serving, is_sound }) => {
+            return format!(
+                "sent its role, {role}, whether it serves: {is_serving}, and whether its disk works: {is_sound}"
+            );
+        }
+        FromSite::WorkerProtocol(version) => {
+            return format!(
+                "sent whether workers of another release try to join: {}",
+                version.is_some()
+            );
         }
         FromSite::Instance(_) => return "sent the random number of this process".into(),
         FromSite::Charter(charter) => {

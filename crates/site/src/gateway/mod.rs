@@ -5,6 +5,7 @@
 //!
 //! - `membership`, which connects again whenever the site accepts a new charter or key;
 //! - `session`, which handles the messages on one link and agrees the keys of each epoch;
+//! - `pairing`, which has it stand by while the site's other gateway serves;
 //! - `context_cache`, which verifies the freezes, scans and plans to which jobs refer;
 //! - `accepted`, which remembers the signed requests that the site has accepted;
 //! - `jobs`, which takes a freeze, admits or plans scans, or fits a batch, with the secure sums of `rounds`;
@@ -41,6 +42,7 @@ mod membership;
 mod models;
 mod null_fits;
 mod outvoted_stores;
+mod pairing;
 mod polygenic;
 mod quality;
 mod reversed_variants;
@@ -60,7 +62,7 @@ use cofit_disclosure::checks::{GenotypeDigests, History, HistoryError};
 use cofit_fitting::{row_memory, saved_rounds, worker_pool};
 use cofit_masking::Identity;
 use cofit_phenotypes::TableError;
-use cofit_protocol::site::GatewayInstance;
+use cofit_protocol::site::{GatewayInstance, GatewayRole};
 use cofit_protocol::{Charter, CharterChain};
 use cofit_transport::{Dial, Link};
 use tokio::sync::{Mutex, Semaphore, mpsc};
@@ -90,6 +92,8 @@ const MAX_COMPUTING_PLANS: usize = 4;
 pub struct Gateway {
     /// The site's key, and the charter that must list it.
     pub membership: Membership,
+    /// Which of the site's two gateways this is, unless it is the only one.
+    pub role: Option<GatewayRole>,
     /// The directory for the audit log. The gateway still gives right answers if it is emptied, or
     /// restored from an old copy.
     pub state_dir: PathBuf,
@@ -143,6 +147,7 @@ struct GatewayState {
     settings: Gateway,
     credentials: Credentials,
     pool: WorkerPool,
+    pairing: pairing::Pairing,
     ledger_log: LedgerLog,
     audit: AuditLog,
     unwritten_controls: std::sync::Mutex<accepted::UnwrittenControls>,
@@ -214,6 +219,13 @@ impl Gateway {
         let history =
             run_blocking(move || History::open_renamed(&directory, secret, me, names)).await;
         let history = history.map_err(GatewayError::History)?;
+        let (workers, paired_workers) = match self.role {
+            None => (workers, None),
+            Some(_) => {
+                let (to_pool, admitted) = mpsc::channel(1);
+                (admitted, Some((workers, to_pool)))
+            }
+        };
         let (pool, scheduler) = WorkerPool::new(
             workers,
             self.importer.clone(),
@@ -226,6 +238,7 @@ impl Gateway {
             name,
             instance: GatewayInstance(instance),
             pool,
+            pairing: Default::default(),
             ledger_log: LedgerLog::default(),
             missing_calls: Default::default(),
             variant_sample: Default::default(),
@@ -258,6 +271,9 @@ impl Gateway {
 
         let mut tasks = JoinSet::new();
         tasks.spawn(audit::close_files_regularly(site.clone()));
+        if let Some((workers, to_pool)) = paired_workers {
+            tasks.spawn(pairing::admit_workers(site.clone(), workers, to_pool));
+        }
         tasks.spawn(copy_check::run(site.clone()));
         tasks.spawn(store_upkeep::run(site.clone(), scheduler));
         tasks.spawn(site.saved_rounds.clone().keep_sweeping());

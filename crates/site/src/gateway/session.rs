@@ -25,6 +25,7 @@ use super::decline::{DeclineReason, Rejection};
 use super::kept_columns;
 use super::ledger_log;
 use super::ledger_withdrawals::LedgerWithdrawals;
+use super::pairing;
 use super::rounds::{AuditedJobLink, PendingTotal, RemoteSum};
 use super::row_memory::RowBudget;
 use super::saved_rounds::RoundFile;
@@ -46,6 +47,8 @@ const MAX_TRAITS_JOBS: usize = 8;
 const MAX_PLAN_JOBS: usize = cofit_protocol::room::MAX_DRIVEN_SCANS;
 /// The memory that is reserved for a job's own future, apart from its sums.
 const JOB_OVERHEAD_BYTES: usize = 32 << 10;
+/// How often the gateway looks for workers of another release, which try to connect about as often.
+const WORKER_PROTOCOL_POLL_INTERVAL: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// Handles the messages of `coordinator` until the link fails.
 ///
@@ -61,6 +64,10 @@ pub(super) async fn serve(
     tracing::info!(coordinator = %coordinator.name, "connected");
     link_gauge(&coordinator.name).set(1);
     let (sender, _sending) = AuditedSender::new(site.clone(), &coordinator.name, link.sender);
+    let _turn = match site.settings.role {
+        Some(role) => Some(pairing::await_turn(site, role, &sender, &mut link.receiver).await?),
+        None => None,
+    };
     sender.send(&FromSite::Instance(site.instance));
     if std::mem::take(was_over_budget) {
         sender.send(&FromSite::OverBudget);
@@ -74,6 +81,7 @@ pub(super) async fn serve(
     let _reporting = spawn(report_capacity(sender.clone()));
     let _reporting_chunks = spawn(report_missing_chunks(sender.clone()));
     let _reporting_silence = spawn(report_silence(sender.clone()));
+    let _reporting_protocol = spawn(report_worker_protocol(sender.clone()));
     let _reporting_computations = spawn(super::computing::report(sender.clone()));
     let _reporting_reads = spawn(super::hung_reads::report(sender.clone()));
     let ledger_withdrawals = Arc::<LedgerWithdrawals>::default();
@@ -140,6 +148,18 @@ async fn report_silence(sender: AuditedSender) {
     while silence.wait_for(|&is_silent| is_silent != reported).await.is_ok() {
         reported = !reported;
         sender.send(&FromSite::WorkersSilent(reported));
+    }
+}
+
+/// Tells the coordinator while workers of another release are being turned away.
+async fn report_worker_protocol(sender: AuditedSender) {
+    let mut reported = None;
+    loop {
+        let version = sender.site.pool.other_protocol();
+        if std::mem::replace(&mut reported, version) != version {
+            sender.send(&FromSite::WorkerProtocol(version));
+        }
+        tokio::time::sleep(WORKER_PROTOCOL_POLL_INTERVAL).await;
     }
 }
 
@@ -247,10 +267,11 @@ impl CoordinatorSession {
             ToSite::Keep(number, request) => {
                 return drop(self.to_keeper.send((number, request, reservation)));
             }
+            ToSite::StandBy | ToSite::Serve => return,
             ToSite::DuplicateGateway => {
                 return tracing::error!(
                     coordinator = %self.sender.coordinator,
-                    "another gateway is using this site's key; stop the duplicate"
+                    "another gateway is using this site's key; stop the duplicate, or give each a `role`"
                 );
             }
             ToSite::End(id) => {

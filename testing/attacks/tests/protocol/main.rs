@@ -21,6 +21,7 @@ mod memory;
 mod mixtures;
 mod open_bugs;
 mod oracles;
+mod other_releases;
 mod padding;
 mod readers;
 mod relays;

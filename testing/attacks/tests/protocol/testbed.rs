@@ -281,6 +281,7 @@ impl Testbed {
             phenotypes: self.path(site, "phenotypes.tsv"),
             allowed_columns: self.allowed_columns.clone(),
             delegates_consent: true,
+            role: None,
             allows_founder_variants: false,
             history_dir: self.path(site, "history"),
             withdrawn: Some(self.path(site, "withdrawn")),

@@ -172,7 +172,12 @@ fn answer(
     if let Some(leader) = gone {
         answering.follower.disconnected(leader);
     }
-    let reply = answering.handle(store, charter, link, request)?;
+    let mut reply = answering.handle(store, charter, link, request)?;
+    if let FromFollower::Reply(reply, _) = &mut reply
+        && let ReplyBody::Report(report) = &mut reply.body
+    {
+        report.is_paired = site.settings.role.is_some();
+    }
     let reported = Leadership::of(answering);
     log.leadership.send_replace(Leadership::of(stored));
     Ok((Some(reply), Some(reported)))

@@ -1,0 +1,110 @@
+//! Lets a site run two gateways with one key, of which one serves and the other stands by.
+//!
+//! The two never talk, and share no state. Each coordinator chooses between them, and the one that takes
+//! over is like a gateway that has restarted on an old or empty disk. `journal/standby-gateway.md` has the
+//! reasons.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cofit_protocol::site::{FromSite, GatewayRole, PairStatus, ToSite};
+use cofit_transport::{Link, LinkError, Receiver, Sender};
+use tokio::sync::{mpsc, watch};
+use tokio::time::timeout;
+
+use super::GatewayState;
+use super::audit::AuditedSender;
+
+/// How often a gateway that waits looks whether its status has changed.
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What the coordinators have told this gateway.
+#[derive(Default)]
+pub(super) struct Pairing(watch::Sender<Turns>);
+
+#[derive(Clone, Copy, Default)]
+struct Turns {
+    /// The number of links on which it serves.
+    serving: usize,
+    /// The number on which it stands by.
+    waiting: usize,
+}
+
+impl Turns {
+    fn is_passive(&self) -> bool {
+        self.serving == 0 && self.waiting > 0
+    }
+}
+
+/// Counts one link among the [`Turns`] until it is dropped.
+pub(super) struct Turn<'a>(&'a Pairing, fn(&mut Turns) -> &mut usize);
+
+impl Pairing {
+    fn begin(&self, count: fn(&mut Turns) -> &mut usize) -> Turn<'_> {
+        self.0.send_modify(|turns| *count(turns) += 1);
+        Turn(self, count)
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.0.0.send_modify(|turns| *self.1(turns) -= 1);
+    }
+}
+
+/// Stands by until the coordinator at the other end of a new link chooses this gateway.
+pub(super) async fn await_turn<'a>(
+    site: &'a GatewayState,
+    role: GatewayRole,
+    sender: &AuditedSender,
+    receiver: &mut Receiver,
+) -> Result<Turn<'a>, LinkError> {
+    let (pairing, mut reported, mut waiting) = (&site.pairing, None, None);
+    loop {
+        let is_serving = pairing.0.borrow().serving > 0;
+        let status =
+            PairStatus { role, is_serving, is_sound: !site.settings.ledger_copy.is_failing() };
+        if reported.replace(status) != Some(status) {
+            sender.send(&FromSite::Paired(status));
+        }
+        match timeout(STATUS_POLL_INTERVAL, receiver.recv()).await.ok().transpose()? {
+            Some(ToSite::Serve) => {
+                tracing::info!(coordinator = %sender.coordinator, "serves this site");
+                return Ok(pairing.begin(|turns| &mut turns.serving));
+            }
+            Some(ToSite::StandBy) if waiting.is_none() => {
+                tracing::info!(coordinator = %sender.coordinator, "stands by for the other gateway");
+                waiting = Some(pairing.begin(|turns| &mut turns.waiting));
+            }
+            Some(ToSite::Charter(shown)) => site.settings.membership.consider(*shown),
+            _ => {}
+        }
+    }
+}
+
+/// Passes the workers' links on to the `pool`, but ends them all while the gateway only stands by. The
+/// workers then try the other gateway.
+pub(super) async fn admit_workers(
+    site: Arc<GatewayState>,
+    mut workers: mpsc::Receiver<Link>,
+    pool: mpsc::Sender<Link>,
+) {
+    let (mut turns, mut admitted) = (site.pairing.0.subscribe(), Vec::<Sender>::new());
+    loop {
+        let link = tokio::select! {
+            biased;
+            _ = turns.changed() => None,
+            link = workers.recv() => match link {
+                None => return,
+                link => link,
+            },
+        };
+        admitted.retain(|sender| !sender.is_closed());
+        admitted.extend(link.as_ref().map(|link| link.sender.clone()));
+        if turns.borrow_and_update().is_passive() {
+            admitted.drain(..).for_each(|sender| sender.close());
+        } else if let Some(link) = link {
+            pool.send(link).await.ok();
+        }
+    }
+}
