@@ -125,6 +125,7 @@ impl CarrierLimit {
 
     /// Returns how many carriers an RSS allows. It rounds down, and gives zero for NaN or a negative
     /// value.
+    #[inline]
     pub fn count_for(residual_squares: f64) -> u32 {
         (MAX_CARRIERS_PER_UNIT_RSS * residual_squares + ROUNDING_ALLOWANCE) as u32
     }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::elimination::Elimination;
+use crate::linalg::lanes::{self, LANES, Lanes};
 use crate::linalg::{BLOCK, PackedTriangle, dot};
 use crate::{CarrierLimit, CovariateRows, MIN_INDEPENDENT_SHARE};
 
@@ -33,6 +34,7 @@ impl Variation {
         Self::of_sums([squares; 2], called.into())
     }
 
+    #[inline]
     fn of_sums(sums: [f64; 2], samples: f64) -> Self {
         let [adjusted, conditioned] =
             sums.map(|sum| if sum > MIN_VARIANCE * samples { sum as f32 } else { 0.0 });
@@ -145,28 +147,29 @@ impl DosageRegression {
         sums
     }
 
-    /// Returns the variation of dosages that have this sum of `squares` about their mean, and these
+    /// Returns the variation of each lane's dosages, which have this sum of `squares` about their mean, and these
     /// `products` with the basis. So many are `called`, and `of_missing` has the products of the indicator of the
     /// others, with either sign.
+    #[inline(always)]
     pub fn variation(
         &self,
-        squares: f64,
-        products: &[f64],
-        called: usize,
-        of_missing: &[f64],
-    ) -> Variation {
+        squares: Lanes,
+        products: &[Lanes],
+        called: Lanes,
+        of_missing: &[Lanes],
+    ) -> [Variation; LANES] {
         let ((first, later), samples) =
             (products.split_at(self.site_covariates), self.samples as f64);
-        let adjusted = squares - dot(first, first);
-        let mut conditioned = adjusted - dot(later, later);
+        let adjusted = squares - lanes::dot(first, first);
+        let mut conditioned = adjusted - lanes::dot(later, later);
         if self.is_conditioned() && !of_missing.is_empty() {
-            let of_calls = called as f64 * (1.0 - called as f64 / samples);
-            let left = of_calls - dot(of_missing, of_missing);
-            if left > MIN_SHARE_LEFT_OF_CALLS * of_calls {
-                conditioned -= dot(products, of_missing).powi(2) / left;
-            }
+            let of_calls = called * (1.0 - called / samples);
+            let left = of_calls - lanes::dot(of_missing, of_missing);
+            let is_free = lanes::from_fn(|i| left.0[i] > MIN_SHARE_LEFT_OF_CALLS * of_calls.0[i]);
+            conditioned -=
+                (lanes::dot(products, of_missing).squared() / left).where_else(is_free, 0.0);
         }
-        Variation::of_sums([adjusted, conditioned], samples)
+        lanes::from_fn(|i| Variation::of_sums([adjusted.0[i], conditioned.0[i]], samples))
     }
 
     /// Returns the variation of dosages that all equal `usual`, except those `listed` with their indices in
@@ -193,7 +196,10 @@ impl DosageRegression {
         let of_missing = if missing.is_empty() { Vec::new() } else { self.products(&missing) };
         let filled = |dosage: f64| if dosage.is_nan() { origin + shift } else { dosage };
         terms.iter_mut().for_each(|term| term.1 = filled(term.1) - filled(usual));
-        self.variation(squares - shift * sum, &self.products(&terms), called, &of_missing)
+        let [products, of_missing] = [self.products(&terms), of_missing]
+            .map(|all| Vec::from_iter(all.into_iter().map(Lanes::splat)));
+        let [squares, called] = [squares - shift * sum, called as f64].map(Lanes::splat);
+        self.variation(squares, &products, called, &of_missing)[0]
     }
 }
 

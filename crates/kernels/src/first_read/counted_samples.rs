@@ -1,7 +1,8 @@
 //! A set of samples over which variants are counted, and the columns that measure their variation there.
 
 use cofit_core::Digest;
-use cofit_regression::linalg::{add_scaled, dot, total};
+use cofit_regression::linalg::lanes::{LANES, Lanes, dot, from_fn};
+use cofit_regression::linalg::{add_scaled, total};
 use cofit_regression::{Ancestry, CarrierLimit, DosageCounts, DosageRegression};
 
 use super::columns::{BLOCK, Columns, Dither, Format, Precision, block_dot};
@@ -44,16 +45,18 @@ pub(super) struct SetColumns {
     max_error: f64,
 }
 
-/// One record's sums over a set, of its called codes less some origin.
+/// Some records' sums over a set, of their called codes less some origin. Each lane has one record.
 #[derive(Default)]
 pub(super) struct SetSums {
-    pub missing: f64,
-    pub total: f64,
-    pub squares: f64,
+    pub missing: Lanes,
+    pub total: Lanes,
+    pub squares: Lanes,
     /// The products with each of the [`SetColumns`].
-    pub products: Vec<f64>,
+    pub products: Vec<Lanes>,
     /// The sums of those columns over the samples without a call.
-    pub of_missing: Vec<f64>,
+    pub of_missing: Vec<Lanes>,
+    /// Working memory.
+    with_basis: Vec<Lanes>,
 }
 
 impl CountedSamples {
@@ -83,31 +86,44 @@ impl CountedSamples {
         columns + size_of_val(&self.columns.marked[..]) + self.subset.memory_bytes()
     }
 
-    /// Returns a record's calls, dosage and variation, given the codes `origin` of its `sums` and `one` of a
+    /// Returns each record's calls, dosage and variation, given the codes `origin` of its `sums` and `one` of a
     /// dosage of 1. Its counted carriers are as many as the variation proves that the [`CarrierLimit`] allows.
-    pub(super) fn counts(&self, [origin, one]: [f64; 2], sums: &mut SetSums) -> DosageCounts {
-        let SetSums { missing, total, squares, ref mut products, ref mut of_missing } = *sums;
+    #[inline(always)]
+    pub(super) fn counts(
+        &self,
+        [origin, one]: [Lanes; 2],
+        sums: &mut SetSums,
+    ) -> [DosageCounts; LANES] {
+        let SetSums { missing, total, squares, ref mut products, ref of_missing, .. } = *sums;
         let called = self.subset.count as f64 - missing;
-        let (mean, unit) = (total / called.max(1.0), one.recip());
-        for ((product, all), lacking) in
-            products.iter_mut().zip(&self.columns.totals).zip(&*of_missing)
+        let (mean, unit) = (total / called.max(1.0), 1.0 / one);
+        for ((product, &all), &lacking) in
+            products.iter_mut().zip(&self.columns.totals).zip(of_missing)
         {
             *product = (*product - mean * (all - lacking)) * unit;
         }
         if let Some(to_basis) = &self.columns.to_basis {
-            to_basis.apply(products);
+            sums.with_basis.resize(products.len(), Lanes::ZERO);
+            to_basis.write_product(products, &mut sums.with_basis);
+            std::mem::swap(products, &mut sums.with_basis);
         }
-        let squares = (squares - mean * total).max(0.0) / (one * one);
+        let squares = (squares - mean * total).max(0.0) / one.squared();
         // The limit's regression leaves out the samples without a call, so it may explain more.
         let explained = dot(products, products).sqrt() + self.columns.max_error * squares.sqrt();
-        let proved = if missing == 0.0 { 0.5 * (squares - explained * explained) } else { 0.0 };
-        DosageCounts {
-            called: called as u32,
-            dosage: ((total + origin * called) / one).clamp(0.0, 2.0 * called),
-            variation: self.regression.variation(squares, products, called as usize, of_missing),
-            counted_carriers: CarrierLimit::count_for(proved),
-            ..DosageCounts::default()
-        }
+        let is_whole = from_fn(|lane| missing.0[lane] == 0.0);
+        let proved = (0.5 * (squares - explained.squared())).where_else(is_whole, 0.0);
+        let dosage = ((total + origin * called) / one).max(0.0).min(2.0 * called);
+        let variation = self.regression.variation(squares, products, called, of_missing);
+        from_fn(
+            #[inline(always)]
+            |lane| DosageCounts {
+                called: called.0[lane] as u32,
+                dosage: dosage.0[lane],
+                variation: variation[lane],
+                counted_carriers: CarrierLimit::count_for(proved.0[lane]),
+                ..DosageCounts::default()
+            },
+        )
     }
 }
 

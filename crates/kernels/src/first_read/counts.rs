@@ -3,6 +3,7 @@
 use cofit_core::VariantIndex;
 use cofit_genotypes::Chunk;
 use cofit_regression::DosageCounts;
+use cofit_regression::linalg::lanes::LANES;
 
 use super::Buffers;
 use super::counted_samples::{CountedSamples, SetSums};
@@ -92,14 +93,26 @@ fn count_dense<V: Register>(
         ancestry?.remember(record.checksum, fit);
     }
     let (sums, lanes) = (&mut SetSums::default(), group.records.len());
+    let mut all = Vec::with_capacity(lanes.div_ceil(LANES));
     let mut means = vec![None; if beside.is_empty() { 0 } else { sets.len() * lanes }];
     for (set, rows) in group.readers.iter().enumerate() {
+        all.clear();
+        V::enabled(
+            #[inline(always)]
+            || {
+                for first in (0..lanes).step_by(LANES) {
+                    all.push(survey.counts(set, first, sums));
+                }
+            },
+        );
         for &(row, lane) in rows {
-            let mut counts = survey.counts(set, lane, sums);
+            let mut counts = all.as_flattened()[lane];
             // The variation is that of the codes, which only approximate floats.
             counts.counted_carriers *= u32::from(!group.records[lane].has_fractions());
             replies[row.request][row.row] = counts;
-            means.get_mut(set * lanes + lane).into_iter().for_each(|it| *it = Some(counts.mean()));
+            if group.records[lane].has_missing && !beside.is_empty() {
+                means[set * lanes + lane] = Some(counts.mean());
+            }
         }
     }
     let counted = |scan: &LinearColumns, lane: usize| {
@@ -109,7 +122,7 @@ fn count_dense<V: Register>(
         };
         readers().enumerate().filter(|it| is_scan(it.1)).find_map(|it| means[it.0 * lanes + lane])
     };
-    linear.fill(&survey, &beside, counted);
+    linear.fill::<V>(&survey, &beside, counted);
     survey.finish(buffers);
     Some(())
 }

@@ -7,6 +7,7 @@ use cofit_regression::{Expansion, GAMMA_TERMS, PHI_TERMS};
 use super::ancestry::DosageFit;
 use super::panel::{Operand, Singles};
 use super::planes::{Plane, RANGED_PLANE, ROUNDED_PLANES};
+use super::product::load_lanes;
 use super::recipe::Sum;
 use super::scan::ScanColumns;
 use super::sums::{ENERGIES, ScanSums};
@@ -127,15 +128,6 @@ pub(super) struct RowSums {
     bound_sd: [Lanes; 3],
 }
 
-/// Loads some records' numbers. Narrow registers may leave the last lanes without any.
-#[inline(always)]
-fn load(numbers: &[f64], first: usize) -> Lanes {
-    Lanes(match numbers[first..].first_chunk() {
-        Some(&all) => all,
-        None => from_fn(|lane| numbers.get(first + lane).copied().unwrap_or(0.0)),
-    })
-}
-
 impl RowSums {
     /// Takes the sums over the samples in the planes, for the records from number `first` on.
     #[inline(always)]
@@ -161,7 +153,7 @@ impl RowSums {
                         unit = unit * sizes.largest;
                     }
                     // The plane's errors meet the rounded columns, and the columns' the exact plane.
-                    let noise = load(read.noises, number * read.lanes + first);
+                    let noise = load_lanes(read.noises, number * read.lanes + first);
                     let variance = step.squared() * term.squares + unit.squared() * noise;
                     (step, sizes.offsets[plane], 0.5 * variance.sqrt())
                 }
@@ -179,11 +171,11 @@ impl RowSums {
             };
             *deviation = sd;
             for (entry, (value, &total)) in values.iter_mut().zip(&term.totals).enumerate() {
-                let products = load(read.products[number], entry * read.lanes + first);
+                let products = load_lanes(read.products[number], entry * read.lanes + first);
                 *value = step * (products - offset * total);
             }
         }
-        phi[1] += sizes.units[1] * load(read.fractions, first);
+        phi[1] += sizes.units[1] * load_lanes(read.fractions, first);
         self.rounded_squares = phi[2];
     }
 

@@ -6,6 +6,7 @@ use std::cmp::Reverse;
 
 use cofit_core::{CHUNK_VARIANTS, Digest, VariantIndex};
 use cofit_genotypes::Chunk;
+use cofit_regression::linalg::lanes::LANES;
 
 use super::records::DenseRecord;
 
@@ -39,6 +40,32 @@ pub(super) struct Group<'a> {
     pub records: Vec<DenseRecord<'a>>,
     /// For each scan, the rows that it wants and their records' numbers. None is empty.
     pub readers: Vec<Vec<(Row, usize)>>,
+}
+
+/// Sorts one task's rows into blocks of [`LANES`] consecutive records. It keeps its memory.
+#[derive(Default)]
+pub(super) struct RowBlocks(Vec<(usize, [Option<usize>; LANES])>);
+
+impl RowBlocks {
+    /// Takes a number for each row, with that of its record among so many `records`. Yields the number of each
+    /// block's first record, and its rows.
+    pub(super) fn of(
+        &mut self,
+        records: usize,
+        rows: impl Iterator<Item = (usize, usize)>,
+    ) -> impl Iterator<Item = (usize, [Option<usize>; LANES])> {
+        let blocks = &mut self.0;
+        blocks.clear();
+        blocks.extend((0..records).step_by(LANES).map(|first| (first, [None; LANES])));
+        for (row, lane) in rows {
+            // A task that names a record twice has a block of its own for the second row.
+            let is_taken = blocks[lane / LANES].1[lane % LANES].is_some();
+            let block = if is_taken { blocks.len() } else { lane / LANES };
+            blocks.extend(is_taken.then_some((lane / LANES * LANES, [None; LANES])));
+            blocks[block].1[lane % LANES] = Some(row);
+        }
+        blocks.iter().copied().filter(|it| it.1 != [None; LANES])
+    }
 }
 
 /// A record that is not dense, and the rows that ask about it.
@@ -153,7 +180,11 @@ impl<'a> Group<'a> {
         let mut places = vec![None; self.records.len()];
         chosen.iter().enumerate().for_each(|(place, &lane)| places[lane] = Some(place));
         let place = |&(row, lane): &(Row, usize)| Some((row, places[lane]?));
-        let readers = self.readers.iter().map(|rows| Vec::from_iter(rows.iter().filter_map(place)));
+        let readers = self.readers.iter().map(|rows| {
+            let mut kept = Vec::with_capacity(rows.len());
+            kept.extend(rows.iter().filter_map(place));
+            kept
+        });
         Self {
             records: chosen.iter().map(|&lane| self.records[lane].clone()).collect(),
             readers: readers.filter(|rows| !rows.is_empty()).collect(),

@@ -8,6 +8,7 @@
 use std::ops::Range;
 
 use bytemuck::{cast_slice, cast_slice_mut};
+use cofit_regression::linalg::lanes::{Lanes, from_fn};
 
 use super::columns::{BLOCK, Columns, Format, Precision};
 use super::panel::{
@@ -61,6 +62,15 @@ impl<V: Register> Planes<'_, V> {
         let skipped = registers.start - self.registers.start;
         Self { buffers: &self.buffers[skipped * self.stride..], registers, ..*self }
     }
+}
+
+/// Loads some records' numbers. Narrow registers may leave the last lanes without any.
+#[inline(always)]
+pub(super) fn load_lanes(numbers: &[f64], first: usize) -> Lanes {
+    Lanes(match numbers[first..].first_chunk() {
+        Some(&all) => all,
+        None => from_fn(|lane| numbers.get(first + lane).copied().unwrap_or(0.0)),
+    })
 }
 
 /// The running sums of some planes times their columns.
@@ -139,8 +149,15 @@ impl<'a> Product<'a> {
     }
 
     /// Returns the sums from one column on, by column and variant.
+    #[inline(always)]
     pub(super) fn sums(&self, column: usize) -> &[f64] {
         &self.sums.view()[column * self.lanes..]
+    }
+
+    /// Returns one column's sums for the variants from number `first` on.
+    #[inline(always)]
+    pub(super) fn lanes(&self, column: usize, first: usize) -> Lanes {
+        load_lanes(self.sums(column), first)
     }
 
     /// Adds one block's products.

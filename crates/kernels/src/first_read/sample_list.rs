@@ -6,8 +6,10 @@
 use std::array::from_fn;
 use std::ops::Range;
 
+use cofit_regression::linalg::lanes::Lanes;
+
 use super::columns::{BLOCK, Columns};
-use super::product::{PlaneSlot, Planes};
+use super::product::{PlaneSlot, Planes, load_lanes};
 use crate::simd::register::{Aligned, Register, prefetch_line};
 
 /// The number of columns whose sums stay in registers together.
@@ -102,9 +104,9 @@ pub(super) struct ListSums<'a> {
     list: &'a SampleList,
     panels: &'a [ListedColumns],
     plane: PlaneSlot,
-    /// The number of lanes in a register.
-    width: usize,
-    /// The sums in float64, by register of variants, sum and lane.
+    /// The number of variants, padded to whole registers.
+    lanes: usize,
+    /// The sums in float64, by sum and variant.
     sums: Aligned,
 }
 
@@ -118,9 +120,9 @@ impl<'a> ListSums<'a> {
     ) -> Self {
         let (panels, sums) =
             (if has_columns { &list.panels[..] } else { &[] }, spare.pop().unwrap_or_default());
-        let mut new = Self { list, panels, plane, width: V::LANES, sums };
+        let mut new = Self { list, panels, plane, lanes: registers * V::LANES, sums };
         new.sums.clear();
-        new.sums.grow::<f64>(registers * new.count() * V::LANES);
+        new.sums.grow::<f64>(new.count() * new.lanes);
         new
     }
 
@@ -134,10 +136,10 @@ impl<'a> ListSums<'a> {
         spare.push(self.sums);
     }
 
-    /// Returns the sums of the record in `lane`.
-    pub(super) fn of(&self, lane: usize) -> LaneSums<'_> {
-        let first = lane / self.width * self.count() * self.width + lane % self.width;
-        LaneSums { sums: &self.sums.view()[first..], stride: self.width }
+    /// Returns the sums of the records from number `first` on.
+    #[inline(always)]
+    pub(super) fn of(&self, first: usize) -> LaneSums<'_> {
+        LaneSums { sums: &self.sums.view()[first..], less: None, stride: self.lanes }
     }
 
     /// Adds one block.
@@ -174,7 +176,7 @@ impl<'a> ListSums<'a> {
         panel: usize,
         planes: &Planes<V>,
     ) {
-        let (steps, count) = (self.list.steps(planes.block), self.count());
+        let (steps, stride) = (self.list.steps(planes.block), self.lanes / V::LANES);
         let places = &self.list.places[steps.clone()];
         let (words, units) = match self.panels.get(panel) {
             Some(it) => (&it.words[steps], &it.units[planes.block]),
@@ -186,7 +188,7 @@ impl<'a> ListSums<'a> {
             plane.first_chunk().expect("other planes follow")
         });
         let sums = self.sums.view_mut::<V>().as_chunks_mut().0;
-        let sums = &mut sums[planes.registers.start * count..][..K * count];
+        let sums = &mut sums[planes.registers.start..];
         V::enabled(
             #[inline(always)]
             || {
@@ -218,14 +220,15 @@ impl<'a> ListSums<'a> {
                         }
                     }
                 }
-                for k in 0..K {
-                    let sums = &mut sums[k * count..];
-                    for moment in 0..M {
-                        add_to(&mut sums[moment], moments[k][moment], 1.0);
+                for moment in 0..M {
+                    for (k, sums) in sums[moment * stride..][..K].iter_mut().enumerate() {
+                        add_to(sums, moments[k][moment], 1.0);
                     }
-                    let sums = &mut sums[MOMENTS + panel * LIST_COLUMNS..][..C];
-                    for column in 0..C {
-                        add_to(&mut sums[column], products[k][column], units[column]);
+                }
+                for column in 0..C {
+                    let first = (MOMENTS + panel * LIST_COLUMNS + column) * stride;
+                    for (k, sums) in sums[first..][..K].iter_mut().enumerate() {
+                        add_to(sums, products[k][column], units[column]);
                     }
                 }
             },
@@ -239,26 +242,44 @@ fn add_to<V: Register>(sums: &mut [V; 2], integers: V, unit: f64) {
     *sums = [low.fma_f64(unit, sums[0]), high.fma_f64(unit, sums[1])];
 }
 
-/// One record's sums over a list.
+/// Some records' sums over a list, with a record in each lane.
 #[derive(Clone, Copy)]
 pub(super) struct LaneSums<'a> {
     sums: &'a [f64],
+    /// The sums over another list, which are subtracted.
+    less: Option<&'a [f64]>,
     stride: usize,
 }
 
 impl LaneSums<'_> {
-    /// Returns the exact sum of the plane's words.
-    pub(super) fn total(self) -> f64 {
-        self.sums[0]
+    /// Returns the sums over those samples that a part of the list leaves.
+    #[inline(always)]
+    pub(super) fn less(self, part: Self) -> Self {
+        Self { less: Some(part.sums), ..self }
     }
 
-    /// Returns the exact sum of their squares.
-    pub(super) fn squares(self) -> i64 {
-        ((self.sums[self.stride] as i64) << 8) + self.sums[2 * self.stride] as i64
+    #[inline(always)]
+    fn sum(self, number: usize) -> Lanes {
+        let sum = load_lanes(self.sums, number * self.stride);
+        let Some(less) = self.less else { return sum };
+        sum - load_lanes(less, number * self.stride)
+    }
+
+    /// Returns the exact sum of the plane's words.
+    #[inline(always)]
+    pub(super) fn total(self) -> Lanes {
+        self.sum(0)
+    }
+
+    /// Returns one of two exact parts of the sum of their squares, which float64 may be too short for.
+    #[inline(always)]
+    pub(super) fn squares(self, part: usize) -> Lanes {
+        self.sum(1 + part) * [256.0, 1.0][part]
     }
 
     /// Returns their product with a column. Each panel has [`LIST_COLUMNS`] numbers.
-    pub(super) fn product(self, column: usize) -> f64 {
-        self.sums[(MOMENTS + column) * self.stride]
+    #[inline(always)]
+    pub(super) fn product(self, column: usize) -> Lanes {
+        self.sum(MOMENTS + column)
     }
 }

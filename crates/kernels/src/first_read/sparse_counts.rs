@@ -10,6 +10,7 @@ use std::ops::Range;
 use bytemuck::{Pod, Zeroable, cast};
 use cofit_genotypes::{Dosages, MISSING};
 use cofit_regression::DosageCounts;
+use cofit_regression::linalg::lanes::{LANES, Lanes, inlined};
 
 use super::columns::Columns;
 use super::counted_samples::{CountedSamples, SetSums};
@@ -78,7 +79,13 @@ impl Vectorised for SparseCounting<'_> {
                 crate::pause::pause_point();
                 add_stretch::<V>((first, members), &mut decoded, &mut scans, buffers);
             }
-            scans.iter().for_each(|scan| scan.write(&decoded, replies));
+            let sums = &mut SetSums::default();
+            for scan in &scans {
+                V::enabled(
+                    #[inline(always)]
+                    || scan.write(&decoded, replies, sums),
+                );
+            }
         }
         Some(())
     }
@@ -231,7 +238,7 @@ impl<'a> ScanSums<'a> {
         let new = |(request, task): (usize, &CountTask<'a>)| Self {
             set: task.samples,
             request,
-            rows: Vec::new(),
+            rows: Vec::with_capacity(records.len().min(task.variants.len())),
             sums: Vec::new(),
         };
         let mut scans = Vec::from_iter(tasks.iter().enumerate().map(new));
@@ -287,28 +294,46 @@ impl<'a> ScanSums<'a> {
         );
     }
 
-    /// Writes the task's counts, once all samples have been added.
-    fn write(&self, records: &[ListedRecord], replies: &mut [Vec<DosageCounts>]) {
-        let (set, mut sums) = (self.set, SetSums::default());
-        for (&(row, number), both) in self.rows.iter().zip(self.sums.chunks(2 * self.width())) {
-            let (ListedRecord { base, one, .. }, (called, missing)) =
-                (&records[number], both.split_at(self.width()));
-            if base.is_nan() {
-                continue;
-            }
-            (sums.missing, sums.total, sums.squares) = (missing[0], called[0], called[1]);
-            for (from, to) in [(called, &mut sums.products), (missing, &mut sums.of_missing)] {
+    /// Writes the task's counts, once all samples have been added. `sums` is working memory.
+    #[inline(always)]
+    fn write(
+        &self,
+        records: &[ListedRecord],
+        replies: &mut [Vec<DosageCounts>],
+        sums: &mut SetSums,
+    ) {
+        let (set, width) = (self.set, self.width());
+        for (rows, all) in self.rows.chunks(LANES).zip(self.sums.chunks(LANES * 2 * width)) {
+            // The last row fills any spare lanes.
+            let places: [usize; LANES] = from_fn(|lane| lane.min(rows.len() - 1));
+            let records = places.map(|place| &records[rows[place].1]);
+            let sum = inlined(
+                #[inline(always)]
+                |number: usize| Lanes::of(&places, |place| all[2 * width * place + number]),
+            );
+            (sums.missing, sums.total, sums.squares) = (sum(width), sum(0), sum(1));
+            for (part, to) in [(0, &mut sums.products), (width, &mut sums.of_missing)] {
                 to.clear();
-                to.extend(
-                    from[TERMS..].chunks(set.columns.digits).map(|it| it.iter().sum::<f64>()),
-                );
-                to.extend(&from[TERMS - LIST_COLUMNS..][..set.columns.shared]);
+                for first in (part + TERMS..part + width).step_by(set.columns.digits) {
+                    to.push((first..first + set.columns.digits).map(sum).sum());
+                }
+                for column in 0..set.columns.shared {
+                    to.push(sum(part + TERMS - LIST_COLUMNS + column));
+                }
             }
-            let (counts, at_base) = (set.counts([*base, *one], &mut sums), carries(*base, *one));
-            let [away_from_zero, away_from_two] = from_fn(|i| {
-                (called[2 + i] + f64::from(at_base[i]) * f64::from(counts.called)) as u32
-            });
-            replies[self.request][row] = DosageCounts { away_from_zero, away_from_two, ..counts };
+            let codes = [Lanes::of(&records, |it| it.base), Lanes::of(&records, |it| it.one)];
+            for (lane, (&(row, _), counts)) in rows.iter().zip(set.counts(codes, sums)).enumerate()
+            {
+                let ListedRecord { base, one, .. } = *records[lane];
+                let (changes, at_base) = (&all[2 * width * lane + 2..], carries(base, one));
+                let [away_from_zero, away_from_two] = from_fn(|i| {
+                    (changes[i] + f64::from(at_base[i]) * f64::from(counts.called)) as u32
+                });
+                if !base.is_nan() {
+                    replies[self.request][row] =
+                        DosageCounts { away_from_zero, away_from_two, ..counts };
+                }
+            }
         }
     }
 }

@@ -6,12 +6,13 @@
 use std::ops::Range;
 
 use cofit_regression::DosageCounts;
+use cofit_regression::linalg::lanes::{LANES, Lanes, from_fn, inlined};
 
 use super::ancestry::{DosageFit, PreparedAncestry};
 use super::columns::{BLOCK, Columns};
 use super::counted_samples::{CountedSamples, SetSums};
 use super::linear::{LinearColumns, LinearSums};
-use super::members::Members;
+use super::members::{Members, Subset};
 use super::product::{MAX_SHORT_WORD, PlaneSlot, Planes, Product};
 use super::records::{DenseRecord, SPAN};
 use super::sample_list::{LaneSums, ListSums};
@@ -162,43 +163,75 @@ impl<'a> Survey<'a> {
         lists.rev().for_each(|sums| sums.finish(spare));
     }
 
-    /// Returns one record's counts among the set with this `number`. Carriers may be counted only up to what
-    /// was called enough. `sums` is working memory.
-    pub(super) fn counts(&self, number: usize, lane: usize, sums: &mut SetSums) -> DosageCounts {
+    /// Returns the counts of the records from number `first` on, among the set with this `number`. Carriers may be
+    /// counted only up to what was called enough. `sums` is working memory.
+    #[inline(always)]
+    pub(super) fn counts(
+        &self,
+        number: usize,
+        first: usize,
+        sums: &mut SetSums,
+    ) -> [DosageCounts; LANES] {
         let (set, sets) = (self.purpose.sets[number], self.purpose.sets.len());
-        let (digits, first) = (set.columns.digits, self.first_own[number]);
-        let [(total, squares), (uncalled, _)] =
-            [(0, 1.0, &mut sums.products), (1, -1.0, &mut sums.of_missing)].map(
-                |(plane, sign, to)| {
-                    let (listed, all) =
-                        (self.listed[number][plane].of(lane), || self.of_members(plane, lane));
-                    let own = |first: usize| {
-                        (first..first + digits).map(|it| self.own[plane].sums(it)[lane])
-                    };
-                    let own_columns = (first..first + set.columns.own.count()).step_by(digits);
-                    to.clear();
-                    to.extend(own_columns.map(|first| sign * own(first).sum::<f64>()));
-                    let product =
-                        |column| set.subset.sum(listed.product(column), || all().product(column));
-                    to.extend((0..set.columns.shared).map(|column| sign * product(column)));
-                    (
-                        set.subset.sum(listed.total(), || all().total()),
-                        set.subset.sum(listed.squares(), || all().squares()),
-                    )
-                },
-            );
-        (sums.missing, sums.total, sums.squares) = (-uncalled, total, squares as f64);
-        let one = f64::from(self.records[lane].denominator);
-        let both = |product: &Product| [number, sets + number].map(|it| product.sums(it)[lane]);
-        let [away_from_zero, away_from_two] = both(&self.carries).map(|negated| -negated as u32);
-        let ([high, low], counts) = (both(&self.fractions), set.counts([one; 2], sums));
-        let dosage = counts.dosage + (high + low) / one;
-        DosageCounts { away_from_zero, away_from_two, dosage, ..counts }
+        let (digits, first_own) = (set.columns.digits, self.first_own[number]);
+        let over_set = inlined(
+            #[inline(always)]
+            |plane: usize| self.over(&set.subset, (plane, &self.listed[number][plane]), first),
+        );
+        for (plane, sign, to) in [(0, 1.0, &mut sums.products), (1, -1.0, &mut sums.of_missing)] {
+            to.clear();
+            for column in (first_own..first_own + set.columns.own.count()).step_by(digits) {
+                let mut sum = Lanes::ZERO;
+                for digit in column..column + digits {
+                    sum += self.own[plane].lanes(digit, first);
+                }
+                to.push(sign * sum);
+            }
+            for column in 0..set.columns.shared {
+                to.push(sign * over_set(plane).product(column));
+            }
+        }
+        (sums.missing, sums.total) = (-over_set(1).total(), over_set(0).total());
+        sums.squares = over_set(0).squares(0) + over_set(0).squares(1);
+        let one = self.denominators(first);
+        let fractions =
+            self.fractions.lanes(number, first) + self.fractions.lanes(sets + number, first);
+        let (fractions, mut all) = (fractions / one, set.counts([one; 2], sums));
+        let [from_zero, from_two] =
+            [-self.carries.lanes(number, first), -self.carries.lanes(sets + number, first)];
+        for (lane, counts) in all.iter_mut().enumerate() {
+            counts.away_from_zero = from_zero.0[lane] as u32;
+            counts.away_from_two = from_two.0[lane] as u32;
+            counts.dosage += fractions.0[lane];
+        }
+        all
     }
 
-    /// Returns one record's sums over all members, of the first or the second of a pair of planes.
-    pub(super) fn of_members(&self, plane: usize, lane: usize) -> LaneSums<'_> {
-        self.everybody.as_ref().expect("the survey's purpose needs them")[plane].of(lane)
+    /// Returns the denominators of the records from number `first` on. The last fills any spare lanes.
+    #[inline(always)]
+    pub(super) fn denominators(&self, first: usize) -> Lanes {
+        let last = self.records.len() - 1;
+        Lanes(from_fn(|lane| self.records[last.min(first + lane)].denominator.into()))
+    }
+
+    /// Returns some records' sums over all members, of the first or the second of a pair of planes.
+    #[inline(always)]
+    fn of_members(&self, plane: usize, first: usize) -> LaneSums<'_> {
+        self.everybody.as_ref().expect("the survey's purpose needs them")[plane].of(first)
+    }
+
+    /// Does the same for a `subset` of the members, given that plane's sums over its list.
+    #[inline(always)]
+    pub(super) fn over<'b>(
+        &'b self,
+        subset: &Subset,
+        (plane, listed): (usize, &'b ListSums),
+        first: usize,
+    ) -> LaneSums<'b> {
+        match subset.subtracts {
+            true => self.of_members(plane, first).less(listed.of(first)),
+            false => listed.of(first),
+        }
     }
 
     /// Returns each record's regression, or nothing if the survey had no ancestry.
@@ -206,9 +239,9 @@ impl<'a> Survey<'a> {
         let fit = |(lane, record)| {
             let ancestry = self.purpose.ancestry?;
             let [centred, uncalled] = [0, 1].map(|plane| self.of_members(plane, lane));
-            let sums = |column| [centred.product(column), -uncalled.product(column)];
+            let sums = |column| [centred.product(column).0[0], -uncalled.product(column).0[0]];
             let regressors = (0..ancestry.columns()).map(sums);
-            Some(ancestry.fit(record, [centred.total(), -uncalled.total()], regressors))
+            Some(ancestry.fit(record, [centred.total().0[0], -uncalled.total().0[0]], regressors))
         };
         self.records.iter().enumerate().filter_map(fit)
     }

@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use cofit_core::{Digest, Family, VariantIndex};
 use cofit_genotypes::Chunk;
-use cofit_regression::{Design, DosageCounts, NullPoint, PackedPart, SiteBasis};
+use cofit_regression::linalg::lanes::Lanes;
+use cofit_regression::{
+    BasisSummary, Design, DosageCounts, GAMMA_TERMS, NullPoint, PackedPart, SiteBasis,
+};
 
 use super::counts::{CountTask, count};
 use super::group::{Request, group};
@@ -75,6 +78,13 @@ impl FirstReply {
     }
 }
 
+/// Sets the `vectors` of a scan's expansions at its null fit to Γ's constant, and then zeros.
+pub(super) fn start_vectors(summary: &BasisSummary, vectors: &mut Vec<Lanes>) {
+    vectors.clear();
+    vectors.extend(summary.null_score.iter().map(|&score| Lanes::splat(score)));
+    vectors.resize((GAMMA_TERMS + 2) * vectors.len(), Lanes::ZERO);
+}
+
 /// The work of some counts and first reads, which gives `None` if a record does not decode.
 pub(crate) struct FirstReads<'a> {
     pub counts: &'a [CountTask<'a>],
@@ -123,8 +133,8 @@ impl<'a, S> FirstReadTask<'a, S> {
 
     /// Asks the planes with this `key` for the rows that are `wanted` by their numbers.
     pub(super) fn request(&self, key: Digest, wanted: impl Fn(usize) -> bool) -> Request<'a> {
-        let variants =
-            self.variants.iter().copied().enumerate().filter(|it| wanted(it.0)).collect();
+        let mut variants = Vec::with_capacity(self.variants.len());
+        variants.extend(self.variants.iter().copied().enumerate().filter(|it| wanted(it.0)));
         Request { chunk: self.chunk, key, scan: std::ptr::from_ref(self.scan).addr(), variants }
     }
 }

@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytemuck::{cast, cast_slice, pod_read_unaligned};
 use cofit_core::Family;
+use cofit_regression::linalg::lanes::Lanes;
 use cofit_regression::{BasisSummary, CovariateRows, Design, SiteBasis};
 
 use super::analysed::AnalysedSamples;
@@ -286,6 +287,12 @@ impl DesignRows {
     /// Turns sums of products with the sources into products with the basis.
     pub(crate) fn basis_products(&self, with_sources: &[f64]) -> Vec<f64> {
         self.sources.products(with_sources)
+    }
+
+    /// Does the same for several rows, and writes the products to the front of `to`.
+    #[inline(always)]
+    pub(crate) fn write_basis_products(&self, with_sources: &[Lanes], to: &mut [Lanes]) {
+        self.sources.write_products(with_sources, to);
     }
 
     /// Does the same in place.

@@ -13,18 +13,19 @@ use std::ptr;
 
 use cofit_core::VariantIndex;
 use cofit_genotypes::Chunk;
-use cofit_regression::{Expansions, Packer};
+use cofit_regression::Packer;
+use cofit_regression::linalg::lanes::from_fn;
 
 pub(crate) use self::columns::LinearColumns;
 use self::row::RowSums;
 pub(super) use self::sums::LinearSums;
 use super::Buffers;
 use super::counts::CountTask;
-use super::group::{Group, Row, group};
+use super::group::{Group, Row, RowBlocks, group};
 use super::product::MAX_SHORT_WORD;
 use super::records::DenseRecord;
 use super::survey::{Purpose, Survey};
-use super::task::{FirstReadColumns, FirstReadTask, FirstReply};
+use super::task::{FirstReadColumns, FirstReadTask, FirstReply, start_vectors};
 use crate::simd::register::Register;
 
 /// The largest denominator of a record that is read here. A larger one would cost every digit a bit.
@@ -71,13 +72,17 @@ impl<'a> LinearReads<'a> {
             else {
                 return None;
             };
-            let mut found = Vec::new();
+            let mut found = Vec::with_capacity(rows.len());
             for (request, task) in
                 self.tasks.iter().enumerate().filter(|it| ptr::eq(it.1.scan, scan))
             {
                 found.extend(rows.iter().filter_map(|&(counted, lane)| {
                     let count = &counts[counted.request];
-                    let row = task.variants.binary_search(&count.variants[counted.row]).ok()?;
+                    let variant = count.variants[counted.row];
+                    let row = match task.variants.get(counted.row) == Some(&variant) {
+                        true => counted.row,
+                        false => task.variants.binary_search(&variant).ok()?,
+                    };
                     let is_wanted =
                         ptr::eq(task.chunk, count.chunk) && !self.replies[request].is_read[row];
                     (is_wanted && can_read(&group.records[lane]))
@@ -95,38 +100,42 @@ impl<'a> LinearReads<'a> {
 
     /// Fills in the rows of the `readers`, whose scans the `survey` has read. A row that asks for
     /// [`COUNTED_MEAN`] takes that of a reader and a record from `counted`.
-    pub(super) fn fill(
+    pub(super) fn fill<V: Register>(
         &mut self,
         survey: &Survey,
         readers: &Readers,
         counted: impl Fn(&LinearColumns, usize) -> Option<f64>,
     ) {
-        let (Some(sums), [called, uncalled, products]) =
-            (&survey.linear, &mut <[Vec<f64>; 3]>::default())
-        else {
-            return;
-        };
+        let Some(sums) = &survey.linear else { return };
+        let (mut row_sums, mut vectors) = (RowSums::default(), Vec::new());
+        let mut blocks = RowBlocks::default();
         for (reader, rows) in readers.iter().enumerate() {
             for rows in rows.chunk_by(|a, b| a.0.request == b.0.request) {
                 let (task, reply) =
                     (&self.tasks[rows[0].0.request], &mut self.replies[rows[0].0.request]);
-                let (mut expansions, mut places) =
-                    (Expansions::zeros(rows.len(), task.scan.rows.columns()), Vec::new());
-                for &(Row { row, .. }, lane) in rows {
-                    if std::mem::replace(&mut reply.is_read[row], true) {
-                        continue;
-                    }
-                    let squares =
-                        sums.write(survey, (reader, lane), [&mut *called, &mut *uncalled]);
-                    let sums = RowSums { called, uncalled, squares };
-                    let asked = task.points[row].mean;
-                    let mean =
-                        asked.is_nan().then(|| counted(task.scan, lane)).flatten().unwrap_or(asked);
-                    let to = expansions.row_mut(places.len());
-                    sums.expand(task.scan, &survey.records[lane], (mean, products), to);
-                    places.push(row);
+                start_vectors(&task.scan.summary, &mut vectors);
+                let rows = rows.iter().map(|&(Row { row, .. }, lane)| (row, lane));
+                let unread = rows.filter(|it| !std::mem::replace(&mut reply.is_read[it.0], true));
+                for (first, rows) in blocks.of(survey.records.len(), unread) {
+                    let fill = |lane: usize| {
+                        let asked = task.points[rows[lane]?].mean;
+                        survey.records[first + lane].has_missing.then(|| {
+                            let counted = asked.is_nan().then(|| counted(task.scan, first + lane));
+                            counted.flatten().unwrap_or(asked)
+                        })
+                    };
+                    let fills = from_fn(fill);
+                    V::enabled(
+                        #[inline(always)]
+                        || {
+                            sums.write(survey, (reader, first), &mut row_sums);
+                            let records = (survey.denominators(first), fills);
+                            let mut scalars = row_sums.expand(task.scan, records, &mut vectors);
+                            self.packer.push(rows, (&mut scalars, &vectors), task.own_columns);
+                        },
+                    );
                 }
-                reply.parts.push(self.packer.pack_first(&expansions, task.own_columns, &places));
+                reply.parts.push(self.packer.finish());
             }
         }
     }
@@ -140,7 +149,7 @@ impl<'a> LinearReads<'a> {
             let purpose = Purpose { linear: &self.scans(&readers), ..Purpose::default() };
             let samples = self.tasks[0].chunk.sample_count() as usize;
             let survey = Survey::of::<V>(&records, samples, purpose, buffers)?;
-            self.fill(&survey, &readers, |_, _| None);
+            self.fill::<V>(&survey, &readers, |_, _| None);
             survey.finish(buffers);
         }
         Some(self.replies)

@@ -1,9 +1,12 @@
 //! Keeps linear scans' running products with the planes of words.
 
+use cofit_regression::linalg::lanes::Lanes;
+
 use super::LinearColumns;
+use super::row::RowSums;
 use crate::first_read::columns::Columns;
 use crate::first_read::product::{PlaneSlot, Planes, Product};
-use crate::first_read::sample_list::{LIST_COLUMNS, LaneSums, ListSums};
+use crate::first_read::sample_list::{LIST_COLUMNS, ListSums};
 use crate::first_read::survey::Survey;
 use crate::first_read::words::{CENTRED, UNCALLED};
 use crate::simd::register::{Aligned, Register};
@@ -68,44 +71,50 @@ impl<'a> LinearSums<'a> {
         }
     }
 
-    /// Writes the [`called` and `uncalled`](super::RowSums) sums of one scan and record, and returns their
-    /// squares. The `survey` must be the one that has these sums.
-    pub(super) fn write(
-        &self,
-        survey: &Survey,
-        (reader, lane): (usize, usize),
-        to: [&mut Vec<f64>; 2],
-    ) -> i64 {
-        let (scan, mut squares) = (self.scans[reader], 0);
-        for (plane, (PlaneSums { product, firsts, lists }, to)) in
-            self.planes.iter().zip(to).enumerate()
-        {
-            let (listed, males) =
-                (lists[reader].0.of(lane), lists[reader].1.as_ref().map(|it| it.of(lane)));
+    /// Writes one scan's sums for the records from number `first` on. The `survey` must be the one that has
+    /// these sums.
+    #[inline(always)]
+    pub(super) fn write(&self, survey: &Survey, (reader, first): (usize, usize), to: &mut RowSums) {
+        let (scan, RowSums { called, uncalled, squares, .. }) = (self.scans[reader], to);
+        for (plane, to) in [called, uncalled].into_iter().enumerate() {
+            let PlaneSums { product, firsts, lists } = &self.planes[plane];
+            let (listed, males) = &lists[reader];
+            let analysed = survey.over(&scan.analysed, (plane, listed), first);
             // A male's factor is one unit, and a female's two.
-            let weighted = |moment: fn(LaneSums) -> i64, female: i64| {
-                let all =
-                    scan.analysed.sum(moment(listed), || moment(survey.of_members(plane, lane)));
-                males.map_or(all, |males| female * all - (female - 1) * moment(males))
-            };
-            to.clear();
-            to.extend([2, 4].map(|female| weighted(|sums| sums.total() as i64, female) as f64));
-            if plane == 0 {
-                squares = weighted(|sums| sums.squares(), 4);
+            macro_rules! weighted {
+                ($female:literal, $($moment:tt)*) => {
+                    match males {
+                        Some(males) => {
+                            $female * analysed.$($moment)* - ($female - 1.0) * males.of(first).$($moment)*
+                        }
+                        None => analysed.$($moment)*,
+                    }
+                };
             }
-            let of = |column: usize| product.sums(column)[lane];
-            let digits = scan.rounded.iter().map(|column| column.digits.clone().rev());
-            to.extend(digits.map(|digits| digits.map(|it| of(firsts[reader] + it)).sum::<f64>()));
+            to.clear();
+            to.extend([weighted!(2.0, total()), weighted!(4.0, total())]);
+            if plane == 0 {
+                *squares = [weighted!(4.0, squares(0)), weighted!(4.0, squares(1))];
+            }
+            for column in &scan.rounded {
+                let mut sum = Lanes::ZERO;
+                for digit in column.digits.clone().rev() {
+                    sum += product.lanes(firsts[reader] + digit, first);
+                }
+                to.push(sum);
+            }
             let Some(shared) = &scan.shared else { continue };
             let width = shared.rounded.len().next_multiple_of(LIST_COLUMNS);
-            to.extend((0..shared.rounded.len()).map(|column| {
-                let digits = || (0..shared.digits).rev();
-                let all =
-                    || digits().map(|digit| of(firsts[self.scans.len() + digit] + column)).sum();
-                scan.analysed
-                    .sum(digits().map(|it| listed.product(it * width + column)).sum::<f64>(), all)
-            }));
+            for column in 0..shared.rounded.len() {
+                let [mut of_list, mut of_all] = [Lanes::ZERO; 2];
+                for digit in (0..shared.digits).rev() {
+                    of_list += listed.of(first).product(digit * width + column);
+                    if scan.analysed.subtracts {
+                        of_all += product.lanes(firsts[self.scans.len() + digit] + column, first);
+                    }
+                }
+                to.push(scan.analysed.sum(of_list, || of_all));
+            }
         }
-        squares
     }
 }
