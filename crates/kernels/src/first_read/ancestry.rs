@@ -63,6 +63,10 @@ pub(super) struct DosageFit {
     pub intercept: f32,
     pub slopes: Box<[f32]>,
     pub range: PlaneRange,
+    /// The members' mean code, rounded.
+    pub centre: u16,
+    /// A bound on the length of their called codes less `centre`, fractions included.
+    pub spread: f64,
     /// The least and the greatest code that the planes hold, if the variant is so rare that the others are
     /// [set aside](super::aside).
     pub kept: Option<[u16; 2]>,
@@ -134,15 +138,17 @@ impl PreparedAncestry {
     /// Regresses a variant's codes, with their mean in place of the missing ones.
     ///
     /// `members` and each of `regressors` give two sums for that column: its product with the called
-    /// codes less their denominator, and its total over the samples without a call.
+    /// codes less their denominator, and its total over the samples without a call. `squares` is the
+    /// sum of those codes' squares.
     pub(super) fn fit(
         &self,
         record: &DenseRecord,
-        members: [f64; 2],
+        (members, squares): ([f64; 2], f64),
         regressors: impl Iterator<Item = [f64; 2]>,
     ) -> DosageFit {
         let denominator = record.denominator;
-        let centred_mean = members[0] / (self.members.count as f64 - members[1]).max(1.0);
+        let called = self.members.count as f64 - members[1];
+        let centred_mean = members[0] / called.max(1.0);
         let mean = centred_mean + f64::from(denominator);
         let slope = |([product, uncalled], [exact, rounded]): ([f64; 2], &[f64; 2])| {
             (product - centred_mean * (rounded - uncalled) + mean * exact) as f32
@@ -156,7 +162,12 @@ impl PreparedAncestry {
         let [least, greatest] =
             kept.map_or([0.0, 2.0 * f64::from(denominator)], |it| it.map(f64::from));
         let bounds = [self.least_factor * least - intercept - above, greatest - intercept + below];
+        // The last term is more than float64 can have lost in the others.
+        let shift = centred_mean.round();
+        let about_centre = squares + shift * (shift * called - 2.0 * members[0]) + 1e-14 * squares;
         DosageFit {
+            centre: (shift + f64::from(denominator)) as u16,
+            spread: about_centre.sqrt() + f64::from(record.has_fractions()) * called.sqrt(),
             intercept: intercept as f32,
             slopes,
             range: PlaneRange::new(denominator, bounds),

@@ -38,6 +38,8 @@ pub(super) struct Batch {
     pub filled: [f64; BATCH],
     /// What the variant's regression gives each, in dosages.
     pub fitted: [f64; BATCH],
+    /// The dosage that the plane of codes has for each, halved likewise.
+    pub centres: [f64; BATCH],
 }
 
 impl Batch {
@@ -46,6 +48,7 @@ impl Batch {
         dosages: [0.0; BATCH],
         filled: [0.0; BATCH],
         fitted: [0.0; BATCH],
+        centres: [0.0; BATCH],
     };
 }
 
@@ -80,16 +83,17 @@ impl AsideSamples {
                     let (batches, count) = &mut self.growing[lane];
                     let unit = 1.0 / f64::from(records[lane].denominator);
                     let (codes, kept) =
-                        (span.codes_mut(row), fits[lane].kept.unwrap_or([0, MISSING - 1]));
+                        (span.codes(row), fits[lane].kept.unwrap_or([0, MISSING - 1]));
                     for &place in find_others::<V>((codes, kept), samples.len(), &mut places) {
                         let (sample, i) = (samples.start + usize::from(place), *count % BATCH);
                         batches.extend((i == 0).then_some(Batch::NOBODY));
                         let (factor, fitted) = ancestry.factor_and_fitted(sample, &fits[lane]);
                         let batch = &mut batches[*count / BATCH];
                         (batch.samples[i], batch.fitted[i]) = (sample as u32, fitted * unit);
-                        match std::mem::replace(&mut codes[usize::from(place)], MISSING) {
-                            MISSING => batch.filled[i] = factor.into(),
-                            code => batch.dosages[i] = f64::from(factor) * f64::from(code) * unit,
+                        batch.centres[i] = f64::from(factor) * f64::from(fits[lane].centre) * unit;
+                        match span.take((row, &records[lane]), place.into()) {
+                            None => batch.filled[i] = factor.into(),
+                            Some(code) => batch.dosages[i] = f64::from(factor) * code * unit,
                         }
                         *count += 1;
                     }

@@ -40,9 +40,8 @@ impl<'a> AsideSums<'a> {
         group: &'a Group<'a>,
         fits: &'a [DosageFit],
     ) -> Self {
-        let (mut sums, mut factors) = (Vec::new(), Vec::new());
+        let (mut sums, factors) = (Vec::new(), Vec::new());
         if group.records.iter().zip(fits).any(|(record, fit)| fit.sets_aside(record)) {
-            factors.resize(STRETCH / BATCH, [[0.0; BATCH]; POWERS]);
             sums.extend(group.readers.iter().map(|rows| vec![None; rows.len()]));
         }
         Self { tasks, group, fits, sums, aside: AsideSamples::default(), factors }
@@ -93,7 +92,9 @@ impl Vectorised for &mut AsideSums<'_> {
 
     /// Adds the listed samples to every row.
     fn run<V: SimdVector<Real = f32>>(self) {
-        let AsideSums { tasks, group, fits, sums, aside, factors } = self;
+        let AsideSums { tasks, group, sums, aside, factors, .. } = self;
+        let most = (0..group.records.len()).map(|lane| aside.of(lane).len()).max();
+        factors.resize(factors.len().max(most.unwrap_or(0)), [[0.0; BATCH]; POWERS]);
         for (reader, (rows, sums)) in group.readers.iter().zip(sums).enumerate() {
             let upcoming =
                 group.readers.get(reader + 1).map(|rows| &*tasks[rows[0].0.request].scan.rows);
@@ -105,8 +106,6 @@ impl Vectorised for &mut AsideSums<'_> {
                     rows: &scan.rows,
                     upcoming,
                     mean: tasks[row.request].points[row.row].mean,
-                    intercept: f64::from(fits[lane].intercept)
-                        / f64::from(group.records[lane].denominator),
                     batches: &aside.batches[batches],
                 };
                 if !row.batches.is_empty() {
@@ -128,8 +127,6 @@ struct AsideRow<'a> {
     /// The next scan's rows, which are prefetched.
     upcoming: Option<&'a DesignRows>,
     mean: f64,
-    /// The intercept of the variant's regression, in dosages.
-    intercept: f64,
     batches: &'a [Batch],
 }
 
@@ -171,7 +168,7 @@ impl AsideRow<'_> {
             let ([c1, c2, c3, c4], h2) = (mean_derivatives(weight, q_less_p, D::of), h * h);
             let terms = [c1 * h, c2 * h2, c3 * h2 * h];
             largest = largest.max(h.abs());
-            phi[0] = phi[0] + residual * (dosage - D::of(self.intercept));
+            phi[0] = phi[0] + residual * (dosage - cast(batch.centres));
             for power in 0..POWERS {
                 phi[1 + power] = phi[1 + power] + terms[power] * h;
                 totals[power] = totals[power] + terms[power];

@@ -32,7 +32,7 @@ pub(super) enum Precision {
     Word,
     /// Float32, in which only a few products are added at a time.
     Single,
-    /// A column holds float64, and a plane float32. They are multiplied in float64.
+    /// A plane of float32 that is multiplied in float64. No column is stored like this.
     Double,
 }
 
@@ -73,46 +73,33 @@ impl Dither {
     }
 }
 
-/// How a column is stored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Format {
-    /// As its own values.
-    Values(Precision),
-    /// Not at all. It is |r| (1 - |r|) for the float64 r in the first column, which is the weight that goes
-    /// with a logistic residual.
-    Weights,
-}
-
 /// Some columns, with a value for every sample in the store.
 ///
 /// A block's steps and values lie together, so that a read goes through the memory once, in order.
 pub(super) struct Columns {
-    /// Each column's format, and where its values start in a block.
-    pub layout: Vec<(Format, usize)>,
+    /// Each column's precision, and where its values start in a block.
+    pub layout: Vec<(Precision, usize)>,
     /// The size of a block, which starts with each column's step in float64.
     pub stride: usize,
     pub blocks: MmapMut,
 }
 
 impl Columns {
-    pub(super) fn zeros(formats: impl ExactSizeIterator<Item = Format>, samples: usize) -> Self {
-        let first = (formats.len() * size_of::<f64>()).next_multiple_of(64);
-        let mut stride = first;
-        let layout = Vec::from_iter(formats.map(|format| match format {
-            Format::Values(precision) => {
-                let start = stride.next_multiple_of(precision.block_bytes().min(64));
-                stride = start + precision.block_bytes();
-                (format, start)
-            }
-            Format::Weights => (format, first),
+    pub(super) fn zeros(
+        precisions: impl ExactSizeIterator<Item = Precision>,
+        samples: usize,
+    ) -> Self {
+        let mut stride = (precisions.len() * size_of::<f64>()).next_multiple_of(64);
+        let layout = Vec::from_iter(precisions.map(|precision| {
+            stride += precision.block_bytes();
+            (precision, stride - precision.block_bytes())
         }));
-        let stride = stride.next_multiple_of(64);
         Self { layout, stride, blocks: zero_pages(stride * samples.div_ceil(BLOCK)) }
     }
 
     /// Returns one column, which is 1 for the `chosen` samples and 0 for the others.
     pub(super) fn indicator(chosen: &[bool]) -> Self {
-        let mut column = Self::zeros([Format::Values(Precision::Byte)].into_iter(), chosen.len());
+        let mut column = Self::zeros([Precision::Byte].into_iter(), chosen.len());
         for (block, chosen) in chosen.chunks(BLOCK).enumerate() {
             column.store((block, 0), chosen, 1.0);
         }
@@ -177,19 +164,21 @@ impl Columns {
         dither: &mut Dither,
     ) -> f64 {
         let (largest, total) = sizes(values);
-        let format = self.layout[place.1].0;
-        let step = match format {
-            Format::Values(Precision::Byte) => largest / MAX_BYTE_STEPS,
+        let precision = self.layout[place.1].0;
+        let step = match precision {
+            Precision::Byte => largest / MAX_BYTE_STEPS,
             // The second limit keeps a block's sum of products within an `i32`.
-            Format::Values(Precision::Word) => (largest / MAX_WORD_STEPS)
+            Precision::Word => (largest / MAX_WORD_STEPS)
                 .max(total / (f64::from(i32::MAX) / plane_top - (BLOCK + 1) as f64)),
             // Each block has its own step, so that equal weights and dosages do not all round the same way.
-            Format::Weights => {
-                self.store::<u8>(place, &[], 1.5 + f64::from(dither.next_block()[0]));
-                return 0.0;
-            }
-            _ => {
-                self.store(place, values, 1.0);
+            Precision::Single | Precision::Double => {
+                let (step, mut singles) = (1.5 + f64::from(dither.next_block()[0]), [0.0; BLOCK]);
+                let scale = step.recip();
+                singles
+                    .iter_mut()
+                    .zip(values)
+                    .for_each(|(to, value)| *to = (*value * scale) as f32);
+                self.store(place, &singles, step);
                 return 0.0;
             }
         }
@@ -200,7 +189,7 @@ impl Columns {
             (integers[sample], values[sample]) =
                 (rounded.to_bits() as i16, (rounded - ROUNDER) * step);
         }
-        if format == Format::Values(Precision::Byte) {
+        if precision == Precision::Byte {
             let mut bytes = [0; BLOCK];
             bytes.iter_mut().zip(&integers).for_each(|(byte, &integer)| *byte = integer as i8);
             self.store(place, &bytes, step);

@@ -5,7 +5,7 @@ use cofit_regression::linalg::lanes::{LANES, Lanes, dot, from_fn};
 use cofit_regression::linalg::{add_scaled, total};
 use cofit_regression::{Ancestry, CarrierLimit, DosageCounts, DosageRegression};
 
-use super::columns::{BLOCK, Columns, Dither, Format, Precision, block_dot};
+use super::columns::{BLOCK, Columns, Dither, Precision, block_dot};
 use super::members::{Members, Subset};
 use super::sample_list::LIST_COLUMNS;
 use super::sparse_counts::STRETCH;
@@ -138,8 +138,8 @@ impl SetColumns {
         let (chosen, count) = (regression.included(), regression.columns());
         let shared = members.map_or(0, |it| it.columns.count());
         let digits = if regression.is_conditioned() { CONDITIONED_DIGITS } else { 1 };
-        let formats = (0..(count - shared) * digits).map(|_| Format::Values(Precision::Word));
-        let (mut own, mut totals) = (Columns::zeros(formats, chosen.len()), vec![0.0; count]);
+        let precisions = (0..(count - shared) * digits).map(|_| Precision::Word);
+        let (mut own, mut totals) = (Columns::zeros(precisions, chosen.len()), vec![0.0; count]);
         let mut marked = Vec::from_iter(chosen.iter().map(|&is| u32::from(is)));
         marked.resize(chosen.len().next_multiple_of(STRETCH), 0);
         let (weights, mut squared_errors) = (regression.basis_weights(), 0.0);

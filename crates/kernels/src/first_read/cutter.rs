@@ -16,6 +16,8 @@ use super::records::{DecodedSpan, DenseRecord};
 use super::sums::ENERGIES;
 use crate::simd::register::{Register, prefetch_line, prefetch_near};
 
+/// Where the pairs of codes lie, which are centred in place.
+const CODES: usize = Plane::Codes.slot().offset;
 /// Where each sample's h lies, until its square replaces it.
 const RESIDUALS: usize = Plane::Squares.slot().offset;
 
@@ -24,6 +26,9 @@ type Buffer<V> = [V; PLANE_REGISTERS];
 /// Cuts the planes of one register of variants.
 pub(super) struct PlaneCutter<V> {
     negated_intercept: V,
+    /// The denominator and the mean code, in both words of each lane.
+    denominator: V,
+    centre: V,
     slopes: Vec<V>,
     scales: [V; ROUNDED_PLANES.len()],
     /// Says for each rounded plane whether any scan multiplies it.
@@ -54,9 +59,12 @@ impl<V: Register> PlaneCutter<V> {
             lanes.enumerate().for_each(|(lane, number)| *number = value(lane));
             register[0]
         };
+        let in_both_words = |code: u16| f32::from_bits(u32::from(code) * 0x1_0001);
         let slope = |column: usize| each(&|lane| fits[lane].slopes[column]);
         Self {
             negated_intercept: each(&|lane| -fits[lane].intercept),
+            denominator: each(&|lane| in_both_words(records[lane].denominator)),
+            centre: each(&|lane| in_both_words(fits[lane].centre)),
             slopes: (0..fits[0].slopes.len()).map(slope).collect(),
             scales: from_fn(|plane| each(&|lane| fits[lane].range.scale(plane))),
             wanted: from_fn(|plane| wanted(Plane::Rounded(plane))),
@@ -74,15 +82,14 @@ impl<V: Register> PlaneCutter<V> {
         ancestry: &PreparedAncestry,
         (span, register, block): (&DecodedSpan, usize, usize),
         has_fractions: bool,
-        (pairs, buffer, sampled): (&mut [V], &mut [V], &mut [V]),
+        (buffer, sampled): (&mut [V], &mut [V]),
     ) {
-        let pairs = pairs.first_chunk_mut().expect("there is room for the codes");
         let buffer: &mut Buffer<V> =
             buffer.first_chunk_mut().expect("there is room for the planes");
         V::enabled(
             #[inline(always)]
             || {
-                span.code_pairs(register, block, pairs);
+                span.code_pairs(register, block, &mut buffer[CODES..]);
                 if has_fractions {
                     span.fractions(register, block, &mut buffer[Plane::Fractions.slot().offset..]);
                 }
@@ -93,7 +100,7 @@ impl<V: Register> PlaneCutter<V> {
             (true, false) => Self::regress::<true, false>,
             (_, true) => Self::regress::<true, true>,
         };
-        regress(self, (ancestry, block), pairs, buffer);
+        regress(self, (ancestry, block), buffer);
         self.cut_optional((&ancestry.blocks[block], block), buffer, sampled);
         self.cut_powers(&ancestry.blocks[block], buffer);
     }
@@ -102,7 +109,6 @@ impl<V: Register> PlaneCutter<V> {
     fn regress<const GAPS: bool, const FRACTIONS: bool>(
         &self,
         (ancestry, block): (&PreparedAncestry, usize),
-        pairs: &[V; BLOCK / 2],
         buffer: &mut Buffer<V>,
     ) {
         let (slopes, samples) = (&self.slopes[..], &ancestry.blocks[block]);
@@ -112,13 +118,10 @@ impl<V: Register> PlaneCutter<V> {
             || {
                 let (intercept, missing, mut rest) =
                     (self.negated_intercept, V::splat(MISSING.into()), negated);
+                let (denominator, centre) = (self.denominator, self.centre);
                 for first in (0..RUNS).map(|run| run * RUN) {
                     let mut h = [V::zeroed(); RUN];
                     for sample in first + RUN..first + 2 * RUN {
-                        prefetch_near(
-                            buffer,
-                            (Plane::Codes.slot().offset + sample) * size_of::<V>(),
-                        );
                         prefetch_near(buffer, (RESIDUALS + sample) * size_of::<V>());
                     }
                     let columns = rest.split_off(..slopes.len()).unwrap_or_default();
@@ -129,17 +132,23 @@ impl<V: Register> PlaneCutter<V> {
                             h[i] = slope.fma_f32(V::splat_f32(values[i]), h[i]);
                         }
                     }
+                    let pairs: [V; RUN / 2] = buffer[CODES..].as_chunks().0[first / RUN];
+                    for (i, mut pair) in pairs.into_iter().enumerate() {
+                        if GAPS {
+                            let is_missing = pair.equals_i16(V::splat(u32::MAX));
+                            pair = is_missing.clear_in(pair).add_i32(is_missing.and(centre));
+                        }
+                        buffer[CODES + first / 2 + i] = pair.sub_i16(denominator);
+                    }
                     for i in 0..RUN {
-                        let (sample, pair) = (first + i, pairs[first / 2 + i / 2]);
+                        let (sample, pair) = (first + i, pairs[i / 2]);
                         let code = if i % 2 == 0 { pair.and(missing) } else { pair.high_words() };
                         let factor = V::splat_f32(samples.factors[sample]);
                         let is_missing = if GAPS { code.equals_i32(missing) } else { V::zeroed() };
                         let mut centred = code.i32_to_f32().fma_f32(factor, intercept);
-                        buffer[Plane::Codes.slot().offset + sample] = is_missing.clear_in(centred);
                         if FRACTIONS {
-                            let fraction = &mut buffer[Plane::Fractions.slot().offset + sample];
-                            *fraction = fraction.mul_f32(factor);
-                            centred = centred.add_f32(*fraction);
+                            let fraction = buffer[Plane::Fractions.slot().offset + sample];
+                            centred = fraction.fma_f32(factor, centred);
                         }
                         let member = V::splat_f32(samples.members[sample]);
                         buffer[RESIDUALS + sample] =

@@ -32,6 +32,8 @@ pub(super) struct VariantSizes {
     offsets: [f32; ROUNDED_PLANES.len()],
     /// The largest |h| of any member that is not set aside, in dosages.
     pub largest: f64,
+    /// The mean code that stands in the plane of codes for a sample that is set aside.
+    centre: f64,
 }
 
 impl VariantSizes {
@@ -47,6 +49,7 @@ impl VariantSizes {
             units,
             steps: std::array::from_fn(step),
             offsets,
+            centre: f64::from(fit.centre) - f64::from(denominator),
             largest: f64::from(largest_square.next_up()).sqrt() * units[1],
         }
     }
@@ -58,6 +61,9 @@ pub(super) struct RecordLanes {
     steps: [Lanes; ROUNDED_PLANES.len()],
     offsets: [Lanes; ROUNDED_PLANES.len()],
     largest: Lanes,
+    /// The mean in the plane of codes, and [`DosageFit::spread`].
+    centre: Lanes,
+    spread: Lanes,
     /// The negated intercept and slopes, in dosages.
     intercept: Lanes,
     slopes: Vec<Lanes>,
@@ -75,6 +81,8 @@ impl RecordLanes {
             steps: from_fn(|plane| Lanes::of(&sizes, |it| it.steps[plane])),
             offsets: from_fn(|plane| Lanes::of(&sizes, |it| it.offsets[plane].into())),
             largest: Lanes::of(&sizes, |it| it.largest),
+            centre: Lanes::of(&sizes, |it| it.centre),
+            spread: Lanes::of(&fits, |fit| fit.spread),
             intercept: -Lanes::of(&fits, |fit| fit.intercept.into()) * units[1],
             slopes: (0..fits[0].slopes.len()).map(slope).collect(),
         }
@@ -157,11 +165,23 @@ impl RowSums {
                     let variance = step.squared() * term.squares + unit.squared() * noise;
                     (step, sizes.offsets[plane], 0.5 * variance.sqrt())
                 }
-                Plane::Squares => (sizes.units[2], Lanes::ZERO, Lanes::ZERO),
-                _ => (sizes.units[1], Lanes::ZERO, Lanes::ZERO),
+                _ => (sizes.units[2], Lanes::ZERO, Lanes::ZERO),
             };
             let (values, deviation) = match term.term.sum {
-                Sum::Score => (&mut phi[1..], &mut self.phi_sd[1]),
+                Sum::Score(_) => {
+                    // The digits' rounding errors meet only the codes less their mean.
+                    let mut sum = Lanes::ZERO;
+                    for (digit, &total) in term.totals.iter().enumerate().rev() {
+                        let place = digit * read.lanes + first;
+                        sum += load_lanes(read.products[number], place) - sizes.centre * total;
+                        sum += load_lanes(read.fractions, place);
+                    }
+                    phi[1] = sizes.units[1] * sum
+                        + (1.0 + sizes.units[1] * sizes.centre) * scan.residual_total;
+                    self.phi_sd[1] =
+                        0.5 * term.max_squared_step.sqrt() * sizes.units[1] * sizes.spread;
+                    continue;
+                }
                 Sum::Phi(j) => (&mut phi[j..], &mut self.phi_sd[j]),
                 Sum::Intercept(j) => (&mut gamma[j - 1][..], &mut self.gamma_sd[0][j]),
                 Sum::Covariates(j) => (&mut gamma[j - 1][1..], &mut self.gamma_sd[1][j]),
@@ -175,7 +195,6 @@ impl RowSums {
                 *value = step * (products - offset * total);
             }
         }
-        phi[1] += sizes.units[1] * load_lanes(read.fractions, first);
         self.rounded_squares = phi[2];
     }
 
@@ -192,7 +211,7 @@ impl RowSums {
         let mut expansion = Expansion::<Lanes, [u8; LANES]>::default();
         let (gamma, tangent) = vectors.split_at_mut((GAMMA_TERMS + 1) * columns);
         let constant = records.intercept * summary.weight.sqrt();
-        expansion.score = self.values.phi[1] - constant * summary.null_score[0];
+        (expansion.score, expansion.phi_sd[1]) = (self.values.phi[1], self.phi_sd[1]);
         scan.ancestry_coordinates.write_product(&records.slopes, tangent);
         tangent[0] += constant;
         expansion.phi[1] = expansion.score + dot(tangent, &summary.null_score);

@@ -11,7 +11,7 @@ use cofit_core::Digest;
 use cofit_regression::Ancestry;
 use cofit_regression::linalg::total;
 
-use super::columns::{BLOCK, Columns, Dither, Format, Precision};
+use super::columns::{BLOCK, Columns, Dither, Precision};
 use super::sample_list::{LIST_COLUMNS, SampleList};
 
 /// The members of an ancestry.
@@ -41,9 +41,9 @@ impl Members {
     fn new(Ancestry { key, members, columns: exact, halved }: &Ancestry) -> Self {
         let samples = members.len();
         let is_halved = |at: usize| halved.as_ref().and_then(|all| all.get(at)) == Some(&true);
-        let formats = exact.iter().map(|_| Format::Values(Precision::Word));
+        let precisions = exact.iter().map(|_| Precision::Word);
         let (mut columns, mut totals) =
-            (Columns::zeros(formats, samples), vec![[0.0; 2]; exact.len()]);
+            (Columns::zeros(precisions, samples), vec![[0.0; 2]; exact.len()]);
         let mut rows = vec![[0.0; LIST_COLUMNS]; if exact.is_empty() { 0 } else { samples }];
         let dither = &mut Dither::new(key, "regressors");
         for (block, start) in (0..samples).step_by(BLOCK).enumerate() {

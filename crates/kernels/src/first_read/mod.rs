@@ -48,8 +48,6 @@ use crate::simd::register::{Aligned, Register};
 #[derive(Default)]
 pub(crate) struct Buffers {
     span: DecodedSpan,
-    /// One register of variants' transposed codes.
-    pairs: Aligned,
     planes: Aligned,
     /// The buffers of finished products.
     spare: Vec<Aligned>,

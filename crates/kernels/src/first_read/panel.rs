@@ -191,8 +191,11 @@ pub(super) trait Operand {
     /// The number of accumulators for one register of variants and one column.
     const SUMS: usize = 1;
 
-    /// Converts the block of a column that starts `from`, and is stored in another format.
-    fn convert(from: &[u8], step: f64, to: &mut [u8]);
+    /// Converts the block of a column that starts `from`, and is stored in a lower precision.
+    fn convert(_from: (&[u8], Precision), _to: &mut [u8]) {
+        unreachable!("the plane has only columns of its own precision")
+    }
+
     fn splat<V: Register>(item: Self::Item) -> V;
     fn add<V: Register>(sums: [V; 2], plane: [V; 2], column: V) -> [V; 2];
 
@@ -214,10 +217,6 @@ impl Operand for Bytes {
     const PRECISION: Precision = Precision::Byte;
     type Item = u32;
 
-    fn convert(_: &[u8], _: f64, _: &mut [u8]) {
-        unreachable!("a plane of bytes has only columns of bytes")
-    }
-
     #[inline(always)]
     fn splat<V: Register>(item: u32) -> V {
         V::splat(item)
@@ -236,7 +235,7 @@ impl Operand for Words {
     type Item = u32;
 
     #[inline(always)]
-    fn convert(from: &[u8], _: f64, to: &mut [u8]) {
+    fn convert((from, _): (&[u8], Precision), to: &mut [u8]) {
         map_block(from, to, |byte: i8| i16::from(byte));
     }
 
@@ -251,7 +250,7 @@ impl Operand for Words {
     }
 }
 
-/// Float32, for columns of [weights](super::columns::Format::Weights).
+/// Float32, for columns of weights.
 pub(super) struct Singles;
 
 impl Operand for Singles {
@@ -259,13 +258,6 @@ impl Operand for Singles {
     type Item = f32;
     /// The slack of a row's information is in proportion to this.
     const STEPS_PER_SUM: usize = 32;
-
-    #[inline(always)]
-    fn convert(from: &[u8], step: f64, to: &mut [u8]) {
-        let scale = step.recip();
-        let weight = |residual: f64| (residual.abs() * (1.0 - residual.abs()) * scale) as f32;
-        map_block(from, to, weight);
-    }
 
     #[inline(always)]
     fn splat<V: Register>(item: f32) -> V {
@@ -291,8 +283,11 @@ impl Operand for Doubles {
     const SUMS: usize = 2;
 
     #[inline(always)]
-    fn convert(from: &[u8], _: f64, to: &mut [u8]) {
-        map_block(from, to, |byte: i8| f64::from(byte));
+    fn convert((from, precision): (&[u8], Precision), to: &mut [u8]) {
+        match precision {
+            Precision::Byte => map_block(from, to, |byte: i8| f64::from(byte)),
+            _ => map_block(from, to, |word: i16| f64::from(word)),
+        }
     }
 
     #[inline(always)]

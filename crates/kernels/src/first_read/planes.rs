@@ -1,12 +1,13 @@
 //! Defines the planes into which a block of dosages is cut: the dosage g, and powers of its residual h on the ancestry
 //! columns.
 //!
-//! Everything here is in units of a record's codes, and is zero for a sample that is
+//! Everything here is in units of a record's codes, and h is zero for a sample that is
 //! [set aside](super::aside). The planes
 //! depend on the record and the ancestry alone, so no scan affects what another multiplies.
 
 use super::columns::{BLOCK, Precision};
 use super::product::{MAX_SHORT_WORD, PlaneSlot};
+use super::records::MAX_DENOMINATOR;
 
 /// The largest |h| that the rounded planes can hold, in dosages. A dosage less a mean is at most 2.
 const MAX_RESIDUAL: f64 = 2.25;
@@ -18,9 +19,9 @@ const BYTE_OFFSET: f32 = 128.0;
 /// One of the planes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Plane {
-    /// The code, halved if it must be, less the intercept of its regression.
+    /// The code less its denominator, in a word. A sample that is set aside has the variant's mean code.
     Codes,
-    /// What a float dosage has beyond its code, halved likewise.
+    /// What a float dosage has beyond its code.
     Fractions,
     /// h² in float32.
     Squares,
@@ -119,6 +120,15 @@ impl Plane {
         all
     };
 
+    /// Returns the largest size of the plane's integers, or zero if it has none.
+    pub(super) fn top(self) -> f64 {
+        match self {
+            Self::Codes => MAX_DENOMINATOR.into(),
+            Self::Rounded(plane) => ROUNDED_PLANES[plane].top(),
+            Self::Fractions | Self::Squares => 0.0,
+        }
+    }
+
     pub(super) fn is_sampled(self) -> bool {
         self == Self::Rounded(SAMPLED_PLANE)
     }
@@ -129,11 +139,13 @@ impl Plane {
         // One register of padding keeps the planes from competing for the same cache sets.
         let (float, word) = (BLOCK + 1, BLOCK / 2 + 1);
         let (offset, precision) = match self {
-            Self::Codes => (0, Precision::Double),
-            Self::Fractions => (float, Precision::Double),
-            Self::Squares => (2 * float, Precision::Single),
+            Self::Codes => (0, Precision::Word),
+            Self::Fractions => (word, Precision::Double),
+            Self::Squares => (word + float, Precision::Single),
             Self::Rounded(SAMPLED_PLANE) => (0, ROUNDED_PLANES[SAMPLED_PLANE].precision),
-            Self::Rounded(number) => (3 * float + number * word, ROUNDED_PLANES[number].precision),
+            Self::Rounded(number) => {
+                (2 * float + (1 + number) * word, ROUNDED_PLANES[number].precision)
+            }
         };
         PlaneSlot { offset, precision, has_short_words: matches!(precision, Precision::Word) }
     }

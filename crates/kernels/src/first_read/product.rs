@@ -10,7 +10,7 @@ use std::ops::Range;
 use bytemuck::{cast_slice, cast_slice_mut};
 use cofit_regression::linalg::lanes::{Lanes, from_fn};
 
-use super::columns::{BLOCK, Columns, Format, Precision};
+use super::columns::{BLOCK, Columns, Precision};
 use super::panel::{
     Bytes, Doubles, MAX_PANEL_COLUMNS, MAX_STRIP_REGISTERS, Operand, PREFETCH_STREAMS, Panel,
     Singles, Strip, Words, halves_product,
@@ -95,7 +95,7 @@ struct Column<'a> {
     number: u32,
     /// Where its values start in a block.
     start: u32,
-    format: Format,
+    precision: Precision,
 }
 
 impl<'a> Product<'a> {
@@ -120,7 +120,7 @@ impl<'a> Product<'a> {
                 stride: set.stride,
                 number: number as u32,
                 start: set.layout[number].1 as u32,
-                format: set.layout[number].0,
+                precision: set.layout[number].0,
             }));
             first
         };
@@ -246,11 +246,11 @@ impl<'a> Product<'a> {
             let block = &column.blocks[planes.block * column.stride..][..column.stride];
             let mut bytes = &block[column.start as usize..];
             let step = &cast_slice(block)[column.number as usize];
-            if column.format != Format::Values(O::PRECISION) {
+            if column.precision != O::PRECISION {
                 let converted = room.next().expect("there is room for a panel");
                 V::enabled(
                     #[inline(always)]
-                    || O::convert(bytes, *step, converted),
+                    || O::convert((bytes, column.precision), converted),
                 );
                 bytes = converted;
             }

@@ -63,7 +63,7 @@ fn read<V: Register>(
     group: &Group,
     fits: &[DosageFit],
     replies: &mut [FirstReply],
-    Buffers { span, pairs, planes: buffer, spare, packer, .. }: &mut Buffers,
+    Buffers { span, planes: buffer, spare, packer, .. }: &mut Buffers,
 ) -> Option<Vec<usize>> {
     let scans = Vec::from_iter(group.readers.iter().map(|rows| tasks[rows[0].0.request].scan));
     let (ancestry, mut records) = (&*scans[0].ancestry, group.records.clone());
@@ -74,7 +74,6 @@ fn read<V: Register>(
     );
     let mut sums = GroupSums::new(&scans, cutters.len() * V::LANES, spare);
     let mut aside = AsideSums::new(tasks, group, fits);
-    pairs.grow::<V>(BLOCK / 2);
     buffer.grow::<V>(cutters.len() * PLANE_REGISTERS);
 
     for start in (0..ancestry.samples).step_by(SPAN) {
@@ -92,7 +91,7 @@ fn read<V: Register>(
                         ancestry,
                         (span, register, block),
                         has_fractions,
-                        (pairs.view_mut(), buffer, sums.sampled_plane(sweep.start + register)),
+                        (buffer, sums.sampled_plane(sweep.start + register)),
                     );
                 }
                 let planes = Planes {

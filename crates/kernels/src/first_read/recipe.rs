@@ -7,7 +7,6 @@ use std::ops::{Mul, Sub};
 
 use cofit_regression::Design;
 
-use super::columns::Format;
 use super::planes::Plane::{self, Codes, Rounded, Squares};
 use super::planes::{EXCESS_PLANE, RANGED_PLANE, SAMPLED_PLANE};
 
@@ -27,8 +26,8 @@ const H3_SAMPLED: Plane = Rounded(SAMPLED_PLANE);
 /// is the weight w.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Sum {
-    /// Σ r g, for the dosage less the intercept of its regression.
-    Score,
+    /// Σ r g, where r is cut into this many digits.
+    Score(usize),
     /// Σ cⱼ₋₁ hʲ, for j from 2.
     Phi(usize),
     /// Σ cⱼ hʲ z₀.
@@ -43,17 +42,15 @@ pub(super) enum Sum {
     ExcessSquares,
 }
 
-/// How one sum is computed.
+/// How one sum is computed. Its columns have the precision of its plane.
 #[derive(Clone, Copy)]
 pub(super) struct Term {
     pub sum: Sum,
     pub plane: Plane,
-    pub format: Format,
 }
 
-/// Returns a term whose columns have the precision of their plane.
 const fn term(sum: Sum, plane: Plane) -> Term {
-    Term { sum, plane, format: Format::Values(plane.slot().precision) }
+    Term { sum, plane }
 }
 
 /// The most terms in a recipe.
@@ -75,8 +72,9 @@ pub(super) fn recipe(design: &Design) -> impl Iterator<Item = Term> {
         design.site_intercepts && design.ancestry.columns.len() <= design.site_covariate_count;
     let is_coarsest = se <= MAX_COARSE_UNIT_SE && is_large && has_own_slopes;
     let all: [Term; TERMS] = [
-        term(Sum::Score, Codes),
-        Term { sum: Sum::Phi(2), plane: Squares, format: Format::Weights },
+        // Two digits leave a deviation of about 3e-7 SE in β, and three about 2e-10 SE.
+        term(Sum::Score(if se <= MAX_COARSE_UNIT_SE { 2 } else { 3 }), Codes),
+        term(Sum::Phi(2), Squares),
         term(Sum::Intercept(1), H_WORDS),
         match is_coarsest {
             true => term(Sum::Covariates(1), H_BYTES),

@@ -2,7 +2,7 @@
 //! holds one variant.
 //!
 //! A dosage that is stored as a float becomes a 16-bit code and a *fraction* of a code. So all records
-//! take the same path, and only the fractions need more.
+//! take the same path, and only the fractions need more. Codes that are too long are treated as floats.
 
 use cofit_core::VariantIndex;
 use cofit_genotypes::{Chunk, Dosages, FloatDecoder, MISSING, QuantisedDecoder};
@@ -18,8 +18,8 @@ const ROW: usize = SPAN + 32;
 /// A record's bytes are prefetched this many records ahead. Those that its decoder fetched during the last
 /// span have been evicted by the product since. Tuned.
 const PREFETCH_RECORDS: usize = 4;
-/// The code of a dosage of 1 in a record of floats.
-const FLOAT_DENOMINATOR: u16 = 16384;
+/// The largest code of a dosage of 1, and that of a record of floats. With more, every column would lose a bit.
+pub(super) const MAX_DENOMINATOR: u16 = 1 << 14;
 
 /// A sparse record of codes is read as a dense one if it lists more than one sample in this many. Tuned for speed,
 /// in `journal/first-read-roofline.md`: each listed sample costs each scan a cache miss.
@@ -31,6 +31,8 @@ pub(super) struct DenseRecord<'a> {
     decoder: Decoder<'a>,
     /// The code of a dosage of 1.
     pub denominator: u16,
+    /// The same in the store, if the record has codes there.
+    stored_denominator: Option<u16>,
     pub has_missing: bool,
     /// The number of carriers among all the store's samples.
     pub carriers: u32,
@@ -76,22 +78,22 @@ impl ListDecoder<'_> {
 impl<'a> DenseRecord<'a> {
     /// Starts decoding a variant. Returns `None` if its record lists few samples, or is absent or malformed.
     pub(super) fn of(chunk: &'a Chunk, variant: VariantIndex) -> Option<Self> {
-        let (denominator, decoder) = match chunk.quantised_decoder(variant) {
-            Some(decoder) => (decoder.denominator(), Decoder::Codes(decoder)),
-            None if chunk.denominator(variant).is_some() => {
-                let (listed, denominator) =
-                    (chunk.differing_count(variant)?, chunk.denominator(variant)?);
+        let stored_denominator = chunk.denominator(variant);
+        let decoder = match chunk.quantised_decoder(variant) {
+            Some(decoder) => Decoder::Codes(decoder),
+            None if stored_denominator.is_some() => {
+                let listed = chunk.differing_count(variant)?;
                 (listed * MIN_SAMPLES_PER_LISTED > chunk.sample_count() as usize).then_some(())?;
-                let decoder = ListDecoder { chunk, variant, list: None, decoded: (0, 0) };
-                (denominator, Decoder::Listed(decoder))
+                Decoder::Listed(ListDecoder { chunk, variant, list: None, decoded: (0, 0) })
             }
             None if chunk.sparse_floats(variant).is_some() => return None,
-            None => (FLOAT_DENOMINATOR, Decoder::Floats(chunk.float_decoder(variant)?)),
+            None => Decoder::Floats(chunk.float_decoder(variant)?),
         };
         let (has_missing, checksum) = (chunk.has_missing(variant), chunk.checksum(variant)?);
         Some(Self {
             decoder,
-            denominator,
+            denominator: stored_denominator.map_or(MAX_DENOMINATOR, |it| it.min(MAX_DENOMINATOR)),
+            stored_denominator,
             has_missing,
             carriers: chunk.carriers(variant),
             checksum,
@@ -99,7 +101,7 @@ impl<'a> DenseRecord<'a> {
     }
 
     pub(super) fn has_fractions(&self) -> bool {
-        matches!(self.decoder, Decoder::Floats(_))
+        self.stored_denominator != Some(self.denominator)
     }
 
     /// Returns whether the store has a code for every sample.
@@ -149,28 +151,49 @@ impl DecodedSpan {
                     .get_mut(row * ROW..row * ROW + count)
                     .filter(|_| has_fractions)
             });
-            match &mut records[row].decoder {
-                Decoder::Codes(decoder) => {
-                    decoder.next_codes(codes)?;
-                    fractions.into_iter().chain(remainders).for_each(|all| all.fill(0.0));
-                }
-                Decoder::Listed(decoder) => {
-                    decoder.next_codes(codes)?;
-                    fractions.into_iter().chain(remainders).for_each(|all| all.fill(0.0));
-                }
+            let record = &mut records[row];
+            match &mut record.decoder {
+                Decoder::Codes(decoder) => decoder.next_codes(codes)?,
+                Decoder::Listed(decoder) => decoder.next_codes(codes)?,
                 Decoder::Floats(decoder) => {
                     self.floats.resize(count, 0.0);
                     decoder.next_floats(&mut self.floats)?;
-                    split::<V>(&self.floats, codes, [fractions?, remainders?]);
                 }
             }
+            if !record.has_fractions() {
+                fractions.into_iter().chain(remainders).for_each(|all| all.fill(0.0));
+                continue;
+            }
+            if let Some(one) = record.stored_denominator.map(f64::from) {
+                let dosage = |&code| if code == MISSING { f64::NAN } else { f64::from(code) / one };
+                self.floats.clear();
+                self.floats.extend(codes.iter().map(dosage));
+            }
+            split::<V>(&self.floats, codes, [fractions?, remainders?]);
         }
         Some(())
     }
 
     /// Returns one variant's codes.
-    pub(super) fn codes_mut(&mut self, row: usize) -> &mut [u16] {
-        &mut self.codes.view_mut()[row * ROW..][..SPAN]
+    #[inline(always)]
+    pub(super) fn codes(&self, row: usize) -> &[u16] {
+        &self.codes.view()[row * ROW..][..SPAN]
+    }
+
+    /// Replaces one sample of a `record` by a missing one. Returns its code with any fraction, if it had a call.
+    #[inline(always)]
+    pub(super) fn take(
+        &mut self,
+        (row, record): (usize, &DenseRecord),
+        sample: usize,
+    ) -> Option<f64> {
+        let place = row * ROW + sample;
+        let code = std::mem::replace(&mut self.codes.view_mut()[place], MISSING);
+        let mut fraction = 0.0;
+        if record.has_fractions() {
+            fraction = f64::from(std::mem::take(&mut self.fractions.view_mut::<f32>()[place]));
+        }
+        (code != MISSING).then_some(f64::from(code) + fraction)
     }
 
     /// Transposes one block's codes, for one register of variants. Each lane gets two samples.
@@ -221,7 +244,7 @@ fn split<V: Register>(
         || {
             let parts = fractions.iter_mut().zip(remainders);
             for ((&dosage, code), (fraction, remainder)) in dosages.iter().zip(codes).zip(parts) {
-                let scaled = dosage * f64::from(FLOAT_DENOMINATOR);
+                let scaled = dosage * f64::from(MAX_DENOMINATOR);
                 let whole = if dosage > 1.0 { scaled.ceil() } else { scaled.floor() };
                 let (whole, rest) = match dosage.is_nan() {
                     true => (MISSING, 0.0),

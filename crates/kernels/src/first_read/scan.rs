@@ -9,7 +9,6 @@ use cofit_regression::{BasisSummary, Design, SiteBasis};
 use super::ancestry::PreparedAncestry;
 use super::columns::{BLOCK, Columns, Dither, RUN, RUNS, block_dot, sizes};
 use super::places::Places;
-use super::planes::{Plane, ROUNDED_PLANES};
 use super::recipe::{Sum, Term, mean_derivatives, recipe};
 use crate::simd::register::Register;
 use crate::small_matrix::SmallMatrix;
@@ -23,6 +22,8 @@ pub(crate) struct ScanColumns {
     /// The terms of the scan's recipe, in its order.
     pub(super) terms: Vec<TermColumns>,
     pub(super) summary: BasisSummary,
+    /// Σ r f without rounding, for the factors f that dosages are multiplied by.
+    pub(super) residual_total: f64,
     /// Has each ancestry column's coefficients on the scan's basis.
     pub(super) ancestry_coordinates: SmallMatrix,
     /// Each sample's values without rounding to integers.
@@ -32,14 +33,16 @@ pub(crate) struct ScanColumns {
 /// The columns of one sum, and the sizes that its rounding errors are proportional to.
 pub(super) struct TermColumns {
     pub term: Term,
-    /// The numbers of its columns, one for each of the sum's entries.
+    /// The numbers of its columns, one for each of the sum's entries or digits.
     pub columns: Range<usize>,
     /// The sum of each entry's rounded column.
     pub totals: Vec<f64>,
     /// A bound on the sum of squares of any unit combination of the rounded columns.
     pub squares: f64,
-    /// For each block, the square of the largest step.
+    /// For each block, the square of the largest step. Of several digits, only the last counts.
     pub squared_steps: Vec<f64>,
+    /// The greatest of those.
+    pub max_squared_step: f64,
 }
 
 impl ScanColumns {
@@ -49,25 +52,26 @@ impl ScanColumns {
         rows: Arc<DesignRows>,
     ) -> Self {
         let ancestry = PreparedAncestry::shared(&design.ancestry);
-        let (mut terms, mut formats) = (Vec::new(), [Vec::new(), Vec::new()]);
+        let (mut terms, mut precisions) = (Vec::new(), [Vec::new(), Vec::new()]);
         for term in recipe(design) {
-            let formats = &mut formats[usize::from(term.plane.is_sampled())];
-            let builder = TermBuilder::new(term, formats.len(), basis.columns.len());
-            formats.resize(builder.result.columns.end, term.format);
+            let precisions = &mut precisions[usize::from(term.plane.is_sampled())];
+            let builder = TermBuilder::new(term, precisions.len(), basis.columns.len());
+            precisions.resize(builder.result.columns.end, term.plane.slot().precision);
             terms.push(builder);
         }
-        let ([all, sampled], samples) = (formats.map(Vec::into_iter), design.analysed.len());
+        let ([all, sampled], samples) = (precisions.map(Vec::into_iter), design.analysed.len());
         let mut columns =
             [Columns::zeros(all, samples), Columns::zeros(sampled, samples.div_ceil(RUN))];
         let mut ancestry_coordinates = vec![vec![0.0; basis.columns.len()]; ancestry.columns()];
         let (mut dither, mut places) = (Dither::new(&design.dither_key, "columns"), Places::new());
-        let mut block = BasisBlock::new(basis);
+        let (mut block, mut residual_total) = (BasisBlock::new(basis), 0.0);
         for (number, analysed) in design.analysed.chunks(BLOCK).enumerate() {
             V::enabled(
                 #[inline(always)]
                 || {
                     places.advance(analysed);
-                    block.gather(basis, &places);
+                    block.gather(basis, &places, &ancestry.blocks[number].factors);
+                    residual_total += block_dot(&block.residuals, &[1.0; BLOCK]);
                     let drawn = &ancestry.blocks[number].drawn;
                     for term in &mut terms {
                         if !term.result.term.plane.is_sampled() {
@@ -97,6 +101,7 @@ impl ScanColumns {
             ancestry,
             terms: terms.into_iter().map(TermBuilder::finish).collect(),
             summary: basis.summary.clone(),
+            residual_total,
             ancestry_coordinates: SmallMatrix::from_fn(
                 [basis.columns.len(), ancestry_coordinates.len()],
                 |column, source| ancestry_coordinates[source][column],
@@ -114,6 +119,7 @@ impl ScanColumns {
 
 /// One block of a [`SiteBasis`], with zeros for the samples that are not analysed.
 struct BasisBlock {
+    /// The residuals, times what the dosages are multiplied by.
     residuals: [f64; BLOCK],
     derivatives: [[f64; BLOCK]; 4],
     leverages: [f64; BLOCK],
@@ -129,7 +135,7 @@ impl BasisBlock {
 
     /// Takes the samples at these places.
     #[inline(always)]
-    fn gather(&mut self, basis: &SiteBasis, places: &Places) {
+    fn gather(&mut self, basis: &SiteBasis, places: &Places, factors: &[f32; BLOCK]) {
         basis
             .columns
             .iter()
@@ -142,6 +148,7 @@ impl BasisBlock {
         places.spread(&basis.probabilities[0], c2);
         places.spread(&basis.probabilities[1], c3);
         for i in 0..BLOCK {
+            self.residuals[i] *= f64::from(factors[i]);
             [c1[i], c2[i], c3[i], c4[i]] = mean_derivatives(c1[i], c3[i] - c2[i], |number| number);
         }
     }
@@ -151,7 +158,7 @@ impl BasisBlock {
     fn column(&self, sum: Sum, entry: usize, to: &mut [f64; BLOCK]) {
         let c1 = &self.derivatives[0];
         let (weights, others) = match sum {
-            Sum::Score => (&self.residuals, &[1.0; BLOCK]),
+            Sum::Score(_) => (&self.residuals, &[1.0; BLOCK]),
             Sum::Phi(j) => (&self.derivatives[j - 2], &[1.0; BLOCK]),
             Sum::Intercept(j) => (&self.derivatives[j - 1], &self.columns[0]),
             Sum::Covariates(j) => (&self.derivatives[j - 1], &self.columns[1 + entry]),
@@ -186,10 +193,15 @@ struct TermBuilder {
 impl TermBuilder {
     /// Starts a term whose columns are numbered from `first`, for a basis with this many columns.
     fn new(term: Term, first: usize, basis_columns: usize) -> Self {
-        let entries = if let Sum::Covariates(_) = term.sum { basis_columns - 1 } else { 1 };
+        let entries = match term.sum {
+            Sum::Covariates(_) => basis_columns - 1,
+            Sum::Score(digits) => digits,
+            _ => 1,
+        };
         let (columns, totals) = (first..first + entries, vec![0.0; entries]);
+        let (squares, squared_steps, max_squared_step) = Default::default();
         Self {
-            result: TermColumns { term, columns, totals, squares: 0.0, squared_steps: Vec::new() },
+            result: TermColumns { term, columns, totals, squares, squared_steps, max_squared_step },
             gram: PackedTriangle::zeros(entries),
             rounded: vec![[0.0; BLOCK]; entries],
         }
@@ -226,13 +238,15 @@ impl TermBuilder {
     #[inline(always)]
     fn round(&mut self, (number, blocks): (usize, usize), all: &mut Columns, dither: &mut Dither) {
         let TermColumns { term, columns, totals, squared_steps, .. } = &mut self.result;
-        let top =
-            if let Plane::Rounded(plane) = term.plane { ROUNDED_PLANES[plane].top() } else { 0.0 };
-        let mut largest_step = 0.0f64;
+        let (has_digits, mut largest_step) = (matches!(term.sum, Sum::Score(_)), 0.0f64);
         for (entry, sum) in totals.iter_mut().enumerate() {
-            let rounded = &mut self.rounded[entry];
-            let step = all.set((number, columns.start + entry), rounded, top, dither);
-            largest_step = largest_step.max(step);
+            let (earlier, later) = self.rounded.split_at_mut(entry);
+            let rounded = &mut later[0];
+            for digit in earlier.iter().filter(|_| has_digits) {
+                rounded.iter_mut().zip(digit).for_each(|(rest, done)| *rest -= done);
+            }
+            let step = all.set((number, columns.start + entry), rounded, term.plane.top(), dither);
+            largest_step = if has_digits { step } else { largest_step.max(step) };
             *sum += block_dot(rounded, &[1.0; BLOCK]);
             for other in 0..=entry {
                 self.gram[(entry, other)] += block_dot(&self.rounded[entry], &self.rounded[other]);
@@ -244,6 +258,7 @@ impl TermBuilder {
     }
 
     fn finish(self) -> TermColumns {
-        TermColumns { squares: self.gram.norm_bound(), ..self.result }
+        let max_squared_step = self.result.squared_steps.iter().copied().fold(0.0, f64::max);
+        TermColumns { squares: self.gram.norm_bound(), max_squared_step, ..self.result }
     }
 }

@@ -23,7 +23,7 @@ pub(super) struct GroupSums<'a> {
     sampled: Product<'a>,
     /// The first column of each scan's terms, in one of those products.
     first_columns: Vec<[usize; TERMS]>,
-    /// The product of the fractions with each scan's residuals.
+    /// The product of the fractions with each scan's residuals. Those come first in `product` too.
     fractions: Product<'a>,
     /// The sums of h², h⁴ and h⁶ in float32, by register of variants, power and block.
     energies: Aligned,
@@ -37,7 +37,7 @@ pub(super) struct ScanSums<'a> {
     pub lanes: usize,
     /// For each term, the plane's product with each of its columns.
     pub products: [&'a [f64]; TERMS],
-    /// What the fractions add to the score.
+    /// What the fractions add to each digit of the score.
     pub fractions: &'a [f64],
     /// For each term, the sum over the blocks of the columns' squared step times the plane's energy.
     pub noises: &'a [f64],
@@ -155,7 +155,7 @@ impl<'a> GroupSums<'a> {
         ScanSums {
             lanes: self.lanes,
             products,
-            fractions: self.fractions.sums(scan),
+            fractions: self.fractions.sums(self.first_columns[scan][0]),
             noises: self.noises.view(),
         }
     }

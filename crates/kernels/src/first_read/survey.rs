@@ -13,7 +13,7 @@ use super::columns::{BLOCK, Columns};
 use super::counted_samples::{CountedSamples, SetSums};
 use super::linear::{LinearColumns, LinearSums};
 use super::members::{Members, Subset};
-use super::product::{MAX_SHORT_WORD, PlaneSlot, Planes, Product};
+use super::product::{PlaneSlot, Planes, Product};
 use super::records::{DenseRecord, SPAN};
 use super::sample_list::{LaneSums, ListSums};
 use super::words::{CARRIES, CENTRED, FRACTIONS, PLANE_REGISTERS, UNCALLED, Wanted, WordCutter};
@@ -101,9 +101,7 @@ impl<'a> Survey<'a> {
     ) -> Self {
         let (Purpose { sets, ancestry, linear, .. }, registers) =
             (purpose, records.len().div_ceil(V::LANES));
-        let has_short_words = records.iter().all(|record| record.denominator <= MAX_SHORT_WORD);
-        let (slots, lanes) =
-            ([PlaneSlot { has_short_words, ..CENTRED }, UNCALLED], registers * V::LANES);
+        let (slots, lanes) = ([CENTRED, UNCALLED], registers * V::LANES);
         let subsets =
             sets.iter().map(|set| &set.subset).chain(linear.iter().map(|it| &it.analysed));
         let mut subtracted = subsets.filter(|subset| subset.subtracts).map(|it| &*it.members);
@@ -241,7 +239,9 @@ impl<'a> Survey<'a> {
             let [centred, uncalled] = [0, 1].map(|plane| self.of_members(plane, lane));
             let sums = |column| [centred.product(column).0[0], -uncalled.product(column).0[0]];
             let regressors = (0..ancestry.columns()).map(sums);
-            Some(ancestry.fit(record, [centred.total().0[0], -uncalled.total().0[0]], regressors))
+            let (totals, squares) =
+                ([centred.total(), -uncalled.total()], centred.squares(0) + centred.squares(1));
+            Some(ancestry.fit(record, (totals.map(|it| it.0[0]), squares.0[0]), regressors))
         };
         self.records.iter().enumerate().filter_map(fit)
     }

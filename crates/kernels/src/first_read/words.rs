@@ -13,7 +13,8 @@ const fn slot(number: usize, precision: Precision) -> PlaneSlot {
 }
 
 /// The code less the denominator, or 0 if it is missing.
-pub(super) const CENTRED: PlaneSlot = slot(0, Precision::Word);
+pub(super) const CENTRED: PlaneSlot =
+    PlaneSlot { has_short_words: true, ..slot(0, Precision::Word) };
 /// Is -1 for a missing dosage, and otherwise 0.
 pub(super) const UNCALLED: PlaneSlot = slot(1, Precision::Word);
 /// Are -1 for a dosage of at least 0.5, and for one of at most 1.5.

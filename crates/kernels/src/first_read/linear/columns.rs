@@ -6,11 +6,11 @@ use std::sync::Arc;
 use cofit_core::Digest;
 use cofit_regression::{BasisSummary, Design, SiteBasis};
 
-use super::MAX_DENOMINATOR;
 use super::shared::SharedColumns;
-use crate::first_read::columns::{BLOCK, Columns, Dither, Format, Precision, block_dot, sizes};
+use crate::first_read::columns::{BLOCK, Columns, Dither, Precision, block_dot, sizes};
 use crate::first_read::members::{Members, Subset};
 use crate::first_read::places::Places;
+use crate::first_read::records::MAX_DENOMINATOR;
 use crate::first_read::sample_list::SampleList;
 use crate::simd::register::Register;
 use crate::tiled::DesignRows;
@@ -109,8 +109,8 @@ impl LinearColumns {
             end += if number == 0 { score_digits } else { source_digits };
             RoundedColumn { digits: start..end, ..RoundedColumn::default() }
         }));
-        let formats = (0..end).map(|_| Format::Values(Precision::Word));
-        let mut columns = Columns::zeros(formats, design.analysed.len());
+        let precisions = (0..end).map(|_| Precision::Word);
+        let mut columns = Columns::zeros(precisions, design.analysed.len());
         let (factor_unit, all_factors) = match &design.males {
             Some(males) => (0.5, males.indicator.iter().map(|male| 1.0 - 0.5 * male).collect()),
             None => (1.0, vec![1.0; basis.residuals.len()]),

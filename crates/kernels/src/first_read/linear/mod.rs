@@ -22,22 +22,18 @@ pub(super) use self::sums::LinearSums;
 use super::Buffers;
 use super::counts::CountTask;
 use super::group::{Group, Row, RowBlocks, group};
-use super::product::MAX_SHORT_WORD;
 use super::records::DenseRecord;
 use super::survey::{Purpose, Survey};
 use super::task::{FirstReadColumns, FirstReadTask, FirstReply, start_vectors};
 use crate::simd::register::Register;
 
-/// The largest denominator of a record that is read here. A larger one would cost every digit a bit.
-const MAX_DENOMINATOR: u16 = MAX_SHORT_WORD;
-
 /// A read that directly follows its scan's count may ask for this mean, if its record [can be read](can_read). It
 /// stands for the mean that the count finds.
 pub(crate) const COUNTED_MEAN: f64 = f64::NAN;
 
-/// Returns whether the record's codes are its dosages exactly, and are small enough.
+/// Returns whether the record's codes are its dosages exactly.
 pub(super) fn can_read(record: &DenseRecord) -> bool {
-    !record.has_fractions() && record.denominator <= MAX_DENOMINATOR
+    !record.has_fractions()
 }
 
 /// Returns whether a variant has a dense record that [can be read](can_read).

@@ -8,10 +8,10 @@ use std::sync::{Arc, Mutex, Weak};
 use cofit_core::Digest;
 use cofit_regression::{Ancestry, Design};
 
-use super::MAX_DENOMINATOR;
 use super::columns::{MAX_DIGITS, RoundedColumn};
-use crate::first_read::columns::{BLOCK, Columns, Dither, Format, Precision};
+use crate::first_read::columns::{BLOCK, Columns, Dither, Precision};
 use crate::first_read::members::{Members, Subset};
+use crate::first_read::records::MAX_DENOMINATOR;
 use crate::first_read::sample_list::LIST_COLUMNS;
 use crate::simd::register::Register;
 
@@ -32,8 +32,8 @@ impl AncestryDigits {
     }
 
     fn new<V: Register>(Ancestry { key, members, columns, .. }: &Ancestry) -> Self {
-        let formats = || columns.iter().map(|_| Format::Values(Precision::Word));
-        let mut digits = from_fn(|_| Columns::zeros(formats(), members.len()));
+        let precisions = || columns.iter().map(|_| Precision::Word);
+        let mut digits = from_fn(|_| Columns::zeros(precisions(), members.len()));
         let mut rounded = vec![<[RoundedColumn; MAX_DIGITS]>::default(); columns.len()];
         let (dither, top) = (&mut Dither::new(key, "digits"), MAX_DENOMINATOR.into());
         for (number, (exact, rounded)) in columns.iter().zip(&mut rounded).enumerate() {

@@ -5,7 +5,7 @@ use cofit_regression::linalg::lanes::Lanes;
 use super::LinearColumns;
 use super::row::RowSums;
 use crate::first_read::columns::Columns;
-use crate::first_read::product::{PlaneSlot, Planes, Product};
+use crate::first_read::product::{Planes, Product};
 use crate::first_read::sample_list::{LIST_COLUMNS, ListSums};
 use crate::first_read::survey::Survey;
 use crate::first_read::words::{CENTRED, UNCALLED};
@@ -36,8 +36,7 @@ impl<'a> LinearSums<'a> {
     ) -> Self {
         let subtracting = scans.iter().filter(|scan| scan.analysed.subtracts);
         let finest = subtracting.flat_map(|scan| &scan.shared).max_by_key(|it| it.digits);
-        // A record that has longer words is not read, so its sums do not matter.
-        let planes = [PlaneSlot { has_short_words: true, ..CENTRED }, UNCALLED].map(|plane| {
+        let planes = [CENTRED, UNCALLED].map(|plane| {
             let mut over = |list| ListSums::new::<V>((list, true), plane, registers, spare);
             let lists = scans
                 .iter()
