@@ -3,7 +3,7 @@
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 
 use super::columns::{BLOCK, Precision};
-use crate::simd::register::{Register, prefetch_line};
+use crate::simd::register::{Register, prefetch_line, prefetch_near};
 
 /// The most columns in a panel.
 pub(super) const MAX_PANEL_COLUMNS: usize = 6;
@@ -42,6 +42,8 @@ pub(super) struct Strip<'a, V> {
     pub sums: &'a mut [V],
     /// The distance to the next column in `sums`.
     pub column_stride: usize,
+    /// Where some of the next panel's sums lie.
+    pub later_sums: *const V,
 }
 
 impl<O: Operand, const C: usize> Panel<'_, O, C> {
@@ -51,7 +53,7 @@ impl<O: Operand, const C: usize> Panel<'_, O, C> {
         V::enabled(
             #[inline(always)]
             || {
-                let Strip { plane, stride, sums, column_stride } = strip;
+                let Strip { plane, stride, sums, column_stride, later_sums } = strip;
                 let (mut planes, mut values) = ([plane; K], self.values);
                 unrolled!(k < K, planes[k] = &plane[k * stride..][..O::STEPS]);
                 unrolled!(c < C, values[c] = &values[c][..O::STEPS]);
@@ -60,6 +62,7 @@ impl<O: Operand, const C: usize> Panel<'_, O, C> {
                     for step in (0..O::STEPS_PER_SUM).map(|step| part * O::STEPS_PER_SUM + step) {
                         let stream = self.upcoming[step % PREFETCH_STREAMS];
                         prefetch_line(stream, step * size_of::<O::Item>());
+                        prefetch_near(later_sums, step * size_of::<V>() * 64 / O::STEPS);
                         let mut loaded = [[V::zeroed(); 2]; K];
                         unrolled!(k < K, loaded[k] = O::load(&planes[k][step]));
                         unrolled!(c < C, {
@@ -129,7 +132,7 @@ impl<O: Operand, const C: usize> Panel<'_, O, C> {
         V::enabled(
             #[inline(always)]
             || {
-                let Strip { plane, stride, sums, column_stride } = strip;
+                let Strip { plane, stride, sums, column_stride, later_sums } = strip;
                 let (mut planes, mut values) = ([plane; K], self.values);
                 unrolled!(k < K, planes[k] = &plane[k * stride..][..O::STEPS]);
                 unrolled!(c < C, values[c] = &values[c][..O::STEPS]);
@@ -142,6 +145,7 @@ impl<O: Operand, const C: usize> Panel<'_, O, C> {
                     let (stream, later) =
                         (self.upcoming[step % PREFETCH_STREAMS], step + O::STEPS / 2);
                     prefetch_line(stream, 2 * step * size_of::<O::Item>());
+                    prefetch_near(later_sums, step * size_of::<V>());
                     let mut loaded = [[V::zeroed(); 2]; K];
                     unrolled!(k < K, loaded[k] = [planes[k][step], planes[k][later]]);
                     unrolled!(c < C, {
@@ -348,7 +352,13 @@ mod tests {
             let halves = (&[halves_product::<V>(plane.view())][..], &panel.halves_products::<V>());
             [false, true].map(|by_winograd| {
                 let sums = &mut [V::zeroed(); 8];
-                let strip = Strip { plane: plane.view(), stride: 0, sums, column_stride: 2 };
+                let strip = Strip {
+                    plane: plane.view(),
+                    stride: 0,
+                    sums,
+                    column_stride: 2,
+                    later_sums: std::ptr::null(),
+                };
                 match by_winograd {
                     true => panel.multiply_halves::<V, 1>(strip, halves),
                     false => panel.multiply::<V, 1>(strip),

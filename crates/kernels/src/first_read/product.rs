@@ -261,6 +261,7 @@ impl<'a> Product<'a> {
         let of_columns = by_winograd.then(|| panel.halves_products::<V>());
         while done < count {
             let strip = Strip {
+                later_sums: sums.as_ptr().wrapping_add((first + C) * column_stride + 2 * C * done),
                 plane: &planes.buffers[done * planes.stride + slot.offset..],
                 stride: planes.stride,
                 sums: &mut sums[first * column_stride + 2 * (planes.registers.start + done)..],
