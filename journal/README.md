@@ -79,6 +79,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [counts-by-subtraction](counts-by-subtraction.md) | How can thirty scans share the counts of a variant, when each has other people? |
 | [finer-planes](finer-planes.md) | Why were rare imputed variants read twice, and what does cutting the planes cost? |
 | [first-read-roofline](first-read-roofline.md) | What stands between the first read and its roofline? |
+| [leaner-first-read](leaner-first-read.md) | Is there a large gain left in the counts and the first read, and what do the small ones add up to? |
 | [review-of-recipes](review-of-recipes.md) | Do the thinner recipes keep the promises, and where did float64 not? |
 | [reduced-scans](reduced-scans.md) | How often can a scan not go on without a lost group, and what does that cost later ones? |
 | [small-leaks](small-leaks.md) | Which of the known gaps could be closed simply? |
