@@ -37,6 +37,7 @@ nav:
       - A first scan: analysing.md
       - From a study's file to a paper's tables: studies.md
       - Models: models.md
+      - Strata, interactions and outside cohorts: strata.md
       - Exports and reports: results.md
       - Disclosure rules and held scans: disclosure.md
       - The web page: web.md

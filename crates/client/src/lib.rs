@@ -30,6 +30,7 @@ mod results;
 mod significant;
 mod spool;
 pub mod stepwise;
+pub mod strata;
 mod study;
 
 use std::path::PathBuf;
@@ -269,7 +270,23 @@ impl Analyst {
     ///
     /// Fails if no privacy group is whole, or if a site cannot read its phenotypes.
     pub async fn traits(&mut self) -> Result<cofit_protocol::TraitList, Error> {
-        let request = cofit_protocol::TraitsRequest { nonce: fresh_nonce() };
+        self.columns(None).await
+    }
+
+    /// Does what [`Self::traits`] does, but asks for the levels of one column instead.
+    ///
+    /// # Errors
+    ///
+    /// Fails in the same ways.
+    pub async fn levels(&mut self, column: &str) -> Result<cofit_protocol::TraitList, Error> {
+        self.columns(Some(column.into())).await
+    }
+
+    async fn columns(
+        &mut self,
+        levels_of: Option<String>,
+    ) -> Result<cofit_protocol::TraitList, Error> {
+        let request = cofit_protocol::TraitsRequest { nonce: fresh_nonce(), levels_of };
         let request = self.sign(request);
         let digest = request.digest();
         let list = ask!(self, Request::Traits(request), Traits).verify(&self.charter)?;

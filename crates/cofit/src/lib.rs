@@ -17,6 +17,7 @@
 
 mod audit;
 mod charter;
+mod combine;
 pub mod config;
 mod demo;
 mod doctor;
@@ -95,6 +96,10 @@ enum Command {
     Study(study::StudyCommand),
     /// Write the published rows of some variants in every scan
     Lookup(lookup::LookupArgs),
+    /// Write one trait's strata side by side, with the tests between them
+    Compare(combine::compare::CompareArgs),
+    /// Combine disjoint scans and other cohorts' files by fixed-effects meta-analysis
+    Meta(combine::meta::MetaArgs),
     /// List the traits and covariates that the sites can scan, with counts rounded to tens
     Traits,
     /// Print a link to the web page: the queue, the sites, and a live Manhattan plot
@@ -189,6 +194,8 @@ fn run(command: Command, profile: &AnalystProfile, output: &Printer) -> Result<(
         Command::Scan(command) => block_on(scan::run(command, profile, output)),
         Command::Study(command) => block_on(study::run(command, profile, output)),
         Command::Lookup(args) => block_on(lookup::run(args, profile, output)),
+        Command::Compare(args) => block_on(combine::compare::run(args, profile, output)),
+        Command::Meta(args) => block_on(combine::meta::run(args, profile, output)),
         Command::Traits => block_on(phenotypes::traits(profile, output)),
         Command::Phenotypes(command) => phenotypes::run(command, output),
         Command::Withdrawals(command) => withdrawals::run(command, output),

@@ -70,6 +70,11 @@ impl Printer {
     }
 }
 
+/// Prints a notice that may hold somebody else's text to standard error.
+pub(crate) fn print_notice(text: &str) {
+    eprintln!("notice: {}", printable(text));
+}
+
 /// Escapes the control characters with which somebody else's text could rewrite a terminal.
 fn printable(text: &str) -> String {
     let mut escaped = String::with_capacity(text.len());

@@ -14,7 +14,8 @@ pub struct InputError {
 }
 
 impl InputError {
-    pub(crate) fn new(file: &Path, problem: impl ToString) -> Self {
+    /// Returns the error that `file` has this problem.
+    pub fn new(file: &Path, problem: impl ToString) -> Self {
         Self { file: file.into(), problem: problem.to_string() }
     }
 

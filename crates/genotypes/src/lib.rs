@@ -39,9 +39,10 @@ mod overlap;
 mod record;
 mod simd_level;
 mod store;
+mod text_table;
 mod variants;
 
-pub use alleles::{AlleleKind, AlleleMatcher, FileRecord, ListIndex, RefEvidence};
+pub use alleles::{AlleleKind, AlleleMatch, AlleleMatcher, FileRecord, ListIndex, RefEvidence};
 pub use declarations::{Declarations, HaploidScale, ImportTest, RefAllele, SexSource, Strand};
 pub use dosages::{Dosages, MISSING};
 pub use error::{ImportError, InputError, StoreError};
@@ -64,6 +65,7 @@ pub use store::{
     Chunk, EncodedChunk, IMPORTER_VERSION, Inventory, RoughFrequency, Shard, Store, StoreRepair,
     StoreWriter, TRUSTED_IMPORT, UNCONFIRMED_IMPORT, VariantSummary, trust_earlier_import,
 };
+pub use text_table::{Header, TextLines, TextTable};
 pub use variants::{
     Anchor, AnchorReport, ChromosomeKey, Excerpt, ExcerptSource, GENOME_WIDE_LOG10P,
     GenomePosition, HAPLOID_X, IdentityProof, ListUnion, Locus, MAX_EXCERPT_VARIANTS,

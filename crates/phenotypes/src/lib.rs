@@ -33,6 +33,7 @@
 //! ```
 
 mod coding;
+mod column_levels;
 mod column_report;
 mod definitions;
 mod dictionary_lines;
@@ -50,6 +51,7 @@ mod table;
 mod text;
 mod traits;
 
+pub use column_levels::{ColumnLevels, usual_label};
 pub use column_report::label_counts;
 pub use error::ModelError;
 pub use files::{

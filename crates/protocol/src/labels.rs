@@ -27,6 +27,9 @@ pub struct ScanLabels {
     /// Whether a model without site intercepts runs although the sites differ in the trait.
     #[cbor(n(4), with = "cofit_core::optional_field", has_nil)]
     pub allows_site_differences: bool,
+    /// Whether the scan is a stratum of a column whose levels have no order, even if they are numbers.
+    #[cbor(n(12), with = "cofit_core::optional_field", has_nil)]
+    pub is_unordered_stratum: bool,
 }
 
 /// The encoding of [`ScanLabels`]. The first two variants have the bytes of the optional name and key

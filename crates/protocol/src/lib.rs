@@ -91,7 +91,7 @@ pub use signed::{
 };
 pub use site_pcs::SitePcsReady;
 pub use study::StudyRow;
-pub use traits::{TraitKind, TraitList, TraitSummary, TraitsRequest};
+pub use traits::{ColumnLevels, TraitKind, TraitList, TraitSummary, TraitsRequest};
 pub use witness::{
     DatedPosition, LedgerGeneration, LossAcceptance, LossDecision, WitnessedPosition,
 };

@@ -43,6 +43,8 @@ pub struct PlanOutline {
     pub cohort: Option<Cohort>,
     /// The model and the data of its rows. It is `None` exactly if `cohort` is.
     pub pins: Option<PlanPins>,
+    /// The pooled mean of each shared covariate that the model kept, by its place in the request.
+    pub covariate_means: BTreeMap<usize, f64>,
     /// The warnings that the analyst should read.
     pub notices: Vec<String>,
     /// What the sites' settings allowed.
@@ -131,7 +133,12 @@ impl Plan {
             }
             _ => Default::default(),
         };
+        let covariate_means = match &self.verdict {
+            Verdict::Admitted(admitted) => admitted.null_model.covariate_means().collect(),
+            _ => BTreeMap::new(),
+        };
         PlanOutline {
+            covariate_means,
             scan: self.scan,
             sites: self.sites.clone(),
             cohort,

@@ -2,7 +2,7 @@
 
 use cofit_core::format::Stored;
 use cofit_core::{Digest, SiteSet};
-pub use cofit_phenotypes::{TraitKind, TraitSummary};
+pub use cofit_phenotypes::{ColumnLevels, TraitKind, TraitSummary};
 use serde::{Deserialize, Serialize};
 
 use crate::{JobRecord, Signable};
@@ -12,6 +12,8 @@ use crate::{JobRecord, Signable};
 pub struct TraitsRequest {
     /// Random bytes, so that an old answer cannot be passed off as the answer to this request.
     pub nonce: [u8; 16],
+    /// The column whose levels are wanted, in place of the list of columns.
+    pub levels_of: Option<String>,
 }
 
 /// The columns that some sites can scan.
@@ -23,11 +25,13 @@ pub struct TraitList {
     pub sites: SiteSet,
     /// The columns, in the order of their names.
     pub traits: Vec<TraitSummary>,
+    /// The levels of the column that the request names, if it names one.
+    pub levels: ColumnLevels,
 }
 
 impl Stored for TraitsRequest {
     const NAME: &'static str = "a request for the traits";
-    const FORMAT: u8 = 2;
+    const FORMAT: u8 = 3;
 }
 
 impl Signable for TraitsRequest {
@@ -36,7 +40,7 @@ impl Signable for TraitsRequest {
 
 impl Stored for TraitList {
     const NAME: &'static str = "a list of traits";
-    const FORMAT: u8 = 2;
+    const FORMAT: u8 = 3;
 }
 
 impl Signable for TraitList {

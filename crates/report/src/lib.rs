@@ -28,6 +28,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+pub mod combine;
 mod export;
 mod genes;
 mod page;
@@ -42,6 +43,7 @@ pub use export::{
     Checked, EncodedEvidence, Format, Mismatch, Sidecar, TableRow, compare, exported_scans,
     fits_ssf, has_column, has_contents, read_provenance, read_sidecar, require_replaceable,
     safe_destination, sidecar_path, stream_bgzipped_tsv, write_export, write_table,
+    write_turned_table,
 };
 pub use genes::{Gene, Genes};
 pub use page::{Page, Report, rounded};

@@ -19,6 +19,9 @@ pub struct SynthArgs {
     /// Make the preset's traits highly polygenic, and missing for 20-60% of the people or for one sex
     #[arg(long, requires = "preset")]
     pub hard_traits: bool,
+    /// Add a trait ldl whose effects depend on sex, age and smoking, and an outside cohort's results for it
+    #[arg(long, conflicts_with = "arrays")]
+    pub strata: bool,
     /// How many sites [default: 14]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000))]
     pub sites: Option<u32>,

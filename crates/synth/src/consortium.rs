@@ -18,6 +18,8 @@ pub(crate) struct SyntheticConsortium {
     pub sizes: Vec<u32>,
     pub traits: Vec<TraitModel>,
     pub errors: Vec<PlantedError>,
+    /// Whether the sites have the columns of [`crate::strata`].
+    pub has_strata: bool,
 }
 
 /// One site's cohort, from which its dosages and phenotypes are drawn on demand.
@@ -53,7 +55,7 @@ impl SyntheticConsortium {
         let genome = Genome::new(seed, variants, preset);
         let sizes = samples::site_sizes(sites, samples);
         let traits = traits::choose(seed, &genome, &sizes);
-        Self { seed, genome, sizes, traits, errors: vec![] }
+        Self { seed, genome, sizes, traits, errors: vec![], has_strata: false }
     }
 
     /// Makes every trait [hard](TraitModel::harden).
@@ -102,6 +104,9 @@ impl SyntheticSite<'_> {
         let trait_count = columns.len();
         columns.extend(self.samples.covariates.iter().cloned());
         self.plant_in_phenotypes(&mut columns, trait_count);
+        if self.consortium.has_strata {
+            columns.extend(crate::strata::columns(self.consortium, self.number, &self.samples));
+        }
         columns
     }
 

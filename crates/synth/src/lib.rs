@@ -31,6 +31,7 @@ mod random;
 mod samples;
 mod site_columns;
 mod site_errors;
+mod strata;
 mod traits;
 mod write;
 
@@ -164,6 +165,7 @@ pub fn run(args: SynthArgs) -> Result<SynthSummary, SynthError> {
     }
     let mut consortium = SyntheticConsortium::new(args.seed, sites, people, variants, args.preset);
     consortium.errors = args.site_error;
+    consortium.has_strata = args.strata;
     if args.hard_traits {
         consortium.harden_traits();
     }
@@ -203,7 +205,9 @@ pub fn run(args: SynthArgs) -> Result<SynthSummary, SynthError> {
         people: sites.iter().map(|site| site.people).sum(),
         variants: chosen.len() as u32,
         sites,
-        traits: consortium.traits.iter().map(|t| t.name.clone()).collect(),
+        traits: (consortium.traits.iter().map(|t| t.name.clone()))
+            .chain(args.strata.then(|| strata::TRAIT.into()))
+            .collect(),
         covariates: COVARIATES.map(String::from).to_vec(),
     })
 }
@@ -259,6 +263,10 @@ fn write_folder(
         }
         format.map_or(Ok(()), |format| write::genotypes(&site, variants, format, &dir))
     })?;
+    if consortium.has_strata {
+        make_dir(&out.join("outside"))?;
+        strata::write_outside_cohort(consortium, variants, &out.join("outside"))?;
+    }
     write::tables::variants(&consortium.genome, variants, &out.join("variants.tsv"))?;
     write::tables::true_loci(consortium, &out.join("true_loci.tsv"))
 }

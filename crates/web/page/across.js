@@ -99,7 +99,24 @@ function showVariant(matches, rows) {
     ...significanceColumns(rows),
     ["Status", (row) => [row.status, ...warnings(row.gaps.reduced.map(([share]) => siteShare(share)))]],
   ];
-  show(variantName(variant), note, table(columns, rows));
+  show(variantName(variant), note, [table(columns, rows), ...strataTests(matches.strata)]);
+}
+
+/** Returns the tests between the strata of each study that has some. */
+function strataTests(studies) {
+  const effect = (it) => (it ? `${real(it.beta)} (${real(it.se)})` : "NA");
+  const columns = [
+    ["Study", (row) => row.study],
+    ["Strata", (row) => `${row.trait} by ${row.column ?? "scan"}: ${row.labels.join(", ")}`, "wide"],
+    ["Interaction (SE)", (row) => effect(row.interaction), "number"],
+    ["p", (row) => pValue(row.interaction?.log10p), "number"],
+    ["Heterogeneity p", (row) => pValue(row.heterogeneity_log10p), "number"],
+    ["Joint p", (row) => pValue(row.joint_log10p), "number"],
+    ["Fixed effects (SE)", (row) => effect(row.fixed_effects), "number"],
+    ["p", (row) => pValue(row.fixed_effects?.log10p), "number"],
+  ];
+  const note = element("p", { className: "muted" }, "These tests combine the strata's rows, and are no pooled fit.");
+  return studies.length ? [element("h2", {}, "Between strata"), note, table(columns, studies)] : [];
 }
 
 function showRegion(query, matches, rows) {

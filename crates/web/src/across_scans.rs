@@ -35,6 +35,8 @@ const MAX_CONCURRENT_READS: usize = 4;
 pub(crate) struct Matches {
     /// A row for each scan that asked for any of the variants, with its id as `scan`, and its `gaps`.
     rows: Vec<Value>,
+    /// The tests between the strata of each study that has some, if the rows are of one variant.
+    strata: Vec<Value>,
     /// The variant that all rows are of, unless the query names a gene or region.
     variant: Option<Value>,
     /// The region around the gene that the query names, if it names one.
@@ -201,6 +203,8 @@ impl Matches {
         };
         let reads = stream::iter(state.with_indexes(scans).await?).map(read);
         let found: Vec<_> = reads.buffered(MAX_CONCURRENT_READS).try_collect().await?;
+        let rows = Vec::from_iter(found.iter().map(|(scan, row, _)| (scan, row)));
+        self.strata.extend(crate::strata::tests(client.clone(), &rows).await?);
         found.into_iter().for_each(|(scan, row, gaps)| self.push(&scan, row, gaps));
         Ok(())
     }

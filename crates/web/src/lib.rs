@@ -48,6 +48,7 @@ mod scan_index;
 mod scan_view;
 mod search;
 mod signals;
+mod strata;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -87,13 +87,43 @@ class Consortium:
         )
         return Scan(self._program, self._program.run("scan", "submit", *words, *extra_args)["id"])
 
-    def lookup(self, variants: Names, *, study: str | None = None) -> "pandas.DataFrame":
+    def submit_by(self, pheno: str, by: str, *, name: str, **options: Option) -> Study:
+        """Submits a study with a scan for each level or band of a column, such as "age:50,60".
+
+        `options` are those of `submit`. Doing so again runs nothing twice.
+        """
+        self._program.run("scan", "submit", *_words(pheno=pheno, by=by, name=name, **options))
+        return self.study(name)
+
+    def meta(
+        self,
+        scans: Scan | Study | str | Sequence[Scan | str],
+        *,
+        files: StrPath | Sequence[StrPath] = (),
+        report: StrPath | None = None,
+    ) -> "pandas.DataFrame":
+        """Returns the fixed-effects meta-analysis of disjoint scans and other cohorts' files."""
+        paths = [files] if isinstance(files, str | os.PathLike) else files
+        words = _words(report=report, **{"with": [os.fspath(path) for path in paths]})
+        if isinstance(scans, Study):
+            return self._program.table("meta", f"--study={scans.name}", *words)
+        each = [scans] if isinstance(scans, Scan | str) else scans
+        ids = [scan.id if isinstance(scan, Scan) else self.scan(scan).id for scan in each]
+        return self._program.table("meta", *ids, *words)
+
+    def lookup(
+        self, variants: "Names | pandas.DataFrame", *, study: str | None = None
+    ) -> "pandas.DataFrame":
         """Returns the published rows of some variants, in every scan or in those of one study.
 
-        Each variant is an ID or CHR:POS:REF:ALT.
+        Each variant is an ID, CHR:POS or CHR:POS:REF:ALT. Given a data frame with the columns ID
+        and EFFECT_ALLELE, the effects are those alleles'.
         """
         with tempfile.NamedTemporaryFile("w", encoding="utf-8", prefix="cofit-") as file:
-            file.write(variants if isinstance(variants, str) else "\n".join(variants))
+            if hasattr(variants, "columns") and hasattr(variants, "to_csv"):
+                file.write(variants.to_csv(sep="\t", index=False))
+            else:
+                file.write(variants if isinstance(variants, str) else "\n".join(variants))
             file.flush()
             return self._program.table("lookup", file.name, *_words(study=study))
 

@@ -94,6 +94,7 @@ class Program:
 
         texts = ["SCAN", "NAME", "TRAIT", "CHROM", "ID", "REF", "ALT", "SITES", "GENE"]
         texts += ["CREDIBLE_SET", "PIP", "FLAGS", "LACKING"]
+        texts += ["DIRECTION", "EFFECT_ALLELE"]
         with tempfile.TemporaryDirectory(prefix="cofit-") as folder:
             path = Path(folder, "table.tsv")
             self.run(*words, f"--out={path}")

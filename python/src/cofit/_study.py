@@ -1,6 +1,7 @@
 """Follows, approves and exports a study: a fixed list of scans under one name."""
 
 import os
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal
 
@@ -101,6 +102,17 @@ class Study:
         # A table without rows has no number types, and would take away the others'.
         tables = {name: table for name, table in tables.items() if len(table)} or tables
         return pandas.concat(tables, names=["NAME"]).reset_index("NAME").reset_index(drop=True)
+
+    def compare(
+        self, *, levels: Sequence[float] = (), report: StrPath | None = None
+    ) -> "pandas.DataFrame":
+        """Returns the strata side by side, with the tests between them.
+
+        `levels` are values on which to regress their effects, and `report` is an HTML file to write.
+        """
+        options = [f"--levels={level}" for level in levels]
+        options += [f"--report={os.fspath(report)}"] if report else []
+        return self._program.table("compare", f"--study={self.name}", *options)
 
     def export(
         self, folder: StrPath, *, format: Literal["tsv", "ssf", "parquet"] = "tsv"

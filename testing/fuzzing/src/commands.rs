@@ -56,7 +56,7 @@ fn command(kind: u8, edits: &[u8], scan: &ScanId) -> Option<Request> {
         0 => control(ScanControl::Cancel),
         1 => control(ScanControl::Resume),
         2 => control(ScanControl::Prioritise(1)),
-        3 => signed(TraitsRequest { nonce: [0; 16] }, edits).map(Request::Traits),
+        3 => signed(TraitsRequest { nonce: [0; 16], levels_of: None }, edits).map(Request::Traits),
         4 => {
             let without = vec![scan.0.clone()];
             signed(RebuildRequest { nonce: [0; 16], expires: u64::MAX, without }, edits)

@@ -1,5 +1,6 @@
 //! `cofit lookup`, which writes the published rows of some variants in every scan.
 
+mod effect_alleles;
 mod names;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,13 +11,14 @@ use anyhow::{Context, Result, bail, ensure};
 use cofit_client::{Error, FoundVariants, checked_rows};
 use cofit_core::{Coding, names_by_line};
 use cofit_protocol::analyst::{ScanState, ScanStatus};
-use cofit_report::{Results, TableRow, VariantStatus, has_contents, write_table};
+use cofit_report::{Results, TableRow, VariantStatus, has_contents, write_turned_table};
 use serde_json::json;
 
-use self::names::{Named, in_each_freeze};
+use self::effect_alleles::PublishedTable;
+use self::names::{Named, Names, in_each_freeze};
 use crate::config::AnalystProfile;
 use crate::last_copy::require_replaceable;
-use crate::output::Printer;
+use crate::output::{Printer, print_notice};
 use crate::scan::ListFile;
 use crate::scan::export::check_table_name;
 
@@ -26,7 +28,8 @@ const MAX_VARIANTS: usize = 10_000;
 /// The options of `cofit lookup`.
 #[derive(clap::Args)]
 pub(crate) struct LookupArgs {
-    /// A file of variants, by ID or as CHR:POS:REF:ALT
+    /// A file of variants, by ID, as CHR:POS or as CHR:POS:REF:ALT. In a table with the columns ID and
+    /// EFFECT_ALLELE, effects are turned to that allele
     variants: ListFile,
     /// The table to write, such as known.tsv
     #[arg(long, value_name = "FILE")]
@@ -48,7 +51,9 @@ pub(crate) async fn run(
     let too_many = format!(
         "{path} names over {MAX_VARIANTS} variants; split it, or export the scans that you need"
     );
-    let lines = names_by_line(text, |_| false).len();
+    let table = PublishedTable::parse(&args.variants.path, text)?;
+    let lines =
+        table.as_ref().map_or_else(|| names_by_line(text, |_| false).len(), PublishedTable::len);
     ensure!(lines > 0, "{path} names no variant; put one on each line");
     ensure!(lines <= MAX_VARIANTS + 1, too_many);
 
@@ -67,7 +72,26 @@ pub(crate) async fn run(
     if !freezes.is_empty() {
         freezes.insert(analyst.current_freeze().await?.digest);
     }
-    let (mut named, unmatched) = in_each_freeze(analyst, freezes, text).await?;
+    let cells = table.as_ref().map(PublishedTable::names);
+    let names = cells.as_deref().map_or(Names::Listed(text), Names::Exactly);
+    let (mut named, mut unmatched, meanings) = in_each_freeze(analyst, freezes, names).await?;
+    let alignment = table
+        .as_ref()
+        .filter(|_| !named.is_empty())
+        .map(|it| it.align(&meanings))
+        .unwrap_or_default();
+    if table.is_some() {
+        unmatched = alignment.unmatched.clone();
+        named.values_mut().for_each(|it| it.keep(|place| alignment.is_turned.contains_key(place)));
+    }
+    if let Some((line, name)) = alignment.other_alleles.first() {
+        let notice = format!(
+            "{path}: line {line}: {name} has other alleles in the consortium's list. Rows like that: {}",
+            alignment.other_alleles.len()
+        );
+        ensure!(!alignment.is_turned.is_empty(), "{notice}; give alleles of the forward strand");
+        print_notice(&format!("{notice}. They are left out"));
+    }
     let (mut found, mut verified, mut lost) = (BTreeMap::new(), 0, Vec::new());
     for (freeze, mut ids) in by_freeze {
         let Named { variants: FoundVariants { list, indices }, absent } =
@@ -109,7 +133,7 @@ pub(crate) async fn run(
         let notice =
             format!("{} names in {path} match no variant, such as {example}", unmatched.len());
         ensure!(!found.is_empty(), "{notice}; name them as in the results");
-        eprintln!("notice: {notice}");
+        print_notice(&notice);
     }
     let is_partial = |scan: &&ScanStatus| {
         scan.state != ScanState::Complete && (scan.published > 0 || args.study.is_some())
@@ -118,17 +142,30 @@ pub(crate) async fn run(
         eprintln!("notice: {partial} scans are not complete, so they may lack rows");
     }
 
+    let is_aligned = table.is_some();
     let with_rows = scans.iter().filter_map(|scan| Some((scan, found.get(&scan.id)?)));
     let rows = with_rows.flat_map(|(scan, results)| {
         let is_published = |&at: &u32| matches!(results.get(at), VariantStatus::Published(..));
         let before = vec![Some(&*scan.id.0), scan.name.as_deref(), Some(&*scan.phenotype)];
-        let row = move |variant| TableRow {
-            before: before.clone(),
-            results,
-            variant,
-            after: vec![Some(&*scan.coding)],
+        let row = move |(variant, is_turned)| {
+            // A dominant effect of ALT is, with the other sign, a recessive one of REF.
+            let coding = match (&*scan.coding, is_turned) {
+                ("dominant", Some(true)) => "recessive",
+                ("recessive", Some(true)) => "dominant",
+                (coding, _) => coding,
+            };
+            let after =
+                if is_aligned { vec![None, None, Some(coding)] } else { vec![Some(coding)] };
+            (TableRow { before: before.clone(), results, variant, after }, is_turned)
         };
-        (0..results.list.len()).filter(is_published).map(row)
+        let alleles = |variant| match alignment
+            .is_turned
+            .get(&results.list.get(variant).positional_id())
+        {
+            Some(alleles) => alleles.iter().map(|&is_turned| (variant, Some(is_turned))).collect(),
+            None => vec![(variant, None)],
+        };
+        (0..results.list.len()).filter(is_published).flat_map(alleles).map(row)
     });
     let all = Vec::from_iter(found.values());
     let is_coded = |scan: &ScanStatus| {
@@ -144,7 +181,10 @@ pub(crate) async fn run(
         let provenance = cofit_client::provenance(&analyst.charter, &snapshot);
         require_replaceable(analyst, &Results::new(Arc::default(), provenance), &args.out).await?;
     }
-    write_table(&args.out, (&["SCAN", "NAME", "TRAIT"], coding.as_slice()), &all, rows)?;
+    let of_allele = ["EFFECT_ALLELE", "EFFECT_FREQ"].into_iter().filter(|_| is_aligned);
+    let (after, mut written) = (Vec::from_iter(of_allele.chain(coding)), 0);
+    let rows = rows.inspect(|_| written += 1);
+    write_turned_table(&args.out, (&["SCAN", "NAME", "TRAIT"], &after), &all, rows)?;
     let counts = all.iter().map(|results| results.published()).filter(|&count| count > 0);
     let (scans, rows) = (counts.clone().count(), counts.sum::<u64>());
     if verified < rows {
@@ -154,9 +194,10 @@ pub(crate) async fn run(
         );
     }
     output.print(
-        &format!("{rows} rows of {scans} scans in {}", args.out.display()),
-        &json!({ "out": args.out.to_string_lossy(), "rows": rows, "scans": scans,
-            "verified": verified, "unmatched": unmatched }),
+        &format!("{written} rows of {scans} scans in {}", args.out.display()),
+        &json!({ "out": args.out.to_string_lossy(), "rows": written, "scans": scans,
+            "verified": verified, "unmatched": unmatched,
+            "other_alleles": Vec::from_iter(alignment.other_alleles.iter().map(|it| &it.1)) }),
     )?;
     loss.map_or(Ok(()), |loss| {
         bail!("{} has only the other scans' rows, since {loss}", args.out.display())

@@ -9,12 +9,37 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use cofit_client::{Analyst, FoundVariants};
 use cofit_core::{Digest, names_by_line};
-use cofit_genotypes::{Variant, VariantNames};
+use cofit_genotypes::{GenomePosition, Variant, VariantNames, chromosome_key};
 
 use crate::scan::selection::possible_names;
 
 /// The variants that each name means, as `CHROM:POS:REF:ALT`.
-type Meanings = BTreeMap<String, BTreeSet<String>>;
+pub(super) type Meanings = BTreeMap<String, BTreeSet<String>>;
+
+/// The names to look for.
+#[derive(Clone, Copy)]
+pub(super) enum Names<'a> {
+    /// Those in the text of a list.
+    Listed(&'a str),
+    /// Those of a table, each of which is a whole cell.
+    Exactly(&'a [&'a str]),
+}
+
+impl<'a> Names<'a> {
+    fn possible(self) -> Vec<&'a str> {
+        match self {
+            Self::Listed(text) => possible_names(text),
+            Self::Exactly(names) => names.into(),
+        }
+    }
+
+    fn given(self, is_id: impl FnMut(&'a str) -> bool) -> Vec<&'a str> {
+        match self {
+            Self::Listed(text) => names_by_line(text, is_id).concat(),
+            Self::Exactly(names) => names.into(),
+        }
+    }
+}
 
 /// What the names mean in one freeze.
 pub(super) struct Named {
@@ -23,12 +48,23 @@ pub(super) struct Named {
     pub absent: Vec<String>,
 }
 
-/// Returns each freeze's variants that `text` names, and the names that no freeze knows.
+impl Named {
+    /// Keeps the variants whose `CHROM:POS:REF:ALT` is wanted.
+    pub(super) fn keep(&mut self, is_wanted: impl Fn(&String) -> bool) {
+        let FoundVariants { list, indices } = &self.variants;
+        let all = list.iter().zip(indices.iter().copied());
+        let (kept, indices): (Vec<_>, _) =
+            all.filter(|it| is_wanted(&it.0.positional_id())).unzip();
+        self.variants = FoundVariants { list: kept.into_iter().collect(), indices };
+    }
+}
+
+/// Returns each freeze's variants that `text` names, the names that no freeze knows, and what each name means.
 pub(super) async fn in_each_freeze(
     analyst: &mut Analyst,
     freezes: BTreeSet<Digest>,
-    text: &str,
-) -> Result<(BTreeMap<Digest, Named>, BTreeSet<String>)> {
+    text: Names<'_>,
+) -> Result<(BTreeMap<Digest, Named>, BTreeSet<String>, Meanings)> {
     let (mut named, mut by_freeze) = (BTreeMap::new(), BTreeMap::new());
     for freeze in freezes {
         let (variants, meanings) = in_freeze(analyst, freeze, text, &[]).await?;
@@ -55,21 +91,26 @@ pub(super) async fn in_each_freeze(
     let is_unknown = |name: &String| {
         by_freeze.values().all(|meanings| meanings.get(name).is_some_and(BTreeSet::is_empty))
     };
-    Ok((named, anywhere.into_keys().filter(is_unknown).collect()))
+    Ok((named, anywhere.keys().filter(|it| is_unknown(it)).cloned().collect(), anywhere))
 }
 
 /// Returns the variants of one freeze that `text` or `places` name, and what each name means there.
 async fn in_freeze(
     analyst: &mut Analyst,
     freeze: Digest,
-    text: &str,
+    text: Names<'_>,
     places: &[&str],
 ) -> Result<(FoundVariants, Meanings)> {
     let with_places = |names: Vec<&str>| VariantNames::from_iter([&names, places].concat());
-    let query = with_places(possible_names(text)).query();
+    let mut query = with_places(text.possible()).query();
+    query.spans.extend(text.possible().into_iter().filter_map(position).map(|at| (at.clone(), at)));
     let FoundVariants { list, indices } = analyst.find_variants(freeze, Some(query)).await?;
     let listed = LazyCell::new(|| BTreeSet::from_iter(list.iter().map(|variant| variant.id)));
-    let names = with_places(names_by_line(text, |it| listed.contains(it)).concat());
+    let names = with_places(text.given(|it| listed.contains(it)));
+    let mut at_positions = BTreeMap::<_, Vec<_>>::new();
+    for (name, number) in names.iter().filter(|(name, _)| !listed.contains(name)) {
+        position(name).into_iter().for_each(|at| at_positions.entry(at).or_default().push(number));
+    }
     let (mut chosen, mut meant) = (Vec::new(), BTreeMap::<_, BTreeSet<_>>::new());
     for (variant, index) in list.iter().zip(indices) {
         let Variant { chromosome, position, reference, alternate, .. } = variant;
@@ -77,7 +118,10 @@ async fn in_freeze(
             let place = format!("{chromosome}:{position}:{reference}:{alternate}");
             meant.entry(name).or_default().insert(place);
         };
-        if names.naming(&variant).inspect(note).count() > 0 {
+        let here = (!at_positions.is_empty())
+            .then(|| at_positions.get(&(chromosome_key(chromosome), position)));
+        let here = here.flatten().into_iter().flatten().copied();
+        if names.naming(&variant).chain(here).inspect(note).count() > 0 {
             chosen.push((variant, index));
         }
     }
@@ -85,4 +129,10 @@ async fn in_freeze(
     let meanings =
         names.iter().map(|(name, number)| (name.into(), meant.remove(&number).unwrap_or_default()));
     Ok((FoundVariants { list: variants.into_iter().collect(), indices }, meanings.collect()))
+}
+
+/// Returns the place of a name of the form `CHROM:POS`, which means every variant there.
+fn position(name: &str) -> Option<GenomePosition> {
+    let (chromosome, position) = name.split_once(':')?;
+    Some((chromosome_key(chromosome), position.parse().ok()?))
 }

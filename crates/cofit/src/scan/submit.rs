@@ -17,6 +17,7 @@ use super::recorded_options::records_others;
 use super::selection::SelectionArgs;
 use super::unconfirmed::AutomaticKey;
 use crate::output::{Printer, table};
+use crate::study::by::{self, By};
 
 /// The text that follows the options in `cofit scan submit --help`.
 pub(crate) const EXAMPLE: &str = "\
@@ -52,6 +53,10 @@ pub struct SubmitArgs {
     /// Ask whether the sites would admit the scan, and run nothing
     #[arg(long)]
     dry_run: bool,
+    /// Submit a study, with a scan for each level of a column, such as sex or ancestry=AFR,EUR, or
+    /// for each band between cuts, such as age:50,60. It needs --name
+    #[arg(long, value_name = "COLUMN[:CUT,...]", requires = "name", conflicts_with_all = ["traits", "request_key"])]
+    by: Option<By>,
     /// A name to show in lists of scans
     #[arg(long, value_name = "TEXT")]
     name: Option<String>,
@@ -84,6 +89,9 @@ pub(crate) fn parse_timeout(text: &str) -> Result<Duration, String> {
 
 /// Submits the scans and prints their ids. For a dry run it prints the sites' verdicts instead.
 pub(crate) async fn run(analyst: &mut Analyst, args: &SubmitArgs, output: &Printer) -> Result<()> {
+    if let Some(study) = args.by.as_ref().zip(args.name.as_deref()) {
+        return by::run(analyst, args, study, output).await;
+    }
     let phenotypes = args.phenotypes()?;
     let mut current = match args.request_key {
         Some(_) => None,

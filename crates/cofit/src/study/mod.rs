@@ -1,6 +1,7 @@
 //! `cofit study`, which submits, approves, follows and exports a list of scans as one.
 
 mod approve;
+pub(crate) mod by;
 mod file;
 mod options;
 mod rerun;

@@ -14,7 +14,7 @@ use clap::{Arg, ArgMatches, Command, CommandFactory, Parser};
 use crate::scan::SubmitArgs;
 
 /// The options that a study sets by itself, or for all of its scans at once.
-const OWN_OPTIONS: [&str; 4] = ["name", "dry-run", "traits", "request-key"];
+const OWN_OPTIONS: [&str; 5] = ["name", "by", "dry-run", "traits", "request-key"];
 
 /// Options of `cofit scan submit`, as the words that give each long name its value.
 #[derive(Clone, Default)]

@@ -128,7 +128,7 @@ pub(super) async fn submit(
 
 /// Returns the freeze of a study that was submitted before the present one. It keeps that freeze, on
 /// which it can gain no scans.
-async fn earlier_freeze(analyst: &mut Analyst, study: &str) -> Result<Option<Digest>> {
+pub(super) async fn earlier_freeze(analyst: &mut Analyst, study: &str) -> Result<Option<Digest>> {
     // A new study is recorded even while the sites are away, and cannot confirm that its name is free.
     let known = analyst.known_scans().await?;
     if known.iter().filter_map(|scan| scan.study.as_ref()).all(|place| place.name != study) {

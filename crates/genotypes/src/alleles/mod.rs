@@ -3,10 +3,12 @@
 
 mod list_index;
 mod matcher;
+mod reported;
 
 pub use list_index::ListIndex;
 pub(crate) use matcher::Neighbours;
 pub use matcher::{AlleleMatcher, FileRecord, RefEvidence};
+pub use reported::AlleleMatch;
 
 use crate::{ChromosomeKey, Variant, chromosome_key};
 

@@ -19,6 +19,17 @@ impl<'a> Variant<'a> {
         })
     }
 
+    /// Returns the chromosome and the position that a name such as `chr1:100`, `1:100:SNP` or `1_100_A_G` starts with.
+    pub fn position_in_name(name: &'a str) -> Option<(&'a str, u32)> {
+        let short = || {
+            let mut parts = name.split([':', '_']);
+            Some((parts.next()?, parts.next()?.parse().ok()?))
+        };
+        let place = Self::from_name(name).map(|it| (it.chromosome, it.position)).or_else(short);
+        // An ID such as JHU_1 names no place.
+        place.filter(|it| !matches!(chromosome_key(it.0), ChromosomeKey::Contig(_)))
+    }
+
     /// Returns whether a name with this place means `other`. The alleles may be in either order unless
     /// their lengths differ, since an insertion with its alleles exchanged is a deletion.
     pub fn has_place_of(&self, other: &Variant) -> bool {

@@ -24,7 +24,7 @@ use cofit_core::people::Matches;
 pub(crate) use cofit_core::people::ids;
 
 use self::cell::code_of;
-pub(crate) use self::cell::{MAX_ABS_VALUE, number};
+pub(crate) use self::cell::{MAX_ABS_VALUE, label_of, number};
 pub use self::copy::TableCopy;
 pub(crate) use self::dictionary::{Dictionary, Entry};
 pub use self::error::TableError;

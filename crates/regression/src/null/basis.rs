@@ -83,6 +83,14 @@ impl Basis {
         Self { sources: Vec::new(), mix: PackedTriangle::default() }
     }
 
+    /// Returns the place among those requested, and the pooled mean, of each covariate.
+    pub(super) fn means(&self) -> impl Iterator<Item = (usize, f64)> {
+        self.sources.iter().filter_map(|source| match *source {
+            BasisColumn::Intercept => None,
+            BasisColumn::Covariate { place, scale } => Some((place, scale.centre)),
+        })
+    }
+
     /// Drops collinear covariates in order, and returns an orthonormal basis of the others.
     ///
     /// This is Cholesky QR. It is repeated on the new columns whenever a pivot has lost too many

@@ -107,6 +107,11 @@ impl NullModel {
         (self.family.is_binary()).then_some(cases)
     }
 
+    /// Returns the place among those requested, and the pooled mean, of each shared covariate that was not dropped.
+    pub fn covariate_means(&self) -> impl Iterator<Item = (usize, f64)> {
+        self.basis.means()
+    }
+
     /// Returns the mean absolute deviation of the pooled outcome.
     pub fn outcome_spread(&self) -> f64 {
         self.outcome_scale.spread

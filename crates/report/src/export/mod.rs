@@ -34,7 +34,8 @@ pub(crate) use output::write_atomically;
 pub use sidecar::{EncodedEvidence, Sidecar, read_provenance, read_sidecar, sidecar_path};
 pub use ssf::fits_ssf;
 pub(crate) use ssf::p_value;
-pub use table::{TableRow, write_table};
+pub(crate) use table::text_cell;
+pub use table::{TableRow, write_table, write_turned_table};
 
 use crate::Results;
 

@@ -1,14 +1,15 @@
 //! Writes chosen rows of one or many scans as one table, between columns of the caller's own.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::Path;
 
-use cofit_core::{ExtraColumn, VariantIndex};
+use cofit_core::{ExtraColumn, Outcome, VariantIndex};
 
 use super::layout::{Cell, InfoLayout, Layout, NativeLayout};
 use super::{text, write_atomically};
-use crate::Results;
+use crate::{Results, VariantStatus};
 
 /// One row of a table.
 pub struct TableRow<'a> {
@@ -31,9 +32,24 @@ pub struct TableRow<'a> {
 /// Fails if the file cannot be written. An earlier file at `path` is then as it was.
 pub fn write_table<'a>(
     path: &Path,
-    (before, after): (&[&str], &[&str]),
+    headings: (&[&str], &[&str]),
     scans: &[&Results],
     rows: impl Iterator<Item = TableRow<'a>>,
+) -> io::Result<()> {
+    write_turned_table(path, headings, scans, rows.map(|row| (row, None)))
+}
+
+/// Does what [`write_table`] does. A row may come with whether its effect allele is REF, which turns the signs of
+/// its `BETA` and `Z`, and gives its cells in any columns `EFFECT_ALLELE` and `EFFECT_FREQ` among `after`.
+///
+/// # Errors
+///
+/// Fails in the same way.
+pub fn write_turned_table<'a>(
+    path: &Path,
+    (before, after): (&[&str], &[&str]),
+    scans: &[&Results],
+    rows: impl Iterator<Item = (TableRow<'a>, Option<bool>)>,
 ) -> io::Result<()> {
     let has_info = scans.iter().any(|scan| scan.has_info());
     let fixed = if has_info { InfoLayout::COLUMNS } else { NativeLayout::COLUMNS };
@@ -43,10 +59,19 @@ pub fn write_table<'a>(
     let write = |out: &mut dyn Write| {
         writeln!(out, "{}", [before, fixed, &extra, after].concat().join("\t"))?;
         let (mut usual, mut line) = (Vec::new(), Vec::new());
-        for row in rows {
+        for (row, is_turned) in rows {
             let TableRow { results, variant, .. } = row;
-            InfoLayout::fill(results, variant, results.get(variant), &mut usual);
+            let mut status = results.get(variant);
+            if let (VariantStatus::Published(_, Outcome::Fitted(_, estimate)), Some(true)) =
+                (&mut status, is_turned)
+            {
+                estimate.beta = 0.0 - estimate.beta;
+            }
+            InfoLayout::fill(results, variant, status, &mut usual);
             let of_scan = |name: &&str| {
+                if let Some(cell) = is_turned.and_then(|it| effect_cell(name, &row, it)) {
+                    return cell;
+                }
                 let mut cells = results.extra_columns().zip(results.extra_cells(variant));
                 cells.find(|(column, _)| column.name() == *name).map_or(Cell::Missing, Cell::extra)
             };
@@ -77,12 +102,32 @@ pub fn write_table<'a>(
     })
 }
 
-/// Returns a user's text as one cell, which a spreadsheet does not take for a formula.
+/// Returns a row's cell in the column `name`, if that is one of the effect allele's.
+fn effect_cell<'a>(name: &str, row: &TableRow<'a>, is_turned: bool) -> Option<Cell<'a>> {
+    let (variant, calls) =
+        (row.results.list.get(row.variant), row.results.get(row.variant).calls());
+    let frequency = calls.map(|it| it.alt_frequency).filter(|it| !it.is_nan());
+    // Rounding keeps the digits that the subtraction would blur.
+    let turned = |frequency: f64| ((1.0 - frequency) * 1e12).round() / 1e12;
+    match (name, is_turned) {
+        ("EFFECT_ALLELE", true) => Some(variant.reference.into()),
+        ("EFFECT_ALLELE", false) => Some(variant.alternate.into()),
+        ("EFFECT_FREQ", true) => Some(frequency.map(turned).into()),
+        ("EFFECT_FREQ", false) => Some(frequency.into()),
+        _ => None,
+    }
+}
+
 fn as_text(text: &str) -> Cell<'_> {
+    Cell::Text(text_cell(text))
+}
+
+/// Returns a user's text as one cell, which a spreadsheet does not take for a formula.
+pub(crate) fn text_cell(text: &str) -> Cow<'_, str> {
     let mark = if text.trim_start().starts_with(['=', '+', '-', '@']) { "'" } else { "" };
     match (text.contains(['"', '\t', '\r', '\n']), mark) {
         (false, "") => text.into(),
-        (false, _) => Cell::Text(format!("{mark}{text}").into()),
-        (true, _) => Cell::Text(format!("\"{mark}{}\"", text.replace('"', "\"\"")).into()),
+        (false, _) => format!("{mark}{text}").into(),
+        (true, _) => format!("\"{mark}{}\"", text.replace('"', "\"\"")).into(),
     }
 }

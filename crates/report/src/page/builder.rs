@@ -50,6 +50,11 @@ impl Page {
         self.body += &format!("<div class=\"charts\">{figures}</div>\n");
     }
 
+    /// Adds a figure across the whole page.
+    pub fn wide_figure(&mut self, figure: Figure) {
+        self.body += &figure.svg;
+    }
+
     /// Returns whether the file at `path` is a page with the same title.
     pub fn has_same_title(&self, path: &Path) -> bool {
         const MAX_HEAD_BYTES: u64 = 1024;

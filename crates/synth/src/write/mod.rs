@@ -78,7 +78,7 @@ pub(crate) fn genotypes(
 }
 
 /// Creates a file and lets `fill` write it. Any error names the file.
-fn create(
+pub(crate) fn create(
     path: &Path,
     fill: impl FnOnce(&mut FileWriter) -> io::Result<()>,
 ) -> Result<(), SynthError> {

@@ -46,6 +46,7 @@ pub(crate) fn dictionary(site: &SyntheticSite, path: &Path) -> Result<(), SynthE
             let entry = match &column.name[..] {
                 "age" => "quantitative\t0\t130\tNA\tyears",
                 "bmi" => "quantitative\t0\t200\tNA\tkg/m2",
+                crate::strata::SMOKING => "quantitative\t0\t2\tNA\tNA",
                 "batch" => "categorical\tNA\tNA\tNA\tNA",
                 _ if column.decimals == 0 => "binary\tNA\tNA\tNA\tNA",
                 _ => "quantitative\tNA\tNA\tNA\tNA",
@@ -83,7 +84,7 @@ pub(crate) fn phenotypes(site: &SyntheticSite, path: &Path) -> Result<(), SynthE
 }
 
 /// Formats one line for each item, in parallel.
-fn lines<T: Sync>(
+pub(crate) fn lines<T: Sync>(
     out: &mut impl Write,
     items: &[T],
     line: impl Fn(&mut Vec<u8>, &T) -> io::Result<()> + Sync,

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use cofit_core::{SecureSum, SiteSet};
-use cofit_phenotypes::OwnTraits;
+use cofit_phenotypes::{ColumnLevels, OwnTraits, list_traits};
 use cofit_protocol::{Signed, TraitList, TraitsRequest};
 use tokio::time::timeout;
 
@@ -68,20 +68,37 @@ pub(super) async fn list(
     let samples = withdrawn.without_values(&manifest.samples, HIDDEN_WITH_WITHDRAWN);
     table.check_ids().map_err(|error| error.to_string())?;
     let allowed = site.settings.allowed_columns.clone();
+    let levels_of = request.body.levels_of.clone();
     let count = async {
         let one_at_a_time = site.trait_counting_lock.clone().lock_owned().await;
         run_blocking(move || {
             let _until_counted = one_at_a_time;
             let is_allowed =
                 |name: &str| allowed.as_ref().is_none_or(|all| all.iter().any(|one| one == name));
-            OwnTraits::of(&table, &samples, is_allowed)
+            match levels_of {
+                Some(column) => {
+                    OwnColumns::Levels(ColumnLevels::of(&table, &samples, &column, is_allowed))
+                }
+                None => OwnColumns::Traits(OwnTraits::of(&table, &samples, is_allowed)),
+            }
         })
         .await
     };
-    let own = with_heartbeats(count, sum).await;
-    let traits = cofit_phenotypes::list_traits(own, &site.name, sum).await;
+    let (traits, levels) = match with_heartbeats(count, sum).await {
+        OwnColumns::Traits(own) => {
+            (list_traits(own, &site.name, sum).await, Ok(ColumnLevels::default()))
+        }
+        OwnColumns::Levels(own) => (Ok(Vec::new()), own.at_all_sites(sum).await),
+    };
     let traits = traits.map_err(|error| error.to_string())?;
-    Ok(TraitList { request: request.digest(), sites, traits })
+    let levels = levels.map_err(|error| error.to_string())?;
+    Ok(TraitList { request: request.digest(), sites, traits, levels })
+}
+
+/// This site's part of the answer.
+enum OwnColumns {
+    Traits(OwnTraits),
+    Levels(ColumnLevels),
 }
 
 /// Returns the result of `work` once every site has finished its own. Meanwhile the sites keep summing

@@ -1,0 +1,201 @@
+//! Recognises the columns of a file of summary statistics, and reads one row's cells.
+//!
+//! Tools disagree on which allele an effect belongs to. It is `Allele1` in METAL's files but `Allele2` in
+//! SAIGE's, so the other columns must show which of them wrote the file.
+
+use cofit_genotypes::{Header, InputError, TextTable};
+
+/// The names that a column of chromosomes has in other programs' files.
+pub const CHROMOSOME_NAMES: [&str; 4] = ["CHROM", "CHR", "chromosome", "chr_name"];
+/// The names of a column of base-pair positions. BOLT-LMM has both BP and a GENPOS in morgans.
+pub const POSITION_NAMES: [&str; 6] =
+    ["POS", "BP", "base_pair_location", "position", "chr_position", "GENPOS"];
+/// The names of a column of variants' IDs.
+pub const ID_NAMES: [&str; 7] =
+    ["ID", "MarkerName", "MarkerID", "SNP", "rsid", "SNPID", "variant_id"];
+const EFFECTS: [&str; 2] = ["BETA", "Effect"];
+const RATIOS: [&str; 4] = ["OR", "odds_ratio", "hazard_ratio", "HR"];
+const ERRORS: [&str; 5] = ["SE", "LOG(OR)_SE", "standard_error", "StdErr", "sebeta"];
+const PEOPLE: [&str; 5] = ["N", "OBS_CT", "TotalSampleSize", "N_TOTAL", "TotalN"];
+/// The 97.5% quantile of the normal distribution.
+const NORMAL_QUANTILE: f64 = 1.959_963_984_540_054;
+
+/// The ways in which files name the effect allele, the other allele and the effect allele's frequency. The first
+/// that fits counts. Where a file has REF and ALT, the other allele is whichever the effect allele is not.
+const ALLELES: [[&[&str]; 3]; 5] = [
+    [
+        &["effect_allele", "EA"],
+        &["other_allele", "non_effect_allele", "NEA", "OA"],
+        &["effect_allele_frequency", "EAF", "EFFECT_FREQ"],
+    ],
+    // REGENIE and BOLT-LMM.
+    [&["ALLELE1"], &["ALLELE0"], &["A1FREQ"]],
+    // plink2 and fastGWA.
+    [&["A1"], &["A2", "OMITTED", "AX"], &["A1_FREQ", "AF1"]],
+    SAIGE,
+    METAL,
+];
+const SAIGE: [&[&str]; 3] = [&["Allele2"], &["Allele1"], &["AF_Allele2"]];
+const METAL: [&[&str]; 3] = [&["Allele1"], &["Allele2"], &["Freq1"]];
+/// cofit's own exports, and FinnGen's.
+const ALTERNATE: [&[&str]; 3] = [&["ALT"], &["REF"], &["ALT_FREQ", "af_alt"]];
+
+/// Where a file has each thing.
+pub(super) struct Columns {
+    pub place: Option<[usize; 2]>,
+    pub id: Option<usize>,
+    effect_allele: usize,
+    other_allele: Option<usize>,
+    /// REF and ALT.
+    stated: Option<[usize; 2]>,
+    pub frequency: Option<usize>,
+    effect: usize,
+    is_ratio: bool,
+    error: Option<usize>,
+    interval: Option<[usize; 2]>,
+    /// The columns whose sum is the number of people.
+    pub people: Vec<usize>,
+    test: Option<usize>,
+    /// plink2's and REGENIE's columns for a fit that failed.
+    error_code: Option<usize>,
+    extra: Option<usize>,
+    /// Whether the effects are of a linear fit, if the columns show that.
+    pub is_linear: Option<bool>,
+    /// Whether chromosome 25 is MT, and not a part of X.
+    pub is_ssf: bool,
+}
+
+/// One row's estimate. The frequency is NaN and the number of people 0 if they are unknown.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Reported {
+    pub beta: f64,
+    pub se: f64,
+    pub frequency: f32,
+    pub people: u32,
+}
+
+impl Reported {
+    /// Returns the estimate for the other allele if `is_turned`.
+    pub(super) fn turned_if(self, is_turned: bool) -> Self {
+        let turned = Self { beta: 0.0 - self.beta, frequency: 1.0 - self.frequency, ..self };
+        if is_turned { turned } else { self }
+    }
+}
+
+/// Returns whether a line names an allele and a variant, as any header does.
+pub(super) fn is_header(header: &Header) -> bool {
+    let has = |names: &[&str]| header.find(names).is_some();
+    ALLELES.iter().chain([&ALTERNATE]).any(|names| has(names[0]))
+        && (has(&ID_NAMES) || has(&POSITION_NAMES))
+}
+
+impl Columns {
+    /// Finds the columns, or says what is missing.
+    pub(super) fn of(header: &Header) -> Result<Self, String> {
+        let find = |names: &[&str]| header.find(names);
+        let both = |one: &[&str], other: &[&str]| Some([find(one)?, find(other)?]);
+        // REGENIE's --no-split numbers the traits, even if there is one.
+        if find(&["BETA.Y2"]).is_some() {
+            return Err("it has several traits; run REGENIE without --no-split".into());
+        }
+        let (beta, ratio) = (find(&EFFECTS).or(find(&["BETA.Y1"])), find(&RATIOS));
+        let error = find(&ERRORS).or(find(&["SE.Y1"]));
+        let interval = both(&["ci_lower"], &["ci_upper"]);
+        let Some(effect) = beta.or(ratio).filter(|_| error.is_some() || interval.is_some()) else {
+            return Err(match find(&["Zscore"]) {
+                Some(_) => "it has Z scores but no effects; run METAL with SCHEME STDERR",
+                None => "it needs a column BETA or OR, and a column SE",
+            }
+            .into());
+        };
+        let stated = both(&["REF"], &["ALT"]);
+        let is_saige = find(&["AF_Allele2", "AC_Allele2"]).is_some();
+        let is_metal = both(&["Effect"], &["StdErr"]).is_some();
+        let fits = |names: &&[&[&str]; 3]| match **names {
+            SAIGE => is_saige && both(names[0], names[1]).is_some(),
+            METAL => is_metal && both(names[0], names[1]).is_some(),
+            _ => find(names[0]).is_some() && (find(names[1]).is_some() || stated.is_some()),
+        };
+        // ALT must not stand in for an effect allele that the file names in a doubtful way.
+        let names_none = ALLELES.iter().all(|names| find(names[0]).is_none());
+        let alleles = ALLELES.iter().chain(names_none.then_some(&ALTERNATE)).find(fits).ok_or(
+            "its columns do not show which allele the effect belongs to; name them EFFECT_ALLELE \
+             and OTHER_ALLELE",
+        )?;
+        let (place, id) = (both(&CHROMOSOME_NAMES, &POSITION_NAMES), find(&ID_NAMES));
+        if place.is_none() && id.is_none() {
+            return Err("it needs the columns CHROM and POS, or a column ID".into());
+        }
+        let groups = both(&["N_case", "N_cases", "N_event"], &["N_ctrl", "N_controls", "N_censor"]);
+        let is_plink_linear = both(&["T_STAT"], &["OBS_CT"]).is_some();
+        let is_binary = beta.is_none() || find(&["N_case", "N_event", "A1FREQ_CASES"]).is_some();
+        Ok(Self {
+            place,
+            id,
+            effect_allele: find(alleles[0]).expect("it fits"),
+            other_allele: find(alleles[1]),
+            stated,
+            frequency: find(alleles[2]),
+            effect,
+            is_ratio: beta.is_none(),
+            error,
+            interval,
+            people: find(&PEOPLE).map_or(groups.map(Vec::from).unwrap_or_default(), |it| vec![it]),
+            test: find(&["TEST"]),
+            error_code: find(&["ERRCODE"]),
+            extra: find(&["EXTRA"]),
+            is_linear: (is_binary || is_plink_linear).then_some(!is_binary),
+            is_ssf: find(&["base_pair_location"]).is_some(),
+        })
+    }
+
+    /// Returns whether the row has the variant's additive effect, and not a covariate's or an interaction's.
+    pub(super) fn is_additive(&self, table: &TextTable) -> bool {
+        self.test.is_none_or(|test| table.cell(test).eq_ignore_ascii_case("ADD"))
+    }
+
+    /// Returns the row's two alleles, as REF and ALT if it states those, and whether the effect is of the first.
+    /// It is `None` for an effect of REF against several alleles.
+    pub(super) fn alleles<'a>(&self, table: &'a TextTable) -> Option<([&'a str; 2], bool)> {
+        let effect = table.cell(self.effect_allele);
+        if let Some([reference, alternates]) = self.stated.map(|it| it.map(|at| table.cell(at))) {
+            if effect.eq_ignore_ascii_case(reference) {
+                return (!alternates.contains(',')).then_some(([reference, alternates], true));
+            } else if alternates.split(',').any(|it| it.eq_ignore_ascii_case(effect)) {
+                return Some(([reference, effect], false));
+            }
+        }
+        Some(([table.cell(self.other_allele?), effect], false))
+    }
+
+    /// Returns the row's estimate for its effect allele, unless it has none.
+    pub(super) fn estimate(&self, table: &TextTable) -> Result<Option<Reported>, InputError> {
+        let is_unfinished = self.error_code.is_some_and(|at| table.text(at).is_some());
+        if is_unfinished || self.extra.is_some_and(|at| table.cell(at).contains("TEST_FAIL")) {
+            return Ok(None);
+        }
+        let number = |column: Option<usize>, (min, max): (f64, f64), must_be| {
+            let Some(column) = column else { return Ok(f64::NAN) };
+            match table.number(column)? {
+                Some(value) if value < min || value > max => Err(table.bad_cell(column, must_be)),
+                value => Ok(value.unwrap_or(f64::NAN)),
+            }
+        };
+        let on_log_scale = |column| match self.is_ratio {
+            true => number(Some(column), (0.0, f64::INFINITY), "a positive ratio").map(libm::log),
+            false => number(Some(column), (f64::NEG_INFINITY, f64::INFINITY), ""),
+        };
+        let beta = on_log_scale(self.effect)?;
+        let mut se = number(self.error, (0.0, f64::INFINITY), "positive")?;
+        if let Some([lower, upper]) = self.interval.filter(|_| se.is_nan()) {
+            se = (on_log_scale(upper)? - on_log_scale(lower)?) / (2.0 * NORMAL_QUANTILE);
+        }
+        let frequency = number(self.frequency, (0.0, 1.0), "a frequency from 0 to 1")? as f32;
+        let counts =
+            self.people.iter().map(|&at| number(Some(at), (0.0, 2e9), "a number of people"));
+        let people = counts.sum::<Result<f64, _>>()?.round() as u32;
+        // Within these bounds, weights and their sums neither overflow nor vanish.
+        let is_usable = beta.abs() < 1e50 && (1e-50..1e50).contains(&se);
+        Ok(is_usable.then_some(Reported { beta, se, frequency, people }))
+    }
+}

@@ -1,0 +1,58 @@
+# Strata and outside cohorts
+
+**The problem.** Consortia test interactions and combine their result with cohorts that can only release files. Both needed other tools.
+
+**Chosen.** There is no interaction kernel. `--by` submits an ordinary scan for each stratum, and `compare` and `meta` are arithmetic on signed rows, in `report/src/combine`.
+So nothing new is opened about a variant. With two strata, the result equals statsmodels' pooled fit in which the stratum interacts with every column, within 2e-6 (`tests/e2e/test_strata.py`).
+
+## Decisions
+
+| question | options | chosen, and why |
+|---|---|---|
+| Where do a column's levels come from? | The dictionary, which analysts do not have. The list of traits, which takes minutes on a wide file. A dry run with the column as a categorical covariate, whose record has no levels. | The traits job takes one column's name, and gathers the labels that five people have at a site. An admission shows the same of a categorical covariate. |
+| Where does a band's mean come from? | A new sum, or the plan. | The plan has the mean of each shared covariate that it kept, so bands adjust for the column. A band in which it is constant, such as never-smokers' pack-years, has none. The bands then stand one unit apart, with a notice, and `--levels` overrides that. |
+| Does a hold in the dry run stop the submission? | Stop, or name it and go on. | Only failures and refusals stop it. A held stratum is normal for ancestries, and could otherwise never reach an approver. |
+| When do two scans overlap? | Ask the sites to count shared people, or reason from the requests. | The requests. A count would be a new total about two sets of people. Scans that are disjoint only by accident are refused. |
+| When does a file overlap a scan? | The correlation of Z scores, or the variance of their differences. | The variance, because shared polygenic effects raise the correlation but cannot lower the variance. Genomic control can, so it gives a notice and no refusal. |
+| Is an indel with exchanged alleles the same variant? | Always, as METAL assumes, or never. | The file's SNPs decide. If they keep the list's order, so must its indels. |
+| When do frequencies contradict the strand? | A fixed difference for each SNP, or a rate. | A rate, against the same file's other variants, since ancestries differ in the minor allele. |
+| How do unsorted files stream? | Sort them outside memory, or index the list. | One file at a time fills a table of 24 bytes a listed variant. Every input then lies in a temporary file in the list's order. Variants outside the list are lost, and counted. |
+
+## Calibration
+
+`bench/strata.py calibration` ran the program on 20,000 people and 20,000 variants, with ten null traits of each kind and the gate of 20 carriers. These are false positives over nominal.
+About 18 are expected at 1e-4, and neighbours are linked, so that column is uncertain by a quarter or more.
+
+| null | strata | test | rows | at 1e-2 | at 1e-3 | at 1e-4 |
+|---|---|---|---|---|---|---|
+| variance grows with age | sex | compare LOG10P_INT | 180490 | 1.02 | 1.10 | 1.27 |
+| variance grows with age | sex | compare LOG10P_HET | 180490 | 1.02 | 1.10 | 1.27 |
+| variance grows with age | sex | compare LOG10P_JOINT | 180490 | 1.06 | 1.09 | 1.50 |
+| variance grows with age | sex | meta LOG10P | 184420 | 1.03 | 1.03 | 1.03 |
+| variance grows with age | age:50,60 | compare LOG10P_INT | 170730 | 1.05 | 1.15 | 1.41 |
+| variance grows with age | age:50,60 | compare LOG10P_HET | 170730 | 1.03 | 1.03 | 1.23 |
+| variance grows with age | age:50,60 | compare LOG10P_JOINT | 170730 | 1.07 | 1.14 | 1.11 |
+| variance grows with age | age:50,60 | meta LOG10P | 181680 | 1.01 | 0.92 | 1.16 |
+| 10% cases | sex | compare LOG10P_INT | 180490 | 0.89 | 0.95 | 0.89 |
+| 10% cases | sex | compare LOG10P_HET | 180490 | 0.89 | 0.95 | 0.89 |
+| 10% cases | sex | compare LOG10P_JOINT | 180490 | 0.98 | 0.98 | 1.11 |
+| 10% cases | sex | meta LOG10P | 184420 | 0.94 | 1.13 | 1.19 |
+| 10% cases | age:50,60 | compare LOG10P_INT | 170730 | 0.90 | 0.94 | 0.59 |
+| 10% cases | age:50,60 | compare LOG10P_HET | 170730 | 0.89 | 0.69 | 0.76 |
+| 10% cases | age:50,60 | compare LOG10P_JOINT | 170730 | 0.97 | 0.84 | 0.64 |
+| 10% cases | age:50,60 | meta LOG10P | 181680 | 0.94 | 1.11 | 0.99 |
+| 1% cases | sex | compare LOG10P_INT | 180490 | 0.68 | 0.48 | 0.22 |
+| 1% cases | sex | compare LOG10P_HET | 180490 | 0.68 | 0.48 | 0.22 |
+| 1% cases | sex | compare LOG10P_JOINT | 180490 | 0.93 | 0.84 | 0.89 |
+| 1% cases | sex | meta LOG10P | 184420 | 1.13 | 1.75 | 3.25 |
+| 1% cases | age:50,60 | compare LOG10P_INT | 170648 | 0.70 | 0.67 | 0.70 |
+| 1% cases | age:50,60 | compare LOG10P_HET | 170648 | 0.63 | 0.59 | 0.47 |
+| 1% cases | age:50,60 | compare LOG10P_JOINT | 170648 | 0.93 | 0.92 | 1.05 |
+| 1% cases | age:50,60 | meta LOG10P | 181669 | 1.22 | 1.99 | 3.74 |
+
+`compare` is calibrated, or conservative for a rare trait. **`meta` is not calibrated with 200 cases:** weighting by inverse variances is a Wald test, here as in METAL. The manual says so, and to prefer the pooled scan, which tests by likelihood ratio.
+
+## Users' files
+
+The headers of REGENIE and METAL were read from their sources, and SAIGE's from published outputs. plink2's own output is in the tests. Neither Debian nor conda-forge has REGENIE.
+About 140 respelt copies of a results file and a published table found two silent losses, both of rows whose allele was no longer a base. Those now get a notice. Chromosomes written as `1.0` were refused, and are now read.

@@ -1,0 +1,225 @@
+"""`cofit meta` and aligned look-ups, against statsmodels and with the files of other tools."""
+
+import gzip
+import json
+import shutil
+import subprocess
+
+import numpy as np
+import pandas as pd
+import pytest
+from scipy import stats
+from statsmodels.stats.meta_analysis import combine_effects
+
+from . import outside_files as tools
+from .cluster import Cluster, Failed, synth
+
+COLUMNS = "CHROM POS ID REF ALT N BETA SE LOG10P Q LOG10P_HET N_STUDIES DIRECTION".split()
+
+
+def read(path):
+    return pd.read_csv(path, sep="\t", float_precision="round_trip", dtype={"DIRECTION": str})
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("meta")
+    data = synth(folder / "data", sites=4, people=6000, variants=900)
+    with Cluster(data, folder / "state", policy="none") as cluster:
+        words = ("--pheno", "disease", "--site-intercepts", "--by", "sex", "--name", "s", "--json")
+        cluster.scans = list(
+            json.loads(cluster.run("scan", "submit", *words).stdout)["scans"].values()
+        )
+        cluster.run("study", "wait", "s")
+        cluster.exports = [read(cluster.results(scan)) for scan in cluster.scans]
+        yield cluster
+
+
+@pytest.fixture
+def cohort(cluster):
+    """Another cohort's estimates for ALT. It lacks some variants, and has some that are withheld."""
+    rows, random = cluster.exports[0], np.random.default_rng(3)
+    frequency = rows.ALT_FREQ.fillna(0.01).clip(0.001, 0.999)
+    se = 0.05 / np.sqrt(frequency * (1 - frequency))
+    rows = rows.iloc[:, :5].assign(FREQ=frequency, SE=se, BETA=random.normal(0, se), N=5000)
+    return rows[random.random(len(rows)) < 0.9]
+
+
+def meta(cluster, folder, *files, scans=None):
+    """`files` are paths, or the texts of files."""
+    words = []
+    for number, file in enumerate(files):
+        if isinstance(file, str):
+            (folder / f"file{number}").write_text(file)
+        words += ["--with", folder / f"file{number}" if isinstance(file, str) else file]
+    done = cluster.run("meta", *(scans or cluster.scans), *words, "--out", folder / "meta.tsv")
+    return read(folder / "meta.tsv"), done.stderr
+
+
+def check(table, inputs, tolerance=1e-9):
+    assert list(table) == COLUMNS and table.ID.equals(inputs[0].ID)
+    beta, se, people = (
+        np.stack([it.set_index("ID")[name].reindex(table.ID) for it in inputs], axis=1)
+        for name in ("BETA", "SE", "N")
+    )
+    for row, b, s, n in zip(table.itertuples(), beta, se, people, strict=True):
+        has = ~np.isnan(b)
+        assert "".join("?" if np.isnan(x) else "0+-"[int(np.sign(x))] for x in b) == row.DIRECTION
+        assert has.sum() == row.N_STUDIES and np.isnan(row.Q) == (has.sum() < 2)
+        if has.sum() > 1:
+            fit = combine_effects(b[has], s[has] ** 2)
+            tails = stats.chi2.logsf(
+                [(fit.mean_effect_fe / fit.sd_eff_w_fe) ** 2, fit.q], [1, fit.df]
+            )
+            expected = [
+                n[has].sum(),
+                fit.mean_effect_fe,
+                fit.sd_eff_w_fe,
+                fit.q,
+                *(-tails / np.log(10)),
+            ]
+            found = [row.N, row.BETA, row.SE, row.Q, row.LOG10P, row.LOG10P_HET]
+            assert found == pytest.approx(expected, rel=tolerance, abs=tolerance)
+        elif has.any():
+            assert [row.N, row.BETA, row.SE] == pytest.approx(
+                [*n[has], *b[has], *s[has]], tolerance
+            )
+        else:
+            assert np.isnan([row.N, row.BETA, row.SE, row.LOG10P]).all()
+
+
+@pytest.mark.parametrize(
+    "tool", [tools.regenie, tools.saige, tools.metal, tools.metal_by_position, tools.ssf]
+)
+def test_each_tools_file_is_aligned_in_either_order_and_on_either_strand(
+    cluster, cohort, tmp_path, tool
+):
+    is_plain_snp = (cohort.REF.str.len() == cohort.ALT.str.len()) & ~tools.is_palindromic(cohort)
+    written = tools.turned(cohort, cohort.index % 3 == 0)
+    written = tools.on_other_strand(written, is_plain_snp & (cohort.index % 5 == 0))
+    unlisted = cohort[:7].assign(POS=cohort.POS + 1, ID="elsewhere")
+    table, notices = meta(cluster, tmp_path, tool(pd.concat([written, unlisted])))
+    check(table, [*cluster.exports, cohort])
+    assert "were complemented" in notices and "seem" not in notices
+    assert {0, 1, 2, 3} == set(table.N_STUDIES)
+
+
+@pytest.mark.skipif(not shutil.which("plink2"), reason="needs plink2")
+def test_plink2s_own_output_is_read_with_its_covariates_rows_and_odds_ratios(cluster, tmp_path):
+    site = synth(tmp_path / "other", sites=1, people=3000, variants=900) / "sites/site01"
+    words = ["plink2", "--pfile", site / "genotypes", "--1", "--threads", "1", "--memory", "1000"]
+    words += ["--pheno", site / "phenotypes.tsv", "--pheno-name", "disease", "--covar-name", "sex"]
+    for name, modifiers in [("alt", ["omit-ref", "hide-covar", "cols=+beta"]), ("usual", ["zs"])]:
+        command = [*words, "--glm", *modifiers, "--out", tmp_path / name]
+        subprocess.run(command, check=True, capture_output=True)
+    rows = read(tmp_path / "alt.disease.glm.logistic.hybrid").query("ERRCODE == '.'")
+    assert (rows.A1 == rows.ALT).all()
+    table, _ = meta(cluster, tmp_path, tmp_path / "usual.disease.glm.logistic.hybrid.zst")
+    common = cluster.exports[0].ALT_FREQ.between(0.05, 0.95)
+    # plink2 fits in single precision, and to the minor allele unless it is told otherwise.
+    inputs = [it[common].reset_index(drop=True) for it in (table, *cluster.exports)]
+    check(inputs[0], [*inputs[1:], rows.assign(N=rows.OBS_CT)], tolerance=5e-3)
+
+
+def test_an_indel_in_a_file_that_keeps_the_lists_order_is_not_its_mirror(cluster, cohort, tmp_path):
+    is_indel = cohort.REF.str.len() != cohort.ALT.str.len()
+    mirrors = tools.turned(cohort, is_indel)[is_indel].assign(BETA=9.0)
+    written = pd.concat([mirrors, cohort.drop(mirrors.index[:3])])
+    table, notices = meta(cluster, tmp_path, tools.regenie(written))
+    check(table, [*cluster.exports, cohort.drop(mirrors.index[:3])])
+    assert f"{len(mirrors)} indels are left out" in notices
+
+
+def test_joined_files_are_read_and_two_different_rows_cancel(cluster, cohort, tmp_path):
+    again = pd.concat([cohort[:5], cohort[5:8].assign(BETA=1.0)])
+    (tmp_path / "a.gz").write_bytes(
+        gzip.compress((tools.saige(cohort) + tools.saige(again)).encode())
+    )
+    table, notices = meta(cluster, tmp_path, tmp_path / "a.gz")
+    check(table, [*cluster.exports, cohort.drop(cohort.index[5:8])])
+    assert "3 variants have two different rows" in notices
+    (tmp_path / "a.gz").write_bytes((tmp_path / "a.gz").read_bytes()[:-2000])
+    with pytest.raises(Failed, match=r"a.gz: line \d+: it is damaged or cut short"):
+        meta(cluster, tmp_path, tmp_path / "a.gz")
+    assert read(tmp_path / "meta.tsv").equals(table)
+
+
+def test_a_mixed_strand_without_frequencies_loses_only_its_ambiguous_snps(
+    cluster, cohort, tmp_path
+):
+    is_snp = cohort.REF.str.len() == cohort.ALT.str.len()
+    text = tools.ssf(tools.on_other_strand(cohort, is_snp & (cohort.index % 2 == 0)))
+    table, notices = meta(cluster, tmp_path, text.replace("effect_allele_frequency", "other"))
+    check(table, [*cluster.exports, cohort[~tools.is_palindromic(cohort)]])
+    assert "no frequency shows their strand" in notices
+
+
+REFUSALS = {
+    "contradict the forward strand": lambda it: tools.regenie(
+        tools.on_other_strand(it, tools.is_palindromic(it) & (it.index % 2 == 0))
+    ),
+    "those of the other allele": lambda it: tools.regenie(it.assign(FREQ=1 - it.FREQ)),
+    "another genome build": lambda it: tools.ssf(it.assign(POS=it.POS + (it.index > 20))),
+    "a file of its own": lambda it: tools.ssf(pd.concat([it, it.assign(BETA=0.5)])),
+    "line 1: .* which allele": lambda it: tools.saige(it).replace("_Allele2", ""),
+    "line 1: .* SCHEME STDERR": lambda it: tools.metal(it).replace("Effect", "Zscore"),
+    "line 1: its effects are a linear": lambda _: "ID REF ALT A1 OBS_CT BETA SE T_STAT\n",
+    "line 1: it has no header": lambda it: tools.ssf(it).partition("\n")[2],
+    'line 2: standard_error is "-1"': lambda it: tools.ssf(it.assign(SE=-1)),
+    r"line 2: A1FREQ is \"\\u\{1b\}": lambda it: tools.regenie(it.assign(FREQ="\x1b[2J")),
+    r"line \d+: it has \d+ cells": lambda it: tools.regenie(it)[:-30],
+}
+
+
+@pytest.mark.parametrize("cause", REFUSALS)
+def test_a_file_that_would_give_wrong_rows_is_refused(cluster, cohort, tmp_path, cause):
+    with pytest.raises(Failed, match=f"file0: .*{cause}"):
+        meta(cluster, tmp_path, REFUSALS[cause](cohort))
+    assert not (tmp_path / "meta.tsv").exists()
+
+
+def test_nobody_counts_twice(cluster, cohort, tmp_path):
+    women, men = cluster.scans
+    with pytest.raises(Failed, match="may overlap"):
+        meta(cluster, tmp_path, scans=[women, women])
+    with pytest.raises(Failed, match="are the same"):
+        meta(cluster, tmp_path, tools.ssf(cohort), tools.ssf(cohort))
+    export = tmp_path / "men.tsv.gz"
+    cluster.run("scan", "results", men, "--format", "ssf", "--out", export)
+    with pytest.raises(Failed, match="exported as .* may overlap"):
+        meta(cluster, tmp_path, export)
+    table, notices = meta(cluster, tmp_path, cluster.results(men), scans=[women])
+    check(table, cluster.exports)
+    assert "share people" not in notices
+    everybody = cluster.scan("--pheno", "disease", "--site-intercepts").read_text()
+    assert "seems to share people" in meta(cluster, tmp_path, everybody, scans=[women])[1]
+
+
+def test_a_look_up_turns_each_row_to_the_tables_effect_allele(cluster, tmp_path):
+    rows = cluster.exports[0].query("STATUS == 'OK'").assign(FREQ=lambda it: it.ALT_FREQ)
+    is_indel = rows.REF.str.len() != rows.ALT.str.len()
+    snps, indels = rows[~is_indel & ~tools.is_palindromic(rows)][:6], rows[is_indel][:2]
+    rows = pd.concat([snps, indels], ignore_index=True)
+    expected = tools.turned(rows, rows.index % 2 == 0)
+    table = tools.on_other_strand(expected, rows.index == 4)
+    place = table.CHROM.astype(str) + ":" + table.POS.astype(str)
+    table.loc[2, "ID"] = "chr" + place[2]
+    table.loc[6, "ID"] = f"{place[6]}:{table.REF[6]}:{table.ALT[6]}"
+    table.loc[3, "ALT"], table.loc[5, "REF"] = table.ALT[3].lower(), "TTTT"
+    table = table.rename(columns={"ALT": "Effect allele", "REF": "other_allele"})
+    text = table[["ID", "Effect allele", "other_allele", "BETA"]].to_csv(index=False)
+    (tmp_path / "paper.csv").write_text(f"Table 2\n{text}rs0,A,C,1\n")
+    words = ("lookup", tmp_path / "paper.csv", "--study", "s", "--out", tmp_path / "out.tsv")
+    notices = cluster.run(*words).stderr
+    assert f"line 8: {rows.ID[5]} has other alleles" in notices and "such as rs0" in notices
+    found = read(tmp_path / "out.tsv").query("NAME == 0").set_index("ID")
+    assert list(found)[-2:] == ["EFFECT_ALLELE", "EFFECT_FREQ"] and len(found) == 7
+    expected, rows = (it.drop(5).set_index("ID").loc[found.index] for it in (expected, rows))
+    assert found.EFFECT_ALLELE.equals(expected.ALT) and found.BETA.equals(expected.BETA)
+    assert found[["ALT", "ALT_FREQ", "SE", "P"]].equals(rows[["ALT", "ALT_FREQ", "SE", "P"]])
+    np.testing.assert_allclose(found.EFFECT_FREQ, expected.FREQ)
+    np.testing.assert_allclose(found.Z, found.BETA / found.SE)
+
+    (tmp_path / "paper.csv").write_text(place[0])
+    cluster.run(*words)
+    assert list(read(tmp_path / "out.tsv").ID) == [snps.ID.iloc[0]] * 2
