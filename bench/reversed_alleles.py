@@ -2,17 +2,19 @@
 
     python3 -m venv target/simulations
     target/simulations/bin/pip install -r bench/imputation/requirements.txt
-    target/simulations/bin/python bench/reversed_alleles.py accuracy [COHORT...]
+    target/simulations/bin/python bench/reversed_alleles.py accuracy|batches [COHORT...]
     python3 bench/reversed_alleles.py cost [--old PROGRAM]
 
 `accuracy` reverses some of the first site's variants, and counts what each site then sets aside. It leaves
 out the variants that fewer than three sites carry, since those get no row.
+`batches` imports the first site and all the others as two batches of one site, with a fiftieth reversed in the first.
 `cost` takes a freeze of synthetic cohorts, and reports the CPU time and the bytes that it took.
 """
 
 import argparse
 import json
 import os
+import re
 import subprocess
 import tempfile
 from collections.abc import Iterator
@@ -49,9 +51,9 @@ def nodes(program: Path, state: Path, role: str) -> list[dict[str, str]]:
     return [node for node in status["nodes"] if node["role"] == role]
 
 
-def write_site(folder: Path, dosages: Dosages) -> None:
+def write_site(folder: Path, dosages: Dosages, first_person: int = 0) -> None:
     folder.mkdir(parents=True)
-    people = [f"p{person}" for person in range(dosages.shape[1])]
+    people = [f"p{first_person + person}" for person in range(dosages.shape[1])]
     (folder / "phenotypes.tsv").write_text("IID\ty\n" + "".join(f"{it}\t0\n" for it in people))
     cells = np.array([f"{step / 1000:g}" for step in range(2001)] + ["."], object)
     with open(folder / "genotypes.vcf", "w") as out:
@@ -103,6 +105,36 @@ def accuracy(
     )
 
 
+def batches(program: Path, name: str, cohort: Cohort, seed: int) -> None:
+    """Prints a row of the table of what the import sets aside."""
+
+    def count_set_aside(first: Dosages) -> int:
+        with tempfile.TemporaryDirectory() as scratch:
+            folder = Path(scratch)
+            write_site(folder / "a", first)
+            write_site(folder / "b", np.hstack(cohort[1:]), first.shape[1])
+            listed = (f"1\t{at + 1}\tv{at}\tA\tG\n" for at in range(len(first)))
+            (folder / "variants.tsv").write_text("CHROM\tPOS\tID\tREF\tALT\n" + "".join(listed))
+            key = run(program, "key", "new", folder / "key").strip()
+            (folder / "worker.toml").write_text(
+                f'key = "key"\ngateway = "127.0.0.1:1"\ngateway_key = "{key}"\nstore = "store"\n'
+                '[genotypes]\nfiles = ["?/genotypes.vcf"]\nvariants = "variants.tsv"\n'
+            )
+            printed = run(program, "import", "--worker", folder / "worker.toml", "--json")
+        found = re.search(r'"opposite_in_batch":\s*\{\s*"count":\s*(\d+)', printed)
+        return int(found[1]) if found else 0
+
+    is_reversed = np.random.default_rng(seed).random(len(cohort[0])) < 0.02
+    lost = count_set_aside(cohort[0])
+    caught = count_set_aside(np.where(is_reversed[:, None], 2 - cohort[0], cohort[0])) - lost
+    print(
+        f"| {name} | {len(is_reversed):,} | {cohort[0].shape[1]}",
+        f"{caught / is_reversed.sum():.1%} of {is_reversed.sum()} | {lost} |",
+        sep=" | ",
+        flush=True,
+    )
+
+
 def usage(pid: str) -> tuple[float, int]:
     """Returns a process's CPU seconds, and its peak memory in MB."""
     ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
@@ -143,7 +175,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("measure", choices=["accuracy", "cost"])
+    parser.add_argument("measure", choices=["accuracy", "batches", "cost"])
     parser.add_argument("cohorts", nargs="*", help=f"default: all of {', '.join(cohorts(0))}")
     parser.add_argument("--cofit", type=Path, default=COFIT)
     parser.add_argument("--old", type=Path, nargs="*", default=[], help="programs to compare with")
@@ -158,10 +190,15 @@ def main() -> None:
     options = parser.parse_args()
     if options.measure == "cost":
         return cost([options.cofit, *options.old], options.sites, options.people, options.variants)
+    makers = cohorts(options.seed)
+    if options.measure == "batches":
+        print("| cohort | variants | people | caught | sound ones lost |")
+        for name in options.cohorts or makers:
+            batches(options.cofit, name, makers[name](), options.seed)
+        return None
     print(
         "| cohort | variants | people | reversed | caught | sound ones lost | lost at other sites |"
     )
-    makers = cohorts(options.seed)
     for name in options.cohorts or makers:
         cohort = makers[name]()
         for share in options.shares:

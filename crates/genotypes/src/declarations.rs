@@ -161,7 +161,7 @@ pub enum ImportTest {
     Duplicates,
     /// Every line of `exclude` names something.
     Exclude,
-    /// An ambiguous variant does not have the opposite of the list's frequency.
+    /// No ambiguous variant has the opposite of the list's frequency, and none that of another batch.
     Frequency,
     /// The header records no step that made up calls.
     FilledCalls,

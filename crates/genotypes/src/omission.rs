@@ -59,6 +59,8 @@ pub enum Omission {
     DoubtfulPloidy,
     /// A liftover exchanged its alleles, and no calls show that its dosages were changed too.
     SwappedByLiftover,
+    /// Its frequency is the opposite of that in a file of other people.
+    OppositeInBatch,
 }
 
 impl Omission {
@@ -90,6 +92,7 @@ impl Omission {
             Self::UndeclaredScale => "left out as the range of haploid DS is not declared",
             Self::DoubtfulPloidy => "left out on X, Y or MT by a test of ploidy or scale",
             Self::SwappedByLiftover => "left out as a liftover exchanged their alleles",
+            Self::OppositeInBatch => "left out as their frequency is opposite in one batch",
         }
     }
 
@@ -186,6 +189,15 @@ impl Omission {
                  their dosages as they were; the site should lift its array over before it imputes, \
                  or use a tool that also changes dosages, such as `bcftools +liftover`, and import \
                  again",
+            ),
+            Self::OppositeInBatch => (
+                "alleles of batches",
+                0,
+                "variants were left out because one of its files has the opposite frequency from \
+                 another of other people, as if it counted the other allele; the site should check \
+                 each file against a reference panel and correct it, since variants with a \
+                 frequency near one half may be reversed too, or declare `accept = [\"frequency\"]` \
+                 if they are right, and import again",
             ),
             Self::Unplaced => (
                 "unplaced variants",

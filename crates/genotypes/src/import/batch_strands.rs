@@ -121,9 +121,16 @@ fn sampled_pairs<'a>(
     pairs
 }
 
-/// Returns the frequency of the list's ALT in each record, by file and variant. A record has none if
+/// Returns the frequency of ALT in a record's dosages, given the number of `people` in its file. It has none if
 /// most of its calls are missing, since it then describes other people than the file's other records.
-fn frequencies<'a>(
+pub(super) fn frequency(values: &[f64], people: usize) -> Option<f64> {
+    let called = values.iter().filter(|value| !value.is_nan());
+    let (calls, sum) = called.fold((0, 0.0), |(calls, sum), value| (calls + 1, sum + value));
+    (2 * calls > people).then(|| sum / (2 * calls) as f64)
+}
+
+/// Returns the [`frequency`] of the list's ALT in each record, by file and variant.
+pub(super) fn frequencies<'a>(
     site: &SiteFiles,
     records: impl Iterator<Item = &'a SourceRecord>,
 ) -> Result<BTreeMap<(u32, u32), Option<f64>>, InputError> {
@@ -138,10 +145,7 @@ fn frequencies<'a>(
             if let Ok(dosages) = reader.read(record)? {
                 dosages.to_f64(&mut values);
             }
-            let called = values.iter().filter(|value| !value.is_nan());
-            let calls = called.clone().count();
-            let frequency = (2 * calls > people).then(|| called.sum::<f64>() / (2 * calls) as f64);
-            Ok(((record.file, record.variant), frequency))
+            Ok(((record.file, record.variant), frequency(&values, people)))
         };
         records.iter().map(describe).collect::<Result<Vec<_>, InputError>>()
     };

@@ -13,7 +13,8 @@ use super::warnings::within;
 use crate::store::earlier;
 use crate::{EncodedChunk, GenotypeFile, ImportError, InputError, Inventory, Store};
 
-/// The importer of this revision differs from the present one only in the steps that it saw in a header.
+/// The importer of this revision differs from the present one only in the steps that it saw in a header, and in
+/// comparing no batches' frequencies.
 const REVISION_WITH_FEWER_STEPS: u32 = 8;
 
 /// Marks the store in `folder` as checked if the headers of its `files` show that they would be read as
@@ -28,7 +29,9 @@ pub fn confirm_by_headers(folder: &Path, files: &[PathBuf]) -> Result<bool, Impo
         return Ok(false);
     }
     for file in files {
-        if GenotypeFile::open(file)?.records_steps() {
+        let file = GenotypeFile::open(file)?;
+        let is_batch = file.sample_ids().len() < store.inventory().sample_ids.len();
+        if file.records_steps() || is_batch {
             return Ok(false);
         }
     }

@@ -3,6 +3,7 @@
 //! The files are read once to match their variants to the list. The chunks are then read and
 //! encoded in parallel.
 
+mod batch_frequencies;
 mod batch_strands;
 mod calls;
 mod confirmation;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::batch_strands::frequency;
 use super::calls;
 use super::duplicates::{Concordance, MergedRecords};
 use super::failures::RecordFault;
@@ -182,6 +183,7 @@ impl<'a> RecordReader<'a> {
         mut compared: impl FnMut(u32, usize, bool),
     ) -> Result<Result<Dosages, Omission>, InputError> {
         let mut merged = MergedRecords::new(self.site.samples.ids.len());
+        let (site, mut frequencies) = (self.site, Vec::new());
         let (mut values, mut lost) = (Vec::new(), Vec::new());
         for record in records {
             match self.read(record)? {
@@ -190,6 +192,10 @@ impl<'a> RecordReader<'a> {
                     lost.push((record.file, reason));
                     continue;
                 }
+            }
+            if site.batch_differences.compares(site, record) {
+                let people = site.files[record.file as usize].sample_ids().len();
+                frequencies.extend(frequency(&values, people).map(|it| (record.file, it)));
             }
             let mut concordance = Concordance::default();
             merged.add(&values, |person, differs| {
@@ -203,6 +209,9 @@ impl<'a> RecordReader<'a> {
         }
         if lost.len() == records.len() {
             return Ok(Err(lost[0].1));
+        } else if site.batch_differences.has_reversal(site, &frequencies) {
+            // Nothing shows which batch is right.
+            return Ok(Err(Omission::OppositeInBatch));
         }
         let merged = merged.finish();
         for (file, reason) in lost {

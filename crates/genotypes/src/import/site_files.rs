@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use cofit_core::{Digest, SiteWarning};
 use rayon::prelude::*;
 
+use super::batch_frequencies::BatchDifferences;
 use super::batch_strands::{files_on_different_strands, is_palindromic};
 use super::duplicates::Concordance;
 use super::haploid::{HaploidSurvey, Regions, survey_files};
@@ -35,6 +36,7 @@ pub(super) struct SiteFiles<'a> {
     /// What else matching found in each file.
     pub matches: Vec<FileMatches>,
     pub surveys: Vec<HaploidSurvey>,
+    pub batch_differences: BatchDifferences,
     pub report: ImportReport,
     pub warnings: Vec<SiteWarning>,
     /// The tests that have failed before the chunks are read.
@@ -85,6 +87,7 @@ impl<'a> SiteFiles<'a> {
             sources,
             matches,
             surveys,
+            batch_differences: BatchDifferences::default(),
             report,
             warnings: Vec::new(),
             failures,
@@ -92,6 +95,7 @@ impl<'a> SiteFiles<'a> {
         site.check_samples(list, &mut warnings)?;
         site.compare_people()?;
         site.compare_strands(&mut warnings)?;
+        site.batch_differences = BatchDifferences::of(&site)?;
         site.count(list);
         Ok(Self { warnings: warnings.warnings, ..site })
     }

@@ -5,6 +5,7 @@
 mod alleles;
 mod anchoring;
 mod bad_files;
+mod batch_frequencies;
 mod batch_strands;
 mod by_hand;
 mod contract;
