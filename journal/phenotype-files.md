@@ -58,3 +58,22 @@ if the filter would have removed it. `log(x*y)` is rejected although each part i
 `cofit traits` sums exact counts and rounds the total, because rounding at each of 14 sites first could be off by 70. The sites see the
 exact total, so a column at fewer than three sites is rounded first. The counts ignore withdrawals, or two lists would show the sites
 every binary trait of a person who withdrew between them.
+
+## Codes that no list has
+
+The test for codes knew only usual ones, such as -9 and 999, and the comparison between sites sees only what 1% of a site's people have. So a height of 0 for one person in 200 was read as a value, and we had called that a limit.
+It is not: several people with the same number, far beyond all others, are no outliers. Such a least or greatest value now counts as a code if the gap to the rest is two standard deviations, and exceeds the span of the nearest twenty distinct values.
+
+A gap in standard deviations alone, as for the usual codes, is common in long tails. Values that over 2% share are left out, since the ranks of a trait that is mostly zero have such a gap, as does an age that is 0 for those without the event.
+
+We tried the rule in numpy on 300 columns each of ten shapes, with 300 to 30,000 people. A code was given to one person in 200, or to three.
+
+| column | false alarms | 0 found | 555 found |
+|---|---|---|---|
+| BMI, height, blood pressure, age | 0 | 300 | 300 |
+| cholesterol from 1.5 up | 0 | 67 | 300 |
+| a lognormal assay, counts, Student's t, all of which have true zeros | 0 | 0 | 298 to 300 |
+| a Pareto tail with two digits | 0 | 0 | 145 |
+| incomes with one digit | 30 | | |
+
+A false alarm costs one line in `recode.txt`. Of two unusual codes on one side, the nearer hides the farther.

@@ -1,8 +1,8 @@
 //! Finds the variants at which one of a site's batches of people counts the other allele.
 //!
 //! Such a batch has the mirror image of the others' frequency. Ancestry and chance move frequencies too, so a
-//! sample of variants first shows how far two batches usually differ. Batches of distant ancestries therefore
-//! lose nothing. The thresholds were tuned in `journal/reversed-alleles.md`.
+//! sample of variants first shows how far two batches usually differ. The thresholds were tuned in
+//! `journal/reversed-alleles.md`.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
@@ -22,6 +22,9 @@ const MIN_SAMPLED_FREQUENCY: f64 = 0.05;
 const MIN_SAMPLED_VARIANTS: usize = 50;
 /// The usual difference is that which this share of the variants stay below.
 const USUAL_SHARE: f64 = 0.9;
+/// Batches that usually differ by more are not compared. Between continents, selection gives some sound variants
+/// opposite frequencies.
+const MAX_USUAL_DIFFERENCE: f64 = 0.2;
 /// A reversed variant differs by at least this many usual differences.
 const MIN_DIFFERENCE: f64 = 3.0;
 /// It also differs by this much, as 0.45 does from 0.55. Large batches of cases and of controls would otherwise lose
@@ -74,6 +77,7 @@ impl BatchDifferences {
             all.sort_unstable_by(f64::total_cmp);
             found.usual.insert(pair, all[(USUAL_SHARE * all.len() as f64) as usize]);
         }
+        found.usual.retain(|_, usual| *usual <= MAX_USUAL_DIFFERENCE);
         Ok(found)
     }
 

@@ -25,10 +25,48 @@ const MIN_GAP: f64 = 3.0;
 const MIN_SPIKE_COUNT: usize = 10;
 /// A spike must also be this many times as frequent as each of the nearest values.
 const MIN_SPIKE_RATIO: usize = 5;
+/// Any other number may be a code if it is the column's least or greatest, and occurs this often.
+const MIN_END_COUNT: usize = 3;
+/// At most one value in this many has it. The comparison between sites sees commoner ones, which are often true.
+const MIN_VALUES_PER_END: usize = 50;
+/// It must lie beyond the others by the span of the nearest this many distinct ones, so that a long tail has none.
+const TAIL_VALUES: usize = 20;
 
-/// Returns the usual codes that stand out from a column's other `values`: as the only negative ones,
-/// by lying far beyond them, or as a spike among them. NaN is missing.
+/// Returns the numbers that may be codes among a column's `values`, in which NaN is missing.
 pub(super) fn likely_codes(values: &[f64]) -> Vec<f64> {
+    let mut codes = usual_codes(values);
+    for end in [-1.0, 1.0].into_iter().filter_map(|sign| detached_end(values, sign)) {
+        codes.extend((!codes.contains(&end)).then_some(end));
+    }
+    codes
+}
+
+/// Returns the greatest of the `values`, or the least if `sign` is negative, if several people have it and it lies far
+/// beyond the rest, as a height of 0 does.
+fn detached_end(values: &[f64], sign: f64) -> Option<f64> {
+    let signed = values.iter().filter(|value| !value.is_nan()).map(|value| sign * value);
+    let end = signed.clone().fold(f64::NEG_INFINITY, f64::max);
+    let count = signed.clone().filter(|&value| value == end).count();
+    if count < MIN_END_COUNT || count * MIN_VALUES_PER_END > signed.clone().count() {
+        return None;
+    }
+    let mut others = Vec::from_iter(signed.filter(|&value| value < end));
+    let deviation = standard_deviation(&others);
+    others.sort_unstable_by(|a, b| b.total_cmp(a));
+    others.dedup();
+    let (gap, span) = (end - others[0], others[0] - others.get(TAIL_VALUES)?);
+    (gap >= (MIN_GAP_DEVIATIONS * deviation).max(span)).then_some(sign * end)
+}
+
+fn standard_deviation(values: &[f64]) -> f64 {
+    let count = values.len() as f64;
+    let mean = values.iter().sum::<f64>() / count;
+    (values.iter().map(|x| (x - mean) * (x - mean)).sum::<f64>() / count).sqrt()
+}
+
+/// Returns the usual codes that stand out from the other `values`: as the only negative ones, by lying far beyond
+/// them, or as a spike among them.
+fn usual_codes(values: &[f64]) -> Vec<f64> {
     if !values.iter().copied().any(is_usual_code) {
         return Vec::new();
     }
@@ -64,9 +102,7 @@ fn lies_apart(code: f64, others: &[f64]) -> bool {
         // All of a site's people can be in centre 9 or on plate 99.
         return !(0.0..100.0).contains(&code);
     };
-    let count = others.len() as f64;
-    let mean = others.iter().sum::<f64>() / count;
-    let deviation = (others.iter().map(|x| (x - mean) * (x - mean)).sum::<f64>() / count).sqrt();
+    let deviation = standard_deviation(others);
     // A column of only -1 and 1 is a usual coding of two groups.
     let is_only_negative = code < 0.0 && least >= 0.0 && (least, greatest) != (1.0, 1.0);
     is_only_negative
@@ -117,6 +153,35 @@ mod tests {
         assert_eq!(likely_codes(&[0.0, 1.0, 2.0, -1.0]), [-1.0]);
         assert_eq!(likely_codes(&[0.0, 1.0, 97.0, 98.0, 99.0]), [97.0, 98.0, 99.0]);
         assert_eq!(likely_codes(&[-999.0; 3]), [-999.0]);
+    }
+
+    #[test]
+    fn any_repeated_number_is_reported_if_it_lies_far_beyond_the_others() {
+        for (mean, deviation, step, code, count) in [
+            (170.0, 9.0, 1.0, 0.0, 3),
+            (1.7, 0.09, 0.01, 0.0, 400),
+            (27.0, 4.0, 0.1, 0.0, 200),
+            (55.0, 8.0, 1.0, 555.0, 10),
+            (0.0, 1.0, 1e-4, -100.0, 5),
+        ] {
+            assert_eq!(likely_codes(&column(mean, deviation, step, code, count)), [code]);
+        }
+    }
+
+    #[test]
+    fn long_tails_limits_of_assays_and_common_zeros_are_no_codes() {
+        let normal = column(0.0, 1.0, 1e-4, 0.0, 0);
+        let shapes: [fn(f64) -> f64; 5] = [
+            |z| (10.0 * (1.5 * z).exp()).round() / 10.0 + 0.05,
+            |z| z.exp().clamp(0.07, 13.0),
+            |z| if z < -2.4 { -2.4 - 2f64.ln() } else { z },
+            |z| if z < 0.0 { 0.0 } else { 40.0 + z },
+            |z| if z > 3.6 { 5e5 } else { 1e4 * (3.0 * z.exp()).round() },
+        ];
+        for (number, shape) in shapes.into_iter().enumerate() {
+            let values = Vec::from_iter(normal.iter().copied().map(shape));
+            assert_eq!(likely_codes(&values), [0.0; 0], "shape {number}");
+        }
     }
 
     #[test]
