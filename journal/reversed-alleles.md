@@ -130,6 +130,39 @@ The model takes 256 states for each variant, in one pass at a sound site and fou
 
 The first freeze of 9 million variants at 14 sound sites, under the earlier rule, set aside 25 variants at three of them.
 
+## A variant that only one batch reverses
+
+The vote sees a site's people together, and we had called a reversal in one of its batches a limit. It is none while the batches are separate files, since the import can compare them, and needs no secrecy to do so.
+
+| option | verdict |
+|---|---|
+| A deficit of heterozygotes, which would also work after a merge | Mixed ancestries give the same deficit at selected variants. Not tried. |
+| Stop the import on a sample of variants | It misses single variants, and one bad probe would stop a site. Not built. |
+| Lose only the smaller batch's dosages | The larger may be the wrong one, and the vote would then have to catch it. Not built. |
+| **Set the variant aside at the site, with a warning** | Chosen. |
+
+Frequencies are compared as the arcsines of their roots. A sample gives each pair of batches its usual difference, which is the 90th percentile. We tuned the factors in numpy on seed 0.
+
+| differences apart; after mirroring | caught at a like ancestry | caught in an African batch | sound variants lost there |
+|---|---|---|---|
+| over 2.5; under 2 | 83 to 95% | 25 to 51% | up to 0.03% |
+| **over 3; under 2** | 80 to 95% | 11 to 32% | none |
+| over 4; under 2 | 74 to 94% | none | none |
+
+Those simulations have no selection. An existing test, whose drift has heavier tails, then lost a sound variant, and so would the Duffy antigen's. So batches whose usual difference is over 0.2 are not compared at all.
+
+These are single runs of `bench/reversed_alleles.py batches`, with other variants reversed, and new seeds for the simulated cohorts. The misses at a like ancestry are variants near one half, for which the warning tells the site to look.
+
+| cohort | people in the batch | caught | sound variants lost |
+|---|---|---|---|
+| sequenced; imputed | 100 | 88%; 90% | none of 9,000 |
+| two real arrays | 85; 76 | 81%; 86% | none of 54,000 or more |
+| mice | 388 | 91% | none of 9,100 |
+| simulated Europeans: all variants; an array | 500 | 94%; 96% | none |
+| an East Asian or an African array | 500 | none | none |
+
+Comparing linkage between batches would catch the rest at a like ancestry, and has not been tried.
+
 ## How a variant becomes missing
 
 The store stays as it is, so no fingerprint, history or consent changes. The signed freeze lists each site's variants, and the gateway sends a chunk's share of them with every request.
