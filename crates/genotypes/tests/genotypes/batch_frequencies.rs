@@ -9,13 +9,15 @@ use crate::support::*;
 
 const VARIANTS: usize = 1000;
 
+type Reversed = fn(usize) -> bool;
+
 /// Returns a variant's frequency in thousandths, before any drift.
 fn usual_frequency(variant: usize) -> usize {
     20 + variant * 389 % 960
 }
 
 /// Writes a batch whose frequencies have drifted by up to so many thousandths, and which reverses some variants.
-fn write(folder: &Folder, name: &str, people: usize, drift: usize, is_reversed: fn(usize) -> bool) {
+fn write(folder: &Folder, name: &str, people: usize, drift: usize, is_reversed: Reversed) {
     let mut random = Random((people + drift) as u64);
     let mut vcf = vcf_header((0..people).map(|person| format!("{name}{person}")));
     for variant in 0..VARIANTS {
@@ -43,7 +45,7 @@ fn a_variant_that_one_batch_reverses_is_set_aside() {
     let folder = Folder::new();
     write(&folder, "large", 400, 0, |_| false);
     write(&folder, "small", 100, 10, |_| false);
-    let cases: [(usize, fn(usize) -> bool); 3] =
+    let cases: [(usize, Reversed); 3] =
         [(200, |it| it % 20 == 0), (500, |it| it == 3), (200, |it| usual_frequency(it) > 500)];
     for (people, is_reversed) in cases {
         write(&folder, "odd", people, 10, is_reversed);
