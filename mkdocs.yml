@@ -33,13 +33,18 @@ validation:
 nav:
   - Introduction: index.md
   - Installing: installing.md
+  - How it works:
+      - The pooled fit: pooled-fit.md
+      - Masked sums: masked-sums.md
+      - The disclosure policy: policy.md
+      - How results are kept: durability.md
   - For analysts:
       - A first scan: analysing.md
       - From a study's file to a paper's tables: studies.md
       - Models: models.md
       - Strata, interactions and outside cohorts: strata.md
       - Exports and reports: results.md
-      - Disclosure rules and held scans: disclosure.md
+      - When a scan is held: held-scans.md
       - The web page: web.md
       - Python: python.md
   - For a site's operator:
@@ -62,6 +67,7 @@ nav:
   - Reference:
       - Commands: commands.md
       - Settings: settings.md
+      - Disclosure rules: disclosure.md
       - Metrics and logs: monitoring.md
       - Glossary: glossary.md
   - For developers:
