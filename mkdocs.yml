@@ -50,11 +50,12 @@ nav:
   - For a site's operator:
       - Joining a consortium: joining.md
       - Preparing data: preparing-data.md
-      - Withdrawals: withdrawals.md
+      - When somebody withdraws: withdrawals.md
       - Quality control: quality-control.md
       - Imputation: imputation.md
   - For the organiser:
       - Operating a consortium: operating.md
+      - Backing up the results: backups.md
       - The ledger: ledger.md
       - Upgrading: upgrading.md
       - Performance: performance.md
