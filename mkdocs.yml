@@ -45,6 +45,8 @@ nav:
       - Strata, interactions and outside cohorts: strata.md
       - Exports and reports: results.md
       - When a scan is held: held-scans.md
+      - Signals, credible sets and colocalisation: fine-mapping.md
+      - Disclosure rules and held scans: disclosure.md
       - The web page: web.md
       - Python: python.md
   - For a site's operator:

@@ -88,7 +88,7 @@ It has six sites and 16,000 variants, the same faults, a withdrawal, corrected p
 | [Site PCs](../docs/models.md#each-sites-own-pcs) are those of the present genotypes, without those who have withdrawn | The checker prunes and decomposes each site's files itself, and refits with its own PCs |
 | [Rows are exact given the offsets](../docs/models.md#relatives), and a lost disk changes none | A linear refit with the offsets that the gateways were seen to keep. Every copy for one scan is the same, and is zero for a person who has withdrawn |
 | [A Cox row](../docs/models.md#time-to-event) is the pooled, stratified fit | A refit from the risk sets, with delayed entry and ties |
-| [Signals and credible sets](../docs/results.md#loci-and-look-ups) are those of the stated steps | The same search on the pooled data |
+| [Signals and credible sets](../docs/fine-mapping.md) are those of the stated steps | The same search on the pooled data |
 | An interrupted search goes on when it is repeated | Repeats give the same table, and no step runs twice |
 
 We first added these analysts to the existing season. Its 80,000 variants made a site's PCs take 20 to 45 s on a machine that was eight times overloaded, and the load gave up before its first random fault.

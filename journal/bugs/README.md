@@ -558,6 +558,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A mistyped `--out` replaces a site's data](output-replaces-own-input.md)
 - [Overlapping chunks are blamed on people's ids](overlapping-chunks-blame-ids.md)
 - [Padding inside quotes makes another label](padded-quoted-labels.md)
+- [The web page hides alleles, covers a lead, and makes scans look alike](page-details.md)
 - [The web page freezes when a scan's first viewer is revoked](page-follows-first-viewer.md)
 - [The web page does not say that a locus was conditioned in other people](page-lacks-caveat-on-people.md)
 - [The web page loses a search, hides signals and lists steps as traits](page-loses-its-place.md)
@@ -732,6 +733,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Scans go on with an earlier freeze after the strand has failed](scans-after-failed-freeze.md)
 - [A small `peer_memory_mb` or a saturated link restarts scans for ever](scans-restart-for-ever.md)
 - [The web page's search found the mirrored indel](search-finds-mirrored-indel.md)
+- [The search for signals gives up at strong loci, and after a withdrawal](search-gives-up.md)
 - [The page's search of all scans passes off partial and reduced scans as whole](search-hides-gaps.md)
 - [The page's search showed only the first variant of an ID or a position](search-hides-second-allele.md)
 - [`--stepwise` breaks ties by chance, and its probabilities are approximate](search-trusts-approximate-rows.md)
@@ -873,6 +875,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Under a list that is not anchored, an insertion can be read as the listed deletion](unanchored-list-takes-mirror.md)
 - [Under a T2T list that is not anchored, the second pseudoautosomal region counts as X](unanchored-t2t-second-region.md)
 - [A worker's replies had no bound, and could block its site](unbounded-worker-replies.md)
+- [A lead that some people lack leaves a false second signal](uncalled-lead-leaves-false-signal.md)
 - [A freeze of unchanged files makes the same `study submit` fail](unchanged-freeze-breaks-study.md)
 - [A sound scan is refused for a covariate that goes with a coded one](uncoded-covariate-refuses-scan.md)
 - [An analyst's position raised no alarm after an earlier accepted loss](undated-analysts-position.md)

@@ -1,6 +1,7 @@
 """The analyst's guide, command by command, and the conveniences that it relies on."""
 
 import gzip
+import io
 import json
 import os
 import re
@@ -84,3 +85,12 @@ def test_one_failure_among_several_scans_is_not_missed(cluster):
     done = cluster.run("scan", "results", misspelt, "--out", out, check=False)
     assert done.returncode == 1 and "never ran" in done.stderr and not out.exists()
     assert "lacks rows" not in cluster.run("scan", "results", sound, "--out", out).stderr
+
+
+def test_the_example_of_fine_mapping_has_the_output_that_it_shows(tmp_path):
+    follow(blocks("fine-mapping.md"), tmp_path)
+    _, shown = (
+        pd.read_csv(io.StringIO(it), sep=r"\s+") for it in blocks("fine-mapping.md", "text")
+    )
+    found = pd.read_csv(tmp_path / "coloc.tsv", sep="\t")[shown.columns].round(3)
+    pd.testing.assert_frame_equal(found, shown)

@@ -5,6 +5,7 @@ import re
 import shutil
 import sqlite3
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from pathlib import Path
 
@@ -19,6 +20,7 @@ from .cluster import Cluster, synth, until
 from .cohorts import declare, write_phenotypes, write_sexes
 from .dense_polygenic import predictions, winsorised
 from .test_python import Analyst
+from .test_signals import stepwise
 
 # The first site estimates linkage from some of its people, and the last is too small for offsets.
 SIZES = {"a": 8700, "b": 1900, "c": 1700, "d": 1500, "e": 300}
@@ -251,9 +253,25 @@ def test_it_cannot_be_reduced(tmp_path):
     assert "borrows from every site" in status["reason"]
 
 
-def test_no_stepwise_search_follows_it(cluster, tmp_path):
-    search = ("scan", "loci", cluster.ids["height"], "--stepwise", "--out", tmp_path / "loci.tsv")
-    assert "cannot follow a scan with --polygenic" in cluster.run(*search, check=False).stderr
+@pytest.mark.parametrize("trait", ["height", "disease"])
+def test_a_stepwise_search_has_the_offsets_of_its_scan(cluster, tmp_path, trait):
+    table, _ = stepwise(cluster, cluster.ids[trait], tmp_path, "--max-signals", "2")
+    people = cluster.people.dropna(subset=trait)
+    conditioned = table.dropna(subset="CONDITIONED_ON")
+    assert conditioned.CHROM.nunique() > 1 and table.CREDIBLE_SET.notna().all()
+    for row in conditioned.itertuples():
+        lead, other = (int(name[1:]) for name in (row.ID, row.CONDITIONED_ON))
+        dosages = [
+            filled(pd.Series(cluster.dosages[people.index, it]), people.IID.str[0])
+            for it in (lead, other)
+        ]
+        parts = [offsets[CHROMOSOMES[lead]] for offsets in cluster.offsets[trait].values()]
+        unit = pooled_fit(people, trait, dosages[1]).scale ** 0.5
+        offset = unit * np.concatenate(parts)[people.index]
+        fit = pooled_fit(people, trait, *dosages, offset=offset)
+        found = [float(row.BETA_COND), float(row.SE_COND)]
+        np.testing.assert_allclose(found, [fit.params[0], fit.bse[0]], rtol=0, atol=1e-6)
+    cluster.run("verify", cluster.results(conditioned.SCAN_COND.iloc[0]))
 
 
 def test_a_damaged_record_of_the_chromosome_ends_is_written_again(cluster):
@@ -288,6 +306,26 @@ def test_lost_offsets_return_with_other_shards_and_instructions(cluster, monkeyp
     cluster.wait(scan)
     assert cluster.results(scan).read_text() == (cluster.folder / "disease.tsv").read_text()
     assert all("fits them again" in cluster.log(f"{site}-gateway") for site in "bc")
+
+
+def test_a_search_survives_the_loss_of_its_steps_offsets(cluster, tmp_path):
+    def count_scans():
+        return len(json.loads(cluster.run("scan", "list", "--json").stdout)["scans"])
+
+    search = tmp_path, "--max-signals", "2", "--p", "1e-12"
+    expected, _ = stepwise(cluster, cluster.ids["height"], *search)
+    cluster.wait(scan := cluster.submit("--pheno", "height", *MODEL))
+    with ThreadPoolExecutor() as pool:
+        with before_any_batch(cluster):
+            before, running = count_scans(), pool.submit(stepwise, cluster, scan, *search)
+            until(lambda: count_scans() > before, "the first step")
+            step = json.loads(cluster.run("scan", "list", "--json").stdout)["scans"][before]["id"]
+            planned(cluster, step)
+            lose_disk(cluster, "b")
+        found, _ = running.result()
+    assert "lost the offsets" in cluster.scan_status(step)["reason"]
+    columns = ["ID", "CREDIBLE_SET", "FLAGS", "BETA_COND"]
+    assert len(found) > 1 and found[columns].equals(expected[columns])
 
 
 def test_a_withdrawal_ends_the_scan_and_a_rebuild_allows_a_new_fit(cluster):

@@ -12,7 +12,7 @@ import pandas as pd
 import pytest
 from oracle.comparison import COLUMNS, read_results
 
-from .cluster import NO_ADMISSION, Cluster
+from .cluster import NO_ADMISSION, Cluster, synth
 from .cohorts import declare
 
 PEOPLE, VARIANTS = 600, 400
@@ -84,6 +84,20 @@ def test_ssf_metadata_states_the_whole_model(cluster, tmp_path):
     metadata = (tmp_path / "x.tsv.gz-meta.yaml").read_text()
     assert 'covariates: ["few","tiny (within each site)","1:6001:A:G","site"]' in metadata
     assert "keep_if: disease=1" in metadata and "state: complete" in metadata
+
+
+def test_ssf_has_the_imputation_quality_and_the_sex_of_a_stratum(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=3000, variants=100)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        cluster.wait(scan := cluster.submit("--pheno", "height", "--stratum", "sex=0", "--info"))
+        rows, ssf = pd.read_csv(cluster.results(scan), sep="\t"), tmp_path / "x.tsv.gz"
+        for options, sex in ([], "F"), (["--male-code", "0"], "M"):
+            done = cluster.run("scan", "results", scan, "--format", "ssf", "--out", ssf, *options)
+            assert f'\nsex: "{sex}"\n' in Path(f"{ssf}-meta.yaml").read_text()
+            assert ("take sex=1 for male" in done.stderr) == (not options)
+        cluster.run("verify", ssf)
+    expected = rows.INFO[rows.STATUS == "OK"].clip(0, 1)
+    assert list(pd.read_csv(ssf, sep="\t")["info"]) == list(expected) and expected.min() < 0.99
 
 
 def test_cases_controls_and_withheld_rows_are_counted_everywhere(cluster, tmp_path):

@@ -77,9 +77,10 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
-def stepwise(cluster, scan, folder):
-    done = cluster.run("scan", "loci", scan, "--stepwise", "--out", folder / "signals.tsv")
-    return pd.read_csv(folder / "signals.tsv", sep="\t", dtype=str), done.stderr
+def stepwise(cluster, scan, folder, *options):
+    out = folder / "signals.tsv"
+    done = cluster.run("scan", "loci", scan, "--stepwise", "--out", out, *options)
+    return pd.read_csv(out, sep="\t", dtype=str), done.stderr
 
 
 def pooled_cox_scan(study, region, given):
@@ -108,21 +109,26 @@ def pooled_scan(study, trait, region, given):
     return pd.DataFrame(rows).T
 
 
-def pooled_signals(study, trait, region):
+def pooled_bayes_factors(study, trait, region, signal_p=1e-6):
+    """Each lead, with the log Bayes factors of the region's places given the other leads."""
     leads, first = [], pooled_scan(study, trait, region, [])
     while True:
         scan = pooled_scan(study, trait, region, leads)
         best = scan.chisq[scan.variance < 10 * first.variance[scan.index]].idxmax()
-        if scan.p[best] >= 1e-6:
+        if scan.p[best] >= signal_p:
             break
         leads.append(region[best])
     for lead in leads:
         scan = pooled_scan(study, trait, region, [other for other in leads if other != lead])
         ratio = 50 * first.variance[scan.index] / scan.variance
-        logs = (scan.chisq * ratio / (1 + ratio) - np.log1p(ratio)) / 2
+        yield variant_id(lead), (scan.chisq * ratio / (1 + ratio) - np.log1p(ratio)) / 2
+
+
+def pooled_signals(study, trait, region, signal_p=1e-6, coverage=0.95):
+    for lead, logs in pooled_bayes_factors(study, trait, region, signal_p):
         pips = np.exp(logs - special.logsumexp(logs)).sort_values(ascending=False)
-        pips = pips[pips.cumsum() - pips < 0.95]
-        yield variant_id(lead), [variant_id(region[place]) for place in pips.index], list(pips)
+        pips = pips[pips.cumsum() - pips < coverage]
+        yield lead, [variant_id(region[place]) for place in pips.index], list(pips)
 
 
 def assert_same_signals(table, expected):

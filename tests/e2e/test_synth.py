@@ -114,7 +114,7 @@ def test_true_loci_are_found(borealis):
 
 def test_borealis_is_byte_for_byte_what_release_0_1_0_wrote(borealis):
     files = contents(borealis.folder)
-    files = {path: data for path, data in files.items() if not str(path).endswith(".toml")}
+    files = {path: data for path, data in files.items() if path.suffix not in (".toml", ".gtf")}
     digest = hashlib.sha256(b"".join(files[path] for path in sorted(files))).hexdigest()
     assert digest.startswith("42cfaf108c3cc9587494ae1efe83d255")
 

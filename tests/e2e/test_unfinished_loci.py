@@ -1,4 +1,4 @@
-"""Where the disclosure rules change a step of the search, no proxy passes for a signal."""
+"""Where the disclosure rules change a step of the search, the locus has sets, and no proxy passes unflagged."""
 
 import numpy as np
 import pytest
@@ -49,21 +49,30 @@ def search(tmp_path_factory):
         return stepwise(cluster, scan, folder)
 
 
-@pytest.mark.parametrize(
-    "locus, leads, reason",
-    [
-        (1, 1, "a conditional scan withheld a variant"),
-        # The lead differs from the variant in its place at only two sites.
-        (2, 1, "a conditional scan withheld a variant"),
-        (3, 2, "the sites refused a scan"),
-    ],
-)
-def test_the_locus_keeps_only_its_true_leads(search, locus, leads, reason):
-    table, notices = search
-    signals = table[table.LOCUS == str(locus)]
-    assert list(signals.ID) == list(map(variant_id, LOCI[locus - 1][:leads]))
-    assert signals.CREDIBLE_SET.isna().all()
-    assert f"locus {locus} is unfinished, because {reason}" in notices
+def signals_of(search, locus):
+    table, _ = search
+    return table[table.LOCUS == str(locus)].reset_index()
+
+
+def test_a_signal_whose_causal_variant_a_step_withholds_names_it(search):
+    signals, (lead, second, proxy) = signals_of(search, 1), map(variant_id, LOCI[0])
+    assert list(signals.ID) == list(signals.CREDIBLE_SET) == [lead, proxy]
+    assert signals.FLAGS.str.contains("NO_STEP_ROW").all() and signals.LACKING[1] == second
+    assert "locus 1 was searched without some variants" in search[1]
+
+
+def test_a_substitute_that_two_sites_lack_leaves_no_false_signal(search):
+    signals = signals_of(search, 2)
+    assert list(signals.ID) == list(signals.CREDIBLE_SET) == [variant_id(LOCI[1][0])]
+    assert "locus 2 is unfinished, because a lead may still be associated" in search[1]
+
+
+def test_after_a_refusal_each_signal_has_the_set_of_the_step_that_found_it(search):
+    signals, (lead, second, _) = signals_of(search, 3), map(variant_id, LOCI[2])
+    assert list(signals.ID) == list(signals.CREDIBLE_SET) == [lead, second]
+    assert list(signals.CONDITIONED_ON.fillna("")) == ["", lead]
+    assert signals.FLAGS.str.contains("UNFINISHED").all()
+    assert "locus 3 is unfinished, because the sites refused a scan" in search[1]
 
 
 def test_a_variant_that_was_refused_as_too_rare_does_not_block_its_neighbour(search):
@@ -73,7 +82,7 @@ def test_a_variant_that_was_refused_as_too_rare_does_not_block_its_neighbour(sea
     assert notices.count("locus 4") == notices.count("locus 4 has withheld variants") == 1
 
 
-def test_a_proxy_does_not_replace_a_withheld_variant_that_the_lead_masks(tmp_path):
+def test_a_proxy_of_a_withheld_variant_that_the_lead_masks_is_flagged(tmp_path):
     lead, masked, proxy, *_ = variants = snps(30)
     study = Study(tmp_path, variants, people=800)
     dosages, row = study.dosages, np.arange(4000)
@@ -84,5 +93,6 @@ def test_a_proxy_does_not_replace_a_withheld_variant_that_the_lead_masks(tmp_pat
     with Cluster(study.write(), tmp_path / "state") as cluster:
         cluster.wait(scan := cluster.submit("--pheno", "y"))
         table, notices = stepwise(cluster, scan, tmp_path)
-    assert list(table.ID) == [variant_id(lead)] and table.CREDIBLE_SET.isna().all()
-    assert "is unfinished, because a conditional scan withheld a variant" in notices
+    assert list(table.ID) == list(table.CREDIBLE_SET) == [variant_id(lead), variant_id(proxy)]
+    assert "NO_STEP_ROW" in table.FLAGS[1] and table.LACKING[1] == variant_id(masked)
+    assert "a proxy may stand for one of them" in notices

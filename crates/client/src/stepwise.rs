@@ -8,7 +8,7 @@ use cofit_protocol::{
     Certified, FitDefinition, OnSiteLoss, Plan, ScanId, ScanLabels, ScanRequest, Selection, Signed,
     SourceInputs, keys, near_duplicate,
 };
-use cofit_report::signals::{Conditioning, Region, Signal};
+use cofit_report::signals::{Conditioning, Flag, Region, RegionSpan, Signal};
 
 use crate::reader::{document, snapshot};
 use crate::{CoordinatorApi, Error};
@@ -47,14 +47,23 @@ pub fn scan_name(source: &ScanId, locus: usize) -> String {
     format!("locus {locus} of {source}")
 }
 
-/// Returns whether `name` is one that [`scan_name`] gives.
+/// Returns the name of a [`repeat_request`].
+pub fn repeat_name(source: &ScanId) -> String {
+    format!("loci of {source}")
+}
+
+/// Returns the id of the scan that a step with this name follows, if it is a name that [`scan_name`] or
+/// [`repeat_name`] gives.
+pub fn source_in_name(name: &str) -> Option<&str> {
+    let (step, source) = name.split_once(" of ")?;
+    let is_id = source.len() == ScanId::DIGITS && source.bytes().all(|it| it.is_ascii_hexdigit());
+    let is_locus = step.strip_prefix("locus ").is_some_and(|it| it.parse::<usize>().is_ok());
+    (is_id && (is_locus || step == "loci")).then_some(source)
+}
+
+/// Returns whether `name` is that of a step of a search.
 pub fn is_scan_name(name: &str) -> bool {
-    let parts = name.strip_prefix("locus ").and_then(|rest| rest.split_once(" of "));
-    parts.is_some_and(|(locus, source)| {
-        let is_id =
-            source.len() == ScanId::DIGITS && source.bytes().all(|it| it.is_ascii_hexdigit());
-        is_id && locus.parse::<usize>().is_ok()
-    })
+    source_in_name(name).is_some()
 }
 
 /// Names a conditioning variant. One that a coordinator's refusal proposes may be beyond the list.
@@ -77,12 +86,29 @@ pub fn member_name(list: &VariantList, index: VariantIndex) -> String {
     }
 }
 
-/// Names the variants that a signal's set lacks. A dense list has thousands, so only the
-/// [`MAX_NAMED_LACKING`] nearest to the lead are named, the nearest first.
+/// Names the variants that a signal's set lacks. A dense list has thousands, so only [`MAX_NAMED_LACKING`]
+/// are named: those that only a conditional scan lacks, and then the nearest to the lead.
 pub fn lacking_names(list: &VariantList, signal: &Signal) -> Vec<String> {
-    let mut lacking = Vec::from_iter(signal.lacking.iter().copied());
-    lacking.sort_by_key(|&variant| list.position(variant).abs_diff(list.position(signal.lead)));
-    lacking.iter().take(MAX_NAMED_LACKING).map(|&variant| member_name(list, variant)).collect()
+    let mut lacking = Vec::from_iter(&signal.lacking);
+    lacking.sort_by_key(|&(&variant, &why)| {
+        (why != Flag::NoStepRow, list.position(variant).abs_diff(list.position(signal.lead)))
+    });
+    lacking.iter().take(MAX_NAMED_LACKING).map(|it| member_name(list, *it.0)).collect()
+}
+
+/// Returns the request that fits the `regions` of `source` again, in whatever data the sites have now. A search
+/// starts from that scan once people have withdrawn.
+pub fn repeat_request(source: &ScanRequest, regions: &[RegionSpan]) -> ScanRequest {
+    let mut analysis = source.analysis.clone();
+    (analysis.options.heterogeneity, analysis.options.case_frequencies) = (false, false);
+    ScanRequest {
+        nonce: crate::fresh_nonce(),
+        analysis,
+        variants: source.variants.within(regions.iter().map(|it| it.variants.clone())),
+        on_site_loss: OnSiteLoss::Refuse,
+        labels: ScanLabels { allows_site_differences: true, ..ScanLabels::default() },
+        ..source.clone()
+    }
 }
 
 /// Returns the request for the next step of `region`. It has the model of `source`, which is a

@@ -78,7 +78,7 @@ pub use job_tree::MerklePath;
 pub use labels::ScanLabels;
 pub use outline::{Cohort, FirstReleaseColumns, FreezeOutline, PlanOutline};
 pub use pins::{Disagreement, InputPin, PlanPins, PlanePins, ScanPins, SourceInputs};
-pub use polygenic::{PooledScore, SourceScan};
+pub use polygenic::{OffsetSource, PooledScore, SourceScan};
 pub use quality::QualityVerdicts;
 pub use records::{
     Admitted, Freeze, FreezeDetails, Plan, PlanDetails, ReversedVariants, SeparatedFit,

@@ -51,6 +51,11 @@ impl SourceInputs {
     pub const OTHER_DEFINITION: &str = "an earlier release fitted the scan that this one follows, \
         under another definition of the fit; run that scan again";
 
+    /// Why a scan fails if a site has lost the polygenic offsets that it took from the earlier one. Another such
+    /// scan computes them again.
+    pub const LOST_OFFSETS: &str =
+        "it has lost the offsets of the scan that this one follows; submit this one again";
+
     /// Why a scan fails if some site has other inputs. It does not say which.
     pub const CHANGED: &str = "a site's data have changed since the scan that this one follows";
 }

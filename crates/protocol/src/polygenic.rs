@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use cofit_core::{Coding, Digest, Policy, VariantIndex};
+use cofit_core::{Analysis, Coding, Digest, Policy, VariantIndex};
 use minicbor::{Decode, Encode};
 
-use crate::{Freeze, OnSiteLoss, ScanRequest};
+use crate::{Certified, Freeze, OnSiteLoss, Plan, ScanRequest, Signed};
 
 /// A score is rounded to this many steps for each standard deviation.
 const SCORE_STEPS: f64 = 128.0;
@@ -55,7 +55,58 @@ impl SourceScan {
     }
 }
 
+/// The records of a scan with polygenic offsets, from which a site gets them for a scan that follows it.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+pub struct OffsetSource {
+    /// The earlier scan's request.
+    pub request: Signed<ScanRequest>,
+    /// Its plan.
+    pub plan: Certified<Plan>,
+}
+
 impl ScanRequest {
+    /// Returns the digest of the scan whose polygenic offsets this one takes, in place of fitting its own.
+    pub fn offset_source(&self) -> Option<Digest> {
+        self.labels.source.as_ref().filter(|_| self.analysis.options.polygenic).map(|it| it.scan)
+    }
+
+    /// Returns whether the sites fit polygenic offsets for this scan.
+    pub fn fits_offsets(&self) -> bool {
+        self.analysis.options.polygenic && self.offset_source().is_none()
+    }
+
+    /// Returns the one chromosome of this scan's variants, if it may take that one's offset from `source`.
+    ///
+    /// No disclosure check sees the offsets, so the scan must have the source's model, and every variant that it
+    /// tests or conditions on must have had that very offset in the source's rows.
+    pub fn chromosome_within(&self, source: &Self) -> Option<u8> {
+        let (own, theirs) = (&self.analysis, &source.analysis);
+        let model = |analysis: &Analysis| {
+            let (conditioning, segments) = Default::default();
+            let mut model =
+                Analysis { conditioning, segments, full_newton: false, ..analysis.clone() };
+            (model.options.heterogeneity, model.options.case_frequencies) = (false, false);
+            model
+        };
+        let is_same = (self.freeze, &self.sites, model(own))
+            == (source.freeze, &source.sites, model(theirs))
+            && source.offset_source().is_none();
+        let segment = |analysis: &Analysis, variant| {
+            analysis.segment_of(variant).map(|index| analysis.segments[index].clone())
+        };
+        let used = self.variants.iter().chain(own.conditioning.iter().map(|it| it.variant));
+        let mut chromosomes = used.map(|variant| {
+            let found = segment(own, variant);
+            let is_as_in_source =
+                source.variants.contains(variant) && found == segment(theirs, variant);
+            // Variants beyond X have no offset.
+            is_as_in_source.then(|| found.map_or(0, |it| it.chromosome))
+        });
+        let first = chromosomes.next()??;
+        let has_their_segments = own.segments.iter().all(|it| theirs.segments.contains(it));
+        (is_same && has_their_segments && chromosomes.all(|it| it == Some(first))).then_some(first)
+    }
+
     /// Returns the number and the variants of each chromosome that has segments.
     pub fn chromosomes(&self) -> Vec<(u8, Range<VariantIndex>)> {
         let runs = self.analysis.segments.chunk_by(|a, b| a.chromosome == b.chromosome);
@@ -84,6 +135,9 @@ impl ScanRequest {
             "fits the offsets itself; leave out --offsets"
         } else if self.on_site_loss == OnSiteLoss::Reduce {
             "borrows from every site, so no row can lack one; leave out --on-site-loss reduce"
+        } else if self.offset_source().is_some() {
+            // Its plan compares it with the source, which has passed the checks below.
+            return Ok(());
         } else if !self.variants.covers(autosomes) {
             "needs a genome-wide scan, with all variants of the autosomes"
         } else if !edges.is_sorted() || !chromosomes.is_sorted_by(|a, b| a.0 < b.0) {
@@ -91,7 +145,8 @@ impl ScanRequest {
         } else if autosome_count < 2 {
             "leaves out one chromosome at a time, so the variant list needs two autosomes"
         } else if !analysis.conditioning.is_empty() {
-            "cannot go with --condition; leave one of them out"
+            "cannot go with --condition; leave one of them out, or condition by `cofit scan loci \
+             --stepwise` afterwards"
         } else if analysis.options.coding != Coding::Additive {
             "is for the additive coding; leave out --coding"
         } else {

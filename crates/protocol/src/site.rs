@@ -136,6 +136,8 @@ pub enum Job {
         admission: Option<Certified<HistoryUpdate>>,
         /// The scan's plans on other site sets, whose model and data this one must have too.
         earlier_plans: Vec<Certified<Plan>>,
+        /// The scan whose polygenic offsets this one takes, if it follows one.
+        source: Option<Box<crate::OffsetSource>>,
     },
     /// Fits some variants for each member of a scan group, and produces one [`Batch`](crate::Batch)
     /// for each member.

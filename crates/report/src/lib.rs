@@ -41,9 +41,9 @@ pub mod summary;
 
 pub use export::{
     Checked, EncodedEvidence, Format, Mismatch, Sidecar, TableRow, compare, exported_scans,
-    fits_ssf, has_column, has_contents, read_provenance, read_sidecar, require_replaceable,
-    safe_destination, sidecar_path, stream_bgzipped_tsv, write_export, write_table,
-    write_turned_table,
+    fits_ssf, has_column, has_contents, p_text, read_provenance, read_sidecar, real_text,
+    require_replaceable, safe_destination, sidecar_path, stream_bgzipped_tsv, write_export,
+    write_plain_table, write_table, write_turned_table,
 };
 pub use genes::{Gene, Genes};
 pub use page::{Page, Report, rounded};

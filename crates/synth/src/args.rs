@@ -22,6 +22,9 @@ pub struct SynthArgs {
     /// Add a trait ldl whose effects depend on sex, age and smoking, and an outside cohort's results for it
     #[arg(long, conflicts_with = "arrays")]
     pub strata: bool,
+    /// Add the trait `biomarker`, which shares half of the causal variants of `disease`
+    #[arg(long, conflicts_with = "arrays")]
+    pub biomarker: bool,
     /// How many sites [default: 14]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000))]
     pub sites: Option<u32>,

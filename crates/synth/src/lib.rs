@@ -166,6 +166,9 @@ pub fn run(args: SynthArgs) -> Result<SynthSummary, SynthError> {
     let mut consortium = SyntheticConsortium::new(args.seed, sites, people, variants, args.preset);
     consortium.errors = args.site_error;
     consortium.has_strata = args.strata;
+    if args.biomarker {
+        consortium.traits.push(traits::biomarker(&consortium.traits, &consortium.genome));
+    }
     if args.hard_traits {
         consortium.harden_traits();
     }
@@ -268,6 +271,7 @@ fn write_folder(
         strata::write_outside_cohort(consortium, variants, &out.join("outside"))?;
     }
     write::tables::variants(&consortium.genome, variants, &out.join("variants.tsv"))?;
+    write::tables::genes(&consortium.genome, variants, &out.join("genes.gtf"))?;
     write::tables::true_loci(consortium, &out.join("true_loci.tsv"))
 }
 

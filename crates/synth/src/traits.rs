@@ -151,6 +151,31 @@ fn models(
     traits.collect()
 }
 
+/// Returns a quantitative trait with a signal at each of the main loci of the first of the other `traits`. At every
+/// second one its causal variant is the same, and at the others it is the nearest common one. Its first locus has both.
+pub(crate) fn biomarker(traits: &[TraitModel], genome: &Genome) -> TraitModel {
+    let (disease, mut loci) = (&traits[0], Vec::new());
+    let is_common = |&index: &u32| {
+        let variant = genome.variant(index);
+        variant.carriers == CarrierPattern::Anyone && variant.frequency[0] > 0.05
+    };
+    for (number, &(index, effect)) in (0..MAX_CAUSAL_VARIANTS).zip(&disease.loci) {
+        let around = (1..12).flat_map(|step| [index + step, index.wrapping_sub(step)]);
+        let nearest = around.filter(|&it| it < genome.variants()).find(is_common);
+        loci.extend((number % 2 == 0).then_some((index, effect)));
+        loci.extend(nearest.filter(|_| number % 2 == 1 || number == 0).map(|it| (it, 0.4)));
+    }
+    TraitModel {
+        name: "biomarker".into(),
+        loci,
+        number: traits.len() as u32,
+        scale: TraitScale::Quantitative { mean: 10.0, scale_factor: 0.5 },
+        site_factors: disease.site_factors.clone(),
+        missing: disease.missing.clone(),
+        ..*disease
+    }
+}
+
 /// Chooses causal variants among the common ones, with effects of decreasing size.
 fn true_loci(random: &mut RandomStream, genome: &Genome) -> Vec<(u32, f64)> {
     let wanted = (genome.variants() / 50).clamp(1, MAX_CAUSAL_VARIANTS) as usize;

@@ -25,10 +25,7 @@ export async function showAcross(query, id, scans, whyNoGenes) {
     return show(query, `Cannot search: ${api.explain(matches.error)}`);
   }
   shown.unindexed = matches.unindexed;
-  if (!matches.is_found) {
-    const genes = whyNoGenes ? ` Genes cannot be searched: ${whyNoGenes}.` : "";
-    return show(query, whyNotFound(query, matches) + genes);
-  }
+  if (!matches.is_found) return show(query, whyNotFound(query, matches, whyNoGenes));
   const byId = new Map(scans.map((scan) => [scan.id, scan]));
   const rows = matches.rows.map((row) => ({ ...row, scan: byId.get(row.scan) })).filter((row) => row.scan);
   rows.sort((a, b) => (b.estimate?.log10p ?? -1) - (a.estimate?.log10p ?? -1));
@@ -130,5 +127,7 @@ function showRegion(query, matches, rows) {
     ...significanceColumns(rows),
     ["Status", regionStatus],
   ];
-  show(query, `Each scan's strongest variant in ${where}.${lacking}${buildNote(matches)}`, table(columns, rows));
+  const alleles = matches.alleles.flatMap((row) => [" ", acrossLink(row, `${row.reference}/${row.alternate}`)]);
+  const note = [`Each scan's strongest variant in ${where}.${lacking}${buildNote(matches)}`, alleles.length > 0 && " Each allele's rows:", ...alleles];
+  show(query, note, table(columns, rows));
 }

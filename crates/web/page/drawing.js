@@ -158,16 +158,21 @@ function drawBands({ plot, context, frame, colour }) {
   }
 }
 
-/** Labels the selected variant and the strongest lead variants, omitting labels that would overlap. */
+/** Labels the selected variant and the strongest lead variants, omitting labels that would overlap or cover a lead. */
 function drawLabels({ plot, context, frame, colour }) {
   const taken = [];
   context.textAlign = "center";
+  const dotOf = (row) => [frame.x(plot.placeOf(row)), frame.y(row.estimate?.log10p ?? 0)];
+  const others = (row) => plot.leads.filter((lead) => lead.number !== row.number).map(dotOf);
   for (const row of [plot.marked, ...plot.leads].filter(Boolean)) {
-    const [x, y] = [frame.x(plot.placeOf(row)), frame.y(row.estimate?.log10p ?? 0)];
+    const [x, y] = dotOf(row);
     if (x < frame.left || x > frame.right || taken.length === MAX_LABELS) continue;
     const name = row.id === "." ? `${row.chromosome}:${row.position}` : row.id.slice(0, 24);
     const half = context.measureText(name).width / 2 + 2;
     const box = { x: Math.max(frame.left + half, Math.min(x, frame.right - half)), y: Math.max(7, y - 14), half };
+    const covers = () => others(row).some(([dotX, dotY]) => Math.abs(dotX - box.x) < half + 4 && Math.abs(dotY - box.y) < 11);
+    while (row === plot.marked && covers() && box.y > 7) box.y -= 1;
+    if (row !== plot.marked && covers()) continue;
     if (taken.some((other) => Math.abs(other.x - box.x) < other.half + half && Math.abs(other.y - box.y) < 14)) continue;
     taken.push(box);
     Object.assign(context, { strokeStyle: colour("card"), lineWidth: 3, lineJoin: "round", fillStyle: colour("ink") });

@@ -13,7 +13,7 @@ const LETTER_PX = 8;
 
 /** The genes of a stretch around the viewport, or of the one that is being fetched. */
 let loaded = {};
-let whyNoGenes = null;
+export let whyNoGenes = null;
 
 export function setWhyNoGenes(reason) {
   whyNoGenes = reason;

@@ -4,8 +4,9 @@ import { showAcross } from "./across.js";
 import * as api from "./api.js";
 import { inQueueOrder, isOpen, showScans, showSites } from "./consortium.js";
 import { setWhyNoGenes } from "./genes.js";
-import { fragment, fragmentOf } from "./links.js";
+import { fragment, fragmentOf, noteModels } from "./links.js";
 import { hideScan, showScan } from "./scan.js";
+import { noteSearches } from "./signals.js";
 import { byId, fill } from "./text.js";
 import { showTraits } from "./traits.js";
 
@@ -32,6 +33,8 @@ function showAccess(isGranted) {
 function showView({ scans: all, shown, why_no_genes: whyNoGenes }) {
   const scans = inQueueOrder(all);
   const traits = scans.filter((scan) => !scan.is_step);
+  noteModels(traits);
+  noteSearches(traits, all.filter((scan) => scan.is_step));
   const given = fragment();
   const [id, query, isTraits] = [given.get("scan"), given.get("find"), given.has("traits")];
   const isScan = !query && !isTraits;
@@ -85,7 +88,10 @@ byId("search-all").onsubmit = (event) => {
   event.preventDefault();
   location.hash = fragmentOf({ find: byId("query-all").value.trim() });
 };
-window.onhashchange = refresh;
+window.onhashchange = () => {
+  scrollTo(0, 0);
+  refresh();
+};
 
 for (;;) {
   await refresh();

@@ -64,6 +64,14 @@ export class Plot {
     this.moveTo(about + (this.from - about) * limited, about + (this.to - about) * limited);
   }
 
+  /** Zooms in on the marked variant if it is in view, and otherwise on the middle. */
+  zoomIn(factor) {
+    const place = this.genome && this.marked && this.placeOf(this.marked);
+    if (!place || place < this.from || place > this.to) return this.zoom(factor);
+    const half = (factor * (this.to - this.from)) / 2;
+    this.moveTo(place - half, place + half);
+  }
+
   get visible() {
     return this.genome.filter(({ from, to }) => to >= this.from && from <= this.to);
   }

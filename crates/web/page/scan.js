@@ -2,7 +2,7 @@
 
 import * as api from "./api.js";
 import { bottleneck, isOpen } from "./consortium.js";
-import { showGenes } from "./genes.js";
+import { showGenes, whyNoGenes } from "./genes.js";
 import { acrossLink, fragment, fragmentOf, geneLinks, placeOf, whyNotFound } from "./links.js";
 import { Plot } from "./plot.js";
 import { hideSignals, showSignals } from "./signals.js";
@@ -81,13 +81,23 @@ function showStatus(status) {
   fill("figures", figures(status, results).filter(Boolean).map(figure));
   const approvals = status.approvals.map((approval) => `Approved by ${approval}`);
   const staleness = staleReason && `The plot is not up to date: ${staleReason}`;
-  const notices = [status.reason, results?.scope, staleness, ...approvals, ...status.notices];
+  const notices = [status.reason, results?.scope, staleness, ...approvals, ...joinedBySite(status.notices)];
   fill("notices", notices.filter(Boolean).map((notice) => element("p", {}, notice)));
 
   // A running scan is always a little ahead of its plot.
   const share = (results?.loaded ?? 0) / status.published;
   byId("loading").hidden = Boolean(results) && !(share < (isOpen(status) ? 0.7 : 1));
   fill("loading", `Checking the sites' signatures: ${Math.floor(100 * (share || 0))}%`);
+}
+
+/** Makes one notice of those that differ only in their site. */
+function joinedBySite(notices) {
+  const parts = notices.map((notice) => notice.match(/^site (\S+?)(: .*| has no column .*)$/s)?.slice(1) ?? [null, notice]);
+  return [...Map.groupBy(parts, ([, text]) => text)].map(([text, same]) => {
+    const sites = same.map(([site]) => site).filter(Boolean);
+    if (sites.length < 2) return sites.length ? `site ${sites[0]}${text}` : text;
+    return `each of the sites ${sites.join(", ")}${text}`;
+  });
 }
 
 function describe({ model, study, id, analyst }) {
@@ -138,6 +148,7 @@ const BY_STATUS = [
 ];
 const withCases = (columns, rows) => (rows.some((row) => "ALT_FREQ_CASES" in row) ? columns.toSpliced(4, 0, ...BY_STATUS) : columns);
 const withGenes = (columns, rows) => (rows.some((row) => row.gene) ? [...columns, ["Nearest gene", geneLinks]] : columns);
+const rowTable = (rows) => table(withGenes(withCases(WHOLE_ROW, rows), rows), rows);
 
 function showResults(status, results) {
   const leads = results.loci.map((locus) => locus.lead);
@@ -184,7 +195,7 @@ function choose(row) {
   shown.chosen = row;
   plot.mark(row);
   focusOn(row);
-  fill("chosen", row && table(withGenes(withCases(WHOLE_ROW, [row]), [row]), [row]));
+  fill("chosen", row && rowTable([row]));
 }
 
 function goTo(row) {
@@ -229,16 +240,17 @@ async function find(query) {
   const answer = await api.search(scan.id, query).catch((error) => ({ error }));
   // A later search or click has changed `at`, and its answer may have come first.
   if (scan !== shown || !scan.results || scan.at !== query) return;
-  const { variant, region, error } = answer;
+  const { variant, region, alleles, error } = answer;
   if (error) {
     choose(null);
     return showMiss(`Cannot search: ${api.explain(error)}`, true);
   }
-  showMiss(!variant && !region && whyNotFound(query, answer));
+  showMiss(!variant && !region && whyNotFound(query, answer, whyNoGenes));
   if (variant) goTo(variant);
   else choose(null);
   if (!region) return;
   plot.moveTo(...region);
+  if (alleles.length) fill("chosen", rowTable(alleles));
   const leads = scan.results.loci.map((locus) => locus.lead);
   focusOn(leads.find((lead) => region[0] <= plot.placeOf(lead) && plot.placeOf(lead) <= region[1]));
 }
@@ -248,7 +260,7 @@ byId("search").onsubmit = (event) => {
   remember(byId("query").value);
   find(shown.at);
 };
-byId("zoom-in").onclick = () => plot.zoom(1 / 3);
+byId("zoom-in").onclick = () => plot.zoomIn(1 / 3);
 byId("zoom-out").onclick = () => plot.zoom(3);
 byId("zoom-all").onclick = () => plot.moveTo(-Infinity, Infinity);
 byId("downloads").onclick = ({ target: { dataset } }) =>

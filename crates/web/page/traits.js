@@ -1,4 +1,4 @@
-// Shows the table of traits: every scan with results, and its strongest variant.
+// Shows the table of traits: every scan that has results or is held, and its strongest variant.
 
 import * as api from "./api.js";
 import { acrossLink, briefModel, geneLinks, scanLink, variantName } from "./links.js";
@@ -26,14 +26,16 @@ let [traits, order] = [[], { heading: "Top p", sign: -1 }];
 
 export async function showTraits(scans) {
   const headlines = await api.traits();
-  traits = scans.filter((scan) => scan.published).map((scan) => ({ ...scan, ...headlines.get(scan.id) }));
+  traits = scans.filter((scan) => scan.published || (scan.state === "held" && scan.variants)).map((scan) => ({ ...scan, ...headlines.get(scan.id) }));
   draw();
 }
 
 function draw() {
   const words = byId("filter").value.toLowerCase().split(/\s+/);
-  const text = (scan) => [scan.name, scan.model, scan.study?.name, scan.top?.gene, scan.id].join(" ").toLowerCase();
-  const kept = traits.filter((scan) => words.every((word) => text(scan).includes(word)));
+  const text = (scan) => [scan.name, scan.model, scan.study?.name, scan.top?.gene, scan.state, scan.id].join(" ").toLowerCase();
+  // A word must not follow a letter, or "male" would find "female".
+  const has = (whole, word) => whole.split(word).slice(0, -1).some((before) => !/^\p{L}/u.test(word) || !/\p{L}$/u.test(before));
+  const kept = traits.filter((scan) => words.every((word) => has(text(scan), word)));
   const value = COLUMNS.find(([heading]) => heading === order.heading)[3];
   const compare = (a, b) => (typeof a === "string" ? a.localeCompare(b, "en", { numeric: true }) : a - b);
   kept.sort((first, second) => {
@@ -49,9 +51,10 @@ function draw() {
     return element("button", { onclick }, heading, isCurrent && (order.sign > 0 ? " ↑" : " ↓"));
   };
   const filled = COLUMNS.filter(([, , , value]) => traits.some((scan) => value(scan) != null));
-  const waiting = traits.filter((scan) => scan.locus_count == null).length;
-  const note = `${count(kept.length)} of ${count(traits.length)} scans with results`;
-  fill("trait-note", note, waiting > 0 && `; ${count(waiting)} still running or being summarised`);
+  const [keptCount, all] = [kept, traits].map((scans) => scans.filter((scan) => scan.published).length);
+  const waiting = traits.filter((scan) => scan.published && scan.locus_count == null).length;
+  const note = `${count(keptCount)} of ${count(all)} scans with results`;
+  fill("trait-note", note, kept.length > keptCount && `; ${count(kept.length - keptCount)} held`, waiting > 0 && `; ${count(waiting)} still running or being summarised`);
   fill("trait-table", table(filled.map(([heading, cell, kind]) => [sorter(heading, kind), cell, kind]), kept));
 }
 

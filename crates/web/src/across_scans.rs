@@ -23,7 +23,7 @@ use crate::ledger_rows::published_row;
 use crate::local_client::LocalClient;
 use crate::meant_variant::MeantVariant;
 use crate::scan_index::ScanIndex;
-use crate::search::{SearchResult, by_position, search};
+use crate::search::{SearchResult, alleles_at, by_position, search};
 
 /// The most variants in a region, which is read from every scan's index.
 const MAX_REGION_VARIANTS: usize = 100_000;
@@ -39,6 +39,8 @@ pub(crate) struct Matches {
     strata: Vec<Value>,
     /// The variant that all rows are of, unless the query names a gene or region.
     variant: Option<Value>,
+    /// The variants at the query's position, if there are several.
+    alleles: Vec<Value>,
     /// The region around the gene that the query names, if it names one.
     gene_region: Option<String>,
     /// Why some scans could not be searched for that gene.
@@ -55,6 +57,8 @@ pub(crate) struct Matches {
 /// The variants of one list that a query covers.
 struct Found {
     variants: Range<VariantIndex>,
+    /// Those variants, if they are several at one position.
+    alleles: Vec<VariantIndex>,
     is_one_variant: bool,
     is_by_position: bool,
 }
@@ -108,6 +112,10 @@ pub(crate) async fn find(
         } else if found.is_by_position && differ(&matches.build, build) {
             matches.on_other_build += scans.len();
         } else {
+            if !matches.is_found {
+                let allele = |&number: &_| row(&list, number, VariantStatus::Unasked);
+                matches.alleles = found.alleles.iter().map(allele).collect();
+            }
             matches.is_found = true;
             matches.build = matches.build.or(build.clone().filter(|_| found.is_by_position));
             matches.add_strongest(state, &client, scans.clone(), &list, found.variants).await?;
@@ -146,12 +154,14 @@ async fn newest_freezes_first(
 
 fn variants_matching(list: &VariantList, query: &str) -> Option<Found> {
     let genome = lay_out(list);
-    let (variants, is_one_variant) = match search(list, &genome, query)? {
+    let found = search(list, &genome, query)?;
+    let (variants, is_one_variant) = match found {
         SearchResult::Variant(variant) => (variant..variant + 1, true),
         SearchResult::Region { from, to } => (variants_between(&genome, list, from, to), false),
     };
     Some(Found {
         variants,
+        alleles: alleles_at(list, &genome, &found),
         is_one_variant,
         is_by_position: by_position(list, &genome, query.trim()).is_some(),
     })

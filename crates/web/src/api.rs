@@ -27,7 +27,7 @@ use crate::genome::lay_out;
 use crate::local_client::LocalClient;
 use crate::plot_index::Viewport;
 use crate::scan_view::ScanView;
-use crate::search::{SearchResult, search};
+use crate::search::{SearchResult, alleles_at, search};
 use crate::{AppState, download};
 
 type ApiResult<T = Json<Value>> = Result<T, HttpError>;
@@ -45,6 +45,7 @@ pub(crate) fn routes() -> Router<Arc<AppState>> {
         .route("/api/scans/{id}/variant", get(variant))
         .route("/api/scans/{id}/search", get(search_one))
         .route("/api/scans/{id}/signals", get(signals))
+        .route("/api/scans/{id}/coloc", get(coloc))
         .route("/download/{id}/{file}", get(download::send))
 }
 
@@ -238,6 +239,16 @@ async fn signals(scan: ScanView, Query(LocusQuery { locus }): Query<LocusQuery>)
 }
 
 #[derive(Deserialize)]
+struct ColocQuery {
+    locus: usize,
+    other: String,
+}
+
+async fn coloc(scan: ScanView, Query(ColocQuery { locus, other }): Query<ColocQuery>) -> ApiResult {
+    Ok(Json(scan.coloc(locus, &ScanId(other)).await?))
+}
+
+#[derive(Deserialize)]
 struct SearchQuery {
     query: String,
     /// The ID of the variant at the query's place, which tells apart two builds' variants there.
@@ -254,11 +265,21 @@ async fn search_one(
         return Ok(Json(json!({ "why_no_genes": conflict })));
     }
     let query = gene_region.clone().unwrap_or(query);
-    Ok(Json(match scan.state.compute(move || search(&list, &lay_out(&list), &query)).await? {
-        Some(SearchResult::Variant(number)) => {
+    let find = move || {
+        let genome = lay_out(&list);
+        search(&list, &genome, &query).map(|found| (alleles_at(&list, &genome, &found), found))
+    };
+    Ok(Json(match scan.state.compute(find).await? {
+        Some((_, SearchResult::Variant(number))) => {
             json!({ "variant": annotated_row(&scan, number).await? })
         }
-        Some(SearchResult::Region { from, to }) => json!({ "region": [from, to] }),
+        Some((numbers, SearchResult::Region { from, to })) => {
+            let mut alleles = Vec::new();
+            for number in numbers {
+                alleles.push(annotated_row(&scan, number).await?);
+            }
+            json!({ "region": [from, to], "alleles": alleles })
+        }
         None => json!({ "gene_region": gene_region }),
     }))
 }

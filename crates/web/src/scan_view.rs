@@ -8,6 +8,7 @@ use cofit_genotypes::VariantList;
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
 use cofit_report::VariantStatus;
+use cofit_report::signals::RegionSpan;
 use cofit_report::summary::PlotPoint;
 use serde_json::{Value, json};
 
@@ -20,6 +21,7 @@ use crate::local_client::LocalClient;
 use crate::plot_index::Viewport;
 use crate::replica::{ReplicaContents, ScanReplica};
 use crate::scan_index::ScanIndex;
+use crate::signals::LocusSignals;
 
 /// One scan, as of one request.
 pub(crate) struct ScanView {
@@ -103,13 +105,41 @@ impl ScanView {
         Ok(self.state.builds.get(self.client.clone(), self.status.freeze).await?)
     }
 
-    /// Describes the signals of a locus, which is counted from one in genome order.
+    /// Returns the regions in which signals are sought, in genome order.
+    async fn spans(&self) -> Vec<RegionSpan> {
+        let spans = self.description().await["results"]["regions"].take();
+        serde_json::from_value(spans).unwrap_or_default()
+    }
+
+    /// Returns the region and any signals of a locus, which is counted from one in genome order.
+    async fn locus(&self, locus: usize) -> Result<(RegionSpan, Option<LocusSignals>), HttpError> {
+        let span = self.spans().await.into_iter().nth(locus.wrapping_sub(1));
+        let span = span.ok_or_else(|| HttpError::not_found("there is no such locus"))?;
+        let (client, list) = (self.client.clone(), self.list().await?);
+        let found = LocusSignals::find(client, (&self.status.id, locus), span.clone(), &list);
+        Ok((span, found.await?))
+    }
+
+    /// Describes the signals of a locus. Returns null if they have not been found.
     pub(crate) async fn signals(&self, locus: usize) -> Result<Value, HttpError> {
-        let span = self.description().await["results"]["regions"][locus.wrapping_sub(1)].clone();
-        let span = serde_json::from_value(span);
-        let span = span.map_err(|_| HttpError::not_found("there is no such locus"))?;
-        let list = self.list().await?;
-        crate::signals::describe(self.client.clone(), (&self.status.id, locus), span, &list).await
+        let (found, list) = (self.locus(locus).await?.1, self.list().await?);
+        Ok(found.map_or(Value::Null, |it| it.describe(&list)))
+    }
+
+    /// Describes the colocalisation of a locus's signals with those of the scan `other`. Returns null if one of
+    /// the searches has not run.
+    pub(crate) async fn coloc(&self, locus: usize, other: &ScanId) -> Result<Value, HttpError> {
+        let other = Self::open(self.state.clone(), self.client.clone(), other).await?;
+        if other.status.freeze != self.status.freeze {
+            return Err(HttpError::not_found("the two scans are of different freezes"));
+        }
+        let (span, Some(own)) = self.locus(locus).await? else { return Ok(Value::Null) };
+        let (list, mut pairs) = (self.list().await?, Vec::new());
+        for (number, _) in (1..).zip(other.spans().await).filter(|it| it.1.overlaps(&span)) {
+            let Some(theirs) = other.locus(number).await?.1 else { return Ok(Value::Null) };
+            pairs.extend(own.pairs_with(&theirs, &list));
+        }
+        Ok(pairs.into())
     }
 
     /// Returns a variant's row.

@@ -6,7 +6,7 @@ use cofit_genotypes::{
 };
 use rayon::prelude::*;
 
-use crate::genome::AxisChromosome;
+use crate::genome::{AxisChromosome, variants_between};
 
 /// What a query refers to.
 #[derive(Debug, PartialEq)]
@@ -28,10 +28,31 @@ pub(crate) fn search(
 ) -> Option<SearchResult> {
     let query = query.trim();
     by_position(list, genome, query).or_else(|| {
-        let is_named = |&variant: &VariantIndex| list.get(variant).id.eq_ignore_ascii_case(query);
+        // A VCF file has several IDs of one variant with semicolons between them.
+        let is_named = |&variant: &VariantIndex| {
+            let id = list.get(variant).id;
+            id.eq_ignore_ascii_case(query)
+                || id.len() > query.len() && id.split(';').any(|it| it.eq_ignore_ascii_case(query))
+        };
         let named = || (0..list.len()).into_par_iter().filter(is_named);
         one_or_region(list, genome, named().min()?, named().max()?)
     })
+}
+
+/// Returns the variants of a `found` region that is only one position, as that of an ID with several ALT
+/// alleles is.
+pub(crate) fn alleles_at(
+    list: &VariantList,
+    genome: &[AxisChromosome],
+    found: &SearchResult,
+) -> Vec<VariantIndex> {
+    const MAX_ALLELES: usize = 20;
+    match *found {
+        SearchResult::Region { from, to } if from == to => {
+            variants_between(genome, list, from, to).take(MAX_ALLELES).collect()
+        }
+        _ => Vec::new(),
+    }
 }
 
 /// Returns a variant if it is the only match, and otherwise the region from the first to the last.
@@ -57,7 +78,11 @@ pub(crate) fn by_position(
     genome: &[AxisChromosome],
     query: &str,
 ) -> Option<SearchResult> {
-    let without_commas = query.replace(',', "");
+    let mut without_commas = query.replace(',', "");
+    // This is gnomAD's way to write a variant.
+    if !query.contains([':', '_']) && query.matches('-').count() == 3 {
+        without_commas = without_commas.replace('-', ":");
+    }
     let (place, mut parts) = (Variant::from_name(&without_commas), query.split(':'));
     let name = place.map(|place| place.chromosome).or(parts.next())?;
     let key = chromosome_key(name);
@@ -151,7 +176,7 @@ mod tests {
     #[test]
     fn ids_positions_and_regions_are_found() {
         let variants = [
-            ("1", 100, "rs1", "C"),
+            ("1", 100, "rs1;rs11", "C"),
             ("1", 1100, "rs2", "C"),
             ("1", 1100, "1:x", "T"),
             ("X", 5, "rs4", "G"),
@@ -167,6 +192,8 @@ mod tests {
         let find = |query| search(&list, &lay_out(&list), query);
         for (query, variant) in
             [(" RS2", 1), ("1:x", 2), ("chr1:100", 0), ("1:1100:t:a", 2), ("X:5", 3)]
+                .into_iter()
+                .chain([("rs1", 0), ("rs11", 0), ("rs1;rs11", 0), ("1-1100-A-T", 2)])
         {
             assert_eq!(find(query), Some(SearchResult::Variant(variant)), "{query}");
         }

@@ -93,7 +93,8 @@ class Program:
         import pandas
 
         texts = ["SCAN", "NAME", "TRAIT", "CHROM", "ID", "REF", "ALT", "SITES", "GENE"]
-        texts += ["CREDIBLE_SET", "PIP", "FLAGS", "LACKING"]
+        texts += ["CREDIBLE_SET", "PIP", "FLAGS", "LACKING", "CONDITIONED_ON", "SCAN_COND"]
+        texts += ["LEAD_1", "LEAD_2", "FLAGS_1", "FLAGS_2"]
         texts += ["DIRECTION", "EFFECT_ALLELE"]
         with tempfile.TemporaryDirectory(prefix="cofit-") as folder:
             path = Path(folder, "table.tsv")
@@ -106,6 +107,11 @@ class Program:
                 na_values=["NA"],
                 float_precision="round_trip",
             )
+
+
+def numeric_options(values: dict[str, float]) -> list[str]:
+    """Turns keyword arguments such as `signal_p=1e-8` into the program's options."""
+    return [f"--{name.replace('_', '-')}={value}" for name, value in values.items()]
 
 
 def warn(text: str, stacklevel: int) -> None:

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Literal, NoReturn
 
 from ._extras import require
-from ._program import CofitError, Program, StrPath, failure, warn
+from ._program import CofitError, Program, StrPath, failure, numeric_options, warn
 from ._records import ScanStatus, parse, state_of
 
 if TYPE_CHECKING:
@@ -112,19 +112,34 @@ class Scan:
         return Path(path)
 
     def loci(
-        self, *, genes: StrPath | None = None, partial: bool = False, stepwise: bool = False
+        self,
+        *,
+        genes: StrPath | None = None,
+        partial: bool = False,
+        stepwise: bool = False,
+        **thresholds: float,
     ) -> pandas.DataFrame:
         """Returns the lead of each significant locus, with its nearest gene in a GTF file.
 
         With `stepwise` it runs conditional scans, and returns each independent signal with its
-        credible set. `FLAGS` says why a set may mislead, and `LACKING` names variants that it could
-        not have held. `partial` is as in `export`.
+        conditional estimate and its credible set. `FLAGS` says why a set may mislead, and `LACKING`
+        names variants that it could not have held. `partial` is as in `export`. The `thresholds`
+        are `p`, `signal_p`, `coverage` and `max_signals`.
         """
         if not partial and (status := self.status()).state != "complete":
             raise ScanNotComplete(status)
         options = [f"--genes={os.fspath(genes)}"] if genes else []
         options += ["--stepwise"] if stepwise else []
-        return self._program.table("scan", "loci", self.id, *options)
+        return self._program.table("scan", "loci", self.id, *options, *numeric_options(thresholds))
+
+    def coloc(self, other: Scan | str, **settings: float) -> pandas.DataFrame:
+        """Tests whether this scan's signals have the causal variants of another's.
+
+        It runs the conditional scans that it needs. `settings` are the thresholds of `loci`, and
+        the priors `p1`, `p2` and `p12`.
+        """
+        ids = self.id, other if isinstance(other, str) else other.id
+        return self._program.table("scan", "coloc", *ids, *numeric_options(settings))
 
     def to_arrow(self, *, partial: bool = False) -> pyarrow.Table:
         """Returns a row for each variant, in genome order. `partial` is as in `export`."""

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use cofit_client::{Analyst, snapshot};
-use cofit_core::{Digest, RowCounts};
+use cofit_core::{Analysis, Condition, Digest, RowCounts};
 use cofit_genotypes::usual_build_name;
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanState, Snapshot};
@@ -39,6 +39,10 @@ pub(crate) struct FormatArgs {
     /// the one to which the variant list is anchored
     #[arg(long, value_name = "BUILD")]
     assembly: Option<String>,
+    /// The value of the column sex that means male, for the metadata of a scan of one sex
+    /// [default: 1, as in PLINK]
+    #[arg(long, value_name = "VALUE")]
+    male_code: Option<String>,
 }
 
 /// The values of `--format`.
@@ -133,20 +137,56 @@ async fn check_assembly(analyst: &mut Analyst, freeze: Digest, stated: &str) -> 
     Ok(())
 }
 
+/// Returns GWAS-SSF's letter for the sex to which an analysis is restricted, if it is.
+fn only_sex(analysis: &Analysis, male_code: Option<&str>) -> Option<&'static str> {
+    let stratum = analysis.stratum.iter().map(|it| (&it.column, &it.label, true));
+    let filters = analysis.filters.iter().filter_map(|filter| match &filter.condition {
+        Condition::Equal(label) => Some((&filter.column, label, true)),
+        Condition::NotEqual(label) => Some((&filter.column, label, false)),
+        _ => None,
+    });
+    let names_sex = |column: &str| {
+        let mut words = column.split(|it: char| !it.is_ascii_alphabetic());
+        words.any(|word| ["sex", "gender"].contains(&word.to_lowercase().as_str()))
+    };
+    let (column, label, is_kept) = stratum.chain(filters).find(|it| names_sex(it.0))?;
+    let is_male = match (male_code, label.to_lowercase().as_str()) {
+        (Some(code), _) => code == label,
+        (None, "m" | "male" | "males" | "man" | "men") => true,
+        (None, "f" | "female" | "females" | "woman" | "women") => false,
+        (None, code @ ("0" | "1" | "2")) => {
+            eprintln!(
+                "notice: the metadata take {column}=1 for male; if it is not, pass --male-code"
+            );
+            code == "1"
+        }
+        _ => {
+            eprintln!("notice: the metadata do not say which sex {label} is; pass --male-code");
+            return None;
+        }
+    };
+    Some(if is_male == is_kept { "M" } else { "F" })
+}
+
 /// Writes a scan's published rows to `asked`, or beside it if that file may have more.
 pub(crate) async fn export(
     analyst: &mut Analyst,
     snapshot: Snapshot,
     asked: &Path,
-    FormatArgs { format, assembly }: &FormatArgs,
+    FormatArgs { format, assembly, male_code }: &FormatArgs,
 ) -> Result<Exported> {
     let id = &snapshot.request.id();
     if let Some(stated) = assembly {
         check_assembly(analyst, snapshot.request.body.freeze, stated).await?;
     }
+    let sex = match *format == Some(ExportFormat::Ssf) {
+        true => only_sex(&snapshot.request.body.analysis, male_code.as_deref()),
+        false => None,
+    };
     let (mut results, evidence, missing) = analyst.results_as_of(snapshot).await?;
     print_notices(&results, id);
     results.provenance.fields.extend(assembly.clone().map(|build| ("assembly".into(), build)));
+    results.provenance.fields.extend(sex.map(|sex| ("sex".into(), sex.into())));
     let (published, refused) = (results.published(), results.refused());
     let by_name =
         if extension(asked) == "parquet" { ExportFormat::Parquet } else { ExportFormat::Tsv };

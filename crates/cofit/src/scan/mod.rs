@@ -1,15 +1,17 @@
 //! `cofit scan`, with which an analyst submits, follows, controls and exports scans.
 
+pub(crate) mod coloc;
 pub(crate) mod export;
 mod follow;
 mod list_file;
-mod loci;
+pub(crate) mod loci;
 mod model;
 mod recorded_options;
 pub(crate) mod selection;
 mod status;
-mod stepwise;
+pub(crate) mod stepwise;
 mod submit;
+pub(crate) mod thresholds;
 mod unconfirmed;
 mod withheld;
 
@@ -58,6 +60,8 @@ pub(crate) enum ScanCommand {
     Report(export::ReportArgs),
     /// Write the lead variant and the nearest gene of each significant locus
     Loci(loci::LociArgs),
+    /// Test whether two scans' signals have the same causal variants, by conditional scans
+    Coloc(coloc::ColocArgs),
     /// Write each withheld row with the disclosure rule that withheld it
     Withheld(withheld::WithheldArgs),
     /// Run the refused batches again, continue a cancelled scan, or check a held one again
@@ -109,6 +113,7 @@ pub(crate) async fn run(
         ScanCommand::Results(args) => return export::results(analyst, args, output).await,
         ScanCommand::Report(args) => return export::report(analyst, args, output).await,
         ScanCommand::Loci(args) => return loci::run(analyst, args, output).await,
+        ScanCommand::Coloc(args) => return coloc::run(analyst, args, output).await,
         ScanCommand::Withheld(args) => return withheld::run(analyst, args, output).await,
         ScanCommand::Approve { scan, reason } => {
             approve(analyst, &scan.id, &reason).await?;

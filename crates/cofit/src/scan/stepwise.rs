@@ -1,85 +1,129 @@
-//! Runs the conditional scans of `cofit scan loci --stepwise`.
+//! Runs the conditional scans of a search for signals.
 //!
 //! All regions take each step together. A scan's request key follows from what it asks, so a repeated
 //! command finds the scans that it has submitted, and keeps no state of its own.
+//!
+//! Every step analyses the very data of the scan that it follows. Once people have withdrawn, that is no longer
+//! possible. The regions are then fitted again without them, and the search follows that *repeat*.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use cofit_client::stepwise::{
-    conditional_request, has_signed_substitute, note_refusal, pinned_request, scan_name,
-    variant_name,
+    conditional_request, has_signed_substitute, note_refusal, pinned_request, repeat_name,
+    repeat_request, scan_name, variant_name,
 };
 use cofit_client::{Analyst, snapshot};
-use cofit_core::{Coding, Digest, Policy};
+use cofit_core::{Coding, Digest, Policy, VariantIndex};
 use cofit_protocol::analyst::{ScanState, Snapshot};
 use cofit_protocol::{FitDefinition, ScanId, ScanLabels, ScanRequest, SourceInputs};
-use cofit_report::Results;
-use cofit_report::signals::{Conditioning, Region, Signal, regions};
+use cofit_report::signals::{Conditioning, Region, RegionSpan, Signal, Thresholds, region_spans};
+use cofit_report::summary::loci;
+use cofit_report::{Results, VariantStatus};
 
 use super::follow::follow_printing;
 
-/// The search for the signals of one complete scan.
-struct Search<'a> {
+/// How often one command submits a step whose offsets a site loses meanwhile.
+const MAX_ATTEMPTS: u32 = 3;
+
+const GOES_ON: &str = "Once that is settled, the same command goes on from here";
+
+/// The signals of one region.
+pub(crate) struct Locus {
+    /// Its number among the scan's regions, from one.
+    pub number: usize,
+    pub span: RegionSpan,
+    pub signals: Vec<Signal>,
+    /// The scan that has the whole region's rows, for each conditioning.
+    pub scans: BTreeMap<Conditioning, ScanId>,
+    /// What a reader should know, in phrases that follow "locus 3".
+    pub caveats: Vec<String>,
+}
+
+/// A complete scan whose signals are sought.
+pub(crate) struct Source<'a> {
     id: &'a ScanId,
-    request: ScanRequest,
+    snapshot: Snapshot,
     results: &'a Results,
-    regions: Vec<Region>,
+    thresholds: Thresholds,
+    /// Its regions, in genome order.
+    pub spans: Vec<RegionSpan>,
+}
+
+/// The verified rows of a complete scan that the search has submitted.
+struct Rows {
+    id: ScanId,
+    snapshot: Snapshot,
+    results: Results,
+    variants: Vec<VariantIndex>,
+}
+
+/// The search that follows one scan, which is the source or a repeat of it.
+struct Search<'a> {
+    source: &'a Source<'a>,
+    followed: ScanId,
+    people: u32,
+    /// The followed scan's pinned request.
+    request: ScanRequest,
+    loci: Vec<(Locus, Region)>,
     notices: BTreeSet<String>,
 }
 
 /// A conditional scan that a region needs.
 struct Step {
-    region: usize,
+    locus: usize,
     given: Conditioning,
-    /// How many scans of this step failed or were refused under earlier commands.
+    /// How many scans of this step have failed or been refused.
     attempt: u32,
 }
 
-/// Returns the signals of each region of the scan `id`, whose rows are `results`, in genome order.
-pub(super) async fn signals(
-    analyst: &mut Analyst,
-    id: &ScanId,
-    results: &Results,
-) -> Result<Vec<Vec<Signal>>> {
-    let source = snapshot(analyst, id).await?;
-    if let Some(obstacle) = obstacle(analyst.charter.rules.policy, &source, results) {
-        bail!("--stepwise {obstacle}");
+impl<'a> Source<'a> {
+    /// Finds the regions of the scan `id`, whose rows are `results`. Fails if it cannot be followed.
+    pub(crate) async fn open(
+        analyst: &mut Analyst,
+        id: &'a ScanId,
+        results: &'a Results,
+        thresholds: Thresholds,
+    ) -> Result<Self> {
+        let snapshot = snapshot(analyst, id).await?;
+        if let Some(obstacle) = obstacle(analyst.charter.rules.policy, &snapshot, results) {
+            bail!("the search for signals in scan {id} {obstacle}");
+        }
+        let spans = region_spans(&results.list, loci(results, thresholds.locus_log10p));
+        Ok(Self { id, snapshot, results, thresholds, spans })
     }
-    let request = pinned_request(analyst, &source.request).await?.context(
-        "--stepwise cannot tell whether the sites still have the data of so old a scan; scan again",
-    )?;
-    let regions = regions(results);
-    let mut search = Search { id, request, results, regions, notices: BTreeSet::new() };
-    loop {
-        let (mut found, mut steps) = (Vec::new(), Vec::new());
-        for (region, outcome) in search.regions.iter().map(Region::signals).enumerate() {
-            match outcome {
-                Ok(signals) => found.push(signals),
-                Err(needed) => {
-                    steps.extend(needed.into_iter().map(|given| Step {
-                        region,
-                        given,
-                        attempt: 0,
-                    }));
-                }
+
+    /// Returns the signals of each region that `is_wanted`, in genome order.
+    pub(crate) async fn signals(
+        &self,
+        analyst: &mut Analyst,
+        is_wanted: impl Fn(&RegionSpan) -> bool,
+    ) -> Result<Vec<Locus>> {
+        let mut repeat = None;
+        loop {
+            let mut search = Search::new(analyst, self, repeat.as_ref(), &is_wanted).await?;
+            repeat = search.finish(analyst).await?;
+            if repeat.is_none() {
+                search.notices.iter().for_each(|notice| eprintln!("notice: {notice}"));
+                return Ok(search.loci.into_iter().map(|it| it.0).collect());
             }
         }
-        if steps.is_empty() {
-            search.print_notices(&found);
-            return Ok(found);
-        }
-        if std::io::IsTerminal::is_terminal(&std::io::stderr()) {
-            eprintln!("{} of {} loci are done", found.len(), search.regions.len());
-        }
-        while !steps.is_empty() {
-            steps = search.run(analyst, steps).await?;
-        }
+    }
+}
+
+/// Prints the caveats of each locus. `scope` follows its number, as in " of ldl".
+pub(crate) fn print_caveats(loci: &[Locus], scope: &str) {
+    for Locus { number, caveats, .. } in loci {
+        caveats.iter().for_each(|caveat| eprintln!("notice: locus {number}{scope} {caveat}"));
     }
 }
 
 /// Says why a scan's model cannot be fitted again with conditioning variants, if it cannot.
-fn obstacle(policy: Policy, source: &Snapshot, results: &Results) -> Option<&'static str> {
+pub(crate) fn obstacle(
+    policy: Policy,
+    source: &Snapshot,
+    results: &Results,
+) -> Option<&'static str> {
     let request = &source.request.body;
     Some(if policy == Policy::Strict {
         "is not offered under the strict policy, whose history would store every lead's dosages"
@@ -87,8 +131,8 @@ fn obstacle(policy: Policy, source: &Snapshot, results: &Results) -> Option<&'st
         || results.published() < request.variants.count()
     {
         "needs a complete scan; see `cofit scan status`"
-    } else if request.analysis.options.polygenic {
-        "cannot follow a scan with --polygenic, which allows no --condition; scan without it"
+    } else if request.offset_source().is_some() {
+        "cannot follow a step of another search; name the scan with --polygenic itself"
     } else if request.analysis.options.coding != Coding::Additive {
         "cannot follow a scan with --coding, since conditioning is additive; scan without it"
     } else if results.site_sets().iter().any(|it| it.rows > 0 && results.is_reduced(it)) {
@@ -98,111 +142,221 @@ fn obstacle(policy: Policy, source: &Snapshot, results: &Results) -> Option<&'st
     })
 }
 
-impl Search<'_> {
-    /// Submits the `steps` together, and gives their regions the outcomes. Returns those to try again.
-    async fn run(&mut self, analyst: &mut Analyst, steps: Vec<Step>) -> Result<Vec<Step>> {
+fn people(results: &Results) -> u32 {
+    results.full_site_set().map_or(0, |it| it.people)
+}
+
+impl Rows {
+    /// Reads the complete scan `id`, which must answer `request`.
+    async fn read(analyst: &mut Analyst, request: &ScanRequest, id: &ScanId) -> Result<Self> {
+        let snapshot = snapshot(analyst, id).await?;
+        ensure!(
+            snapshot.request.body.asks_the_same_as(request),
+            "the coordinator answered with scan {id}, which is not the one that was asked for"
+        );
+        let (results, ..) = analyst.results_as_of(snapshot.clone()).await?;
+        ensure!(results.published() == request.variants.count(), cofit_client::Error::MissingRows);
+        Ok(Self { id: id.clone(), snapshot, results, variants: request.variants.iter().collect() })
+    }
+
+    fn get(&self, variant: VariantIndex) -> VariantStatus<'_> {
+        match self.variants.binary_search(&variant) {
+            Ok(place) if self.results.whole_list.is_some() => self.results.get(place as u32),
+            Ok(_) => self.results.get(variant),
+            Err(_) => VariantStatus::Unasked,
+        }
+    }
+}
+
+impl<'a> Search<'a> {
+    async fn new(
+        analyst: &mut Analyst,
+        source: &'a Source<'a>,
+        repeat: Option<&Rows>,
+        is_wanted: impl Fn(&RegionSpan) -> bool,
+    ) -> Result<Self> {
+        let (followed, snapshot, results) = match repeat {
+            Some(rows) => (&rows.id, &rows.snapshot, &rows.results),
+            None => (source.id, &source.snapshot, source.results),
+        };
+        let request = pinned_request(analyst, &snapshot.request).await?.with_context(|| {
+            format!("scan {followed} is too old to tell whether the sites still have its data; scan again")
+        })?;
+        let row = |variant| repeat.map_or_else(|| results.get(variant), |it| it.get(variant));
+        let start = |(number, span): (usize, &RegionSpan)| {
+            let mut region =
+                Region::new(span, source.thresholds, &request.analysis.conditioning, row);
+            region.is_on_later_data = repeat.is_some();
+            let (signals, caveats) = Default::default();
+            let scans = BTreeMap::from([(Vec::new(), followed.clone())]);
+            (Locus { number, span: span.clone(), signals, scans, caveats }, region)
+        };
+        let loci = (1..).zip(&source.spans).filter(|it| is_wanted(it.1)).map(start).collect();
+        let (followed, notices) = (followed.clone(), BTreeSet::new());
+        Ok(Self { source, followed, people: people(results), request, loci, notices })
+    }
+
+    /// Takes all steps, and gives each locus its signals. If people have withdrawn, it returns the repeat to
+    /// follow instead.
+    async fn finish(&mut self, analyst: &mut Analyst) -> Result<Option<Rows>> {
+        loop {
+            let (mut steps, mut done) = (Vec::new(), 0);
+            for (place, (locus, region)) in self.loci.iter_mut().enumerate() {
+                match region.signals() {
+                    Ok(signals) => {
+                        let name = |variant| variant_name(&self.source.results.list, variant);
+                        locus.caveats = region.caveats(&signals, name);
+                        (locus.signals, done) = (signals, done + 1);
+                    }
+                    Err(needed) => steps.extend(needed.into_iter().map(|given| Step {
+                        locus: place,
+                        given,
+                        attempt: 0,
+                    })),
+                }
+            }
+            if steps.is_empty() {
+                return Ok(None);
+            }
+            if std::io::IsTerminal::is_terminal(&std::io::stderr()) {
+                eprintln!("{done} of {} loci are done", self.loci.len());
+            }
+            while !steps.is_empty() {
+                if let Some(repeat) = self.run(analyst, &mut steps).await? {
+                    return Ok(Some(repeat));
+                }
+            }
+        }
+    }
+
+    /// Submits the `steps` together, gives their regions the outcomes, and leaves those to try again. Returns a
+    /// repeat as [`Self::finish`] does.
+    async fn run(&mut self, analyst: &mut Analyst, steps: &mut Vec<Step>) -> Result<Option<Rows>> {
         let requests = Vec::from_iter(steps.iter().map(|step| self.request_for(step)));
         let used = analyst.used_keys(steps.iter().map(|step| self.key(step)).collect()).await?;
-        ensure!(
-            used.len() == steps.len()
-                || analyst.current_freeze().await?.digest == self.request.freeze,
-            "--stepwise needs the genotypes of scan {}, and there is a newer freeze; scan again",
-            self.id
-        );
-        let definition = self.request.labels.source.as_ref().and_then(|it| it.definition);
-        ensure!(
-            used.len() == steps.len() || definition == Some(FitDefinition::CURRENT),
-            "--stepwise cannot follow scan {}, which an earlier release fitted under another \
-             definition; scan again",
-            self.id
-        );
+        if used.len() < steps.len() {
+            if let Some(repeat) = self.repeat(analyst, false).await? {
+                return Ok(Some(repeat));
+            }
+            self.require_present_freeze(analyst).await?;
+        }
         let mut ids = Vec::new();
         while ids.len() < requests.len() {
             ids.extend(analyst.submit_some(&requests[ids.len()..]).await?);
         }
-        let (mut again, mut stopped) = (Vec::new(), String::new());
-        for ((step, request), id) in steps.into_iter().zip(&requests).zip(&ids) {
+        let mut stopped = String::new();
+        for ((step, request), id) in std::mem::take(steps).into_iter().zip(&requests).zip(&ids) {
             let status = follow_printing(analyst, id, false).await?;
-            let (locus, reason) = (step.region + 1, status.reason.unwrap_or_default());
+            let reason = status.reason.unwrap_or_default();
             let is_final = has_signed_substitute(analyst, id, &reason).await?;
+            let may_pass_now = !is_final && used.contains(&self.key(&step))
+                || reason.contains(SourceInputs::LOST_OFFSETS) && step.attempt < MAX_ATTEMPTS;
+            let (locus, region) = &mut self.loci[step.locus];
+            let scan = format!("scan {id} of locus {}", locus.number);
             match status.state {
-                ScanState::Complete => self.read(analyst, step, request, id).await?,
-                ScanState::Refused | ScanState::Failed
-                    if !is_final && used.contains(&self.key(&step)) =>
-                {
-                    again.push(Step { attempt: step.attempt + 1, ..step });
+                ScanState::Complete => {
+                    let rows = Rows::read(analyst, request, id).await?;
+                    locus.scans.entry(step.given.clone()).or_insert(id.clone());
+                    region.add_scan(step.given, |_, variant| rows.get(variant));
+                }
+                ScanState::Refused | ScanState::Failed if may_pass_now => {
+                    steps.push(Step { attempt: step.attempt + 1, ..step });
                 }
                 ScanState::Refused => {
-                    if !note_refusal(
-                        &mut self.regions[step.region],
-                        step.given,
-                        if is_final { &reason } else { "" },
-                    ) {
-                        self.notices
-                            .insert(format!("scan {id} of locus {locus} was refused: {reason}"));
+                    if !note_refusal(region, step.given, if is_final { &reason } else { "" }) {
+                        self.notices.insert(format!("{scan} was refused: {reason}"));
                     }
                 }
-                ScanState::Failed if reason.contains(SourceInputs::CHANGED) => bail!(
-                    "--stepwise needs the data of scan {}, and a site's have changed; scan again",
-                    self.id
-                ),
-                ScanState::Failed => {
-                    self.regions[step.region].add_failure(step.given);
-                    self.notices.insert(format!("scan {id} of locus {locus} failed: {reason}"));
+                ScanState::Failed if reason.contains(SourceInputs::CHANGED) => {
+                    let repeat = self.repeat(analyst, true).await?;
+                    return repeat.map(Some).with_context(|| {
+                        format!(
+                            "the search for signals needs the data of scan {}, and a site's have \
+                             changed; scan again",
+                            self.source.id
+                        )
+                    });
                 }
-                state => stopped += &format!("scan {id} of locus {locus} is {state}: {reason}\n"),
+                ScanState::Failed => {
+                    region.add_failure(step.given);
+                    self.notices.insert(format!("{scan} failed: {reason}"));
+                }
+                state => stopped += &format!("{scan} is {state}: {reason}\n"),
             }
         }
+        ensure!(stopped.is_empty(), "{stopped}{GOES_ON}");
+        Ok(None)
+    }
+
+    /// Fails unless new scans have the genotypes and the definition of the followed one.
+    async fn require_present_freeze(&self, analyst: &mut Analyst) -> Result<()> {
+        let id = self.source.id;
         ensure!(
-            stopped.is_empty(),
-            "{stopped}Once that is settled, the same command goes on from here"
+            analyst.current_freeze().await?.digest == self.request.freeze,
+            "the search for signals needs the genotypes of scan {id}, and there is a newer freeze; \
+             scan again"
         );
-        Ok(again)
-    }
-
-    fn key(&self, step: &Step) -> String {
-        let scan = self.regions[step.region].step(&step.given);
-        let asked = (scan.variants, scan.is_refit, &step.given, step.attempt);
-        format!("stepwise-{}/{:.24}", self.id, Digest::of("cofit pinned step", &asked))
-    }
-
-    fn request_for(&self, step: &Step) -> ScanRequest {
-        let labels = ScanLabels {
-            name: Some(scan_name(self.id, step.region + 1)),
-            request_key: Some(self.key(step)),
-            ..self.request.labels.clone()
-        };
-        let (list, region) = (&self.results.list, &self.regions[step.region]);
-        ScanRequest { labels, ..conditional_request(&self.request, list, region, &step.given) }
-    }
-
-    /// Gives a region the verified rows of the complete scan `id`, which must answer `request`.
-    async fn read(
-        &mut self,
-        analyst: &mut Analyst,
-        step: Step,
-        request: &ScanRequest,
-        id: &ScanId,
-    ) -> Result<()> {
-        let scan = snapshot(analyst, id).await?;
+        let definition = self.request.labels.source.as_ref().and_then(|it| it.definition);
         ensure!(
-            scan.request.body.asks_the_same_as(request),
-            "the coordinator answered with scan {id}, which is not the one that was asked for"
+            definition == Some(FitDefinition::CURRENT),
+            "the search for signals cannot follow scan {id}, which an earlier release fitted under \
+             another definition; scan again"
         );
-        let (rows, ..) = analyst.results_as_of(scan).await?;
-        ensure!(rows.published() == request.variants.count(), cofit_client::Error::MissingRows);
-        self.regions[step.region].add_scan(step.given, |place, variant| {
-            rows.get(if rows.whole_list.is_some() { place } else { variant })
-        });
         Ok(())
     }
 
-    fn print_notices(&self, found: &[Vec<Signal>]) {
-        self.notices.iter().for_each(|notice| eprintln!("notice: {notice}"));
-        for ((locus, region), signals) in (1..).zip(&self.regions).zip(found) {
-            for caveat in region.caveats(signals, |it| variant_name(&self.results.list, it)) {
-                eprintln!("notice: locus {locus} {caveat}");
+    /// Returns a repeat of the regions that has fewer people than the followed scan, if there is one. If it
+    /// `is_needed`, one is submitted. Polygenic offsets were fitted to those who have left, so they allow none.
+    async fn repeat(&self, analyst: &mut Analyst, is_needed: bool) -> Result<Option<Rows>> {
+        let mut request = repeat_request(&self.source.snapshot.request.body, &self.source.spans);
+        request.labels.name = Some(repeat_name(self.source.id));
+        for attempt in (0_u32..).take_while(|_| !self.request.analysis.options.polygenic) {
+            let asked = Digest::of("cofit repeated loci", &(&request.variants, attempt));
+            let key = format!("stepwise-{}/{asked:.24}", self.followed);
+            let is_new = analyst.used_keys(vec![key.clone()]).await?.is_empty();
+            if is_new && !is_needed {
+                break;
+            }
+            (request.labels.request_key, request.nonce) = (Some(key), cofit_client::fresh_nonce());
+            let id = analyst.submit_some(std::slice::from_ref(&request)).await?.remove(0);
+            let status = follow_printing(analyst, &id, false).await?;
+            if status.state == ScanState::Complete {
+                let rows = Rows::read(analyst, &request, &id).await?;
+                if people(&rows.results) < self.people {
+                    return Ok(Some(rows));
+                }
+            } else if is_needed && !matches!(status.state, ScanState::Refused | ScanState::Failed) {
+                let (state, reason) = (status.state, status.reason.unwrap_or_default());
+                bail!("scan {id}, which fits the loci again, is {state}: {reason}\n{GOES_ON}");
+            }
+            if is_new {
+                break;
             }
         }
+        Ok(None)
+    }
+
+    fn key(&self, step: &Step) -> String {
+        let (locus, region) = &self.loci[step.locus];
+        let scan = region.step(&step.given);
+        let asked = (scan.variants, scan.is_refit, &step.given, step.attempt);
+        let key =
+            format!("stepwise-{}/{:.24}", self.followed, Digest::of("cofit pinned step", &asked));
+        // The web page finds a step by its locus's number, which another threshold changes.
+        match self.source.thresholds.locus_log10p == Thresholds::default().locus_log10p {
+            true => key,
+            false => format!("{key}/{}", locus.number),
+        }
+    }
+
+    fn request_for(&self, step: &Step) -> ScanRequest {
+        let (locus, region) = &self.loci[step.locus];
+        let labels = ScanLabels {
+            name: Some(scan_name(self.source.id, locus.number)),
+            request_key: Some(self.key(step)),
+            ..self.request.labels.clone()
+        };
+        let list = &self.source.results.list;
+        ScanRequest { labels, ..conditional_request(&self.request, list, region, &step.given) }
     }
 }

@@ -6,7 +6,9 @@ use cofit_core::SiteSet;
 use cofit_ledger::Entry;
 use cofit_protocol::analyst::ScanState;
 use cofit_protocol::site::{Job, JobContext};
-use cofit_protocol::{Certified, Plan, PlanOutline, ScanRequest, SitePcsReady, Verdict, keys};
+use cofit_protocol::{
+    Certified, OffsetSource, Plan, PlanOutline, ScanId, ScanRequest, SitePcsReady, Verdict, keys,
+};
 
 use super::driver::{RunError, ScanDriver, ended};
 use super::stored_plans::StoredPlans;
@@ -94,6 +96,18 @@ impl ScanDriver {
         Some(SharedJobContext::new(&self.coordinator.site_connections, context, Some(freeze)))
     }
 
+    /// Returns the records of the scan whose polygenic offsets this one takes, if the ledger has them.
+    async fn offset_source(&self, sites: &SiteSet) -> Result<Option<Box<OffsetSource>>, RunError> {
+        let view = &self.coordinator.view;
+        let source = self.request().offset_source().and_then(|it| view.scan(&ScanId::of(it)));
+        let Some(source) = source.filter(|it| it.site_sets.contains(sites)) else {
+            return Ok(None);
+        };
+        let plan = Certified::from_bytes(&view.document(&keys::plan(&source.id, sites)).await?);
+        let plan = plan.map_err(|error| JobFailure::CheckFailed(error.to_string()))?;
+        Ok(Some(Box::new(OffsetSource { request: (*source.request).clone(), plan })))
+    }
+
     /// Has the scan admitted, and then planned. It goes back to admission whenever its columns turn
     /// out to differ from those that were checked.
     async fn ask_for_plan(
@@ -119,7 +133,8 @@ impl ScanDriver {
             }
             crate::pause::point("plan", scan).await;
             let earlier_plans = StoredPlans::read(&coordinator.view, scan).await?.binding;
-            let job = Job::Plan { scan: self.context.id, admission, earlier_plans };
+            let source = self.offset_source(sites).await?;
+            let job = Job::Plan { scan: self.context.id, admission, earlier_plans, source };
             let mut attempts = JobAttempts::new(sites, job, Some(&*self.context), uploaded);
             let is_look_up = self.request().is_look_up(self.freeze.record.eligibility.variants());
             let fit = async {

@@ -20,8 +20,8 @@ const SEPARATED: &str =
 const SAME_PEOPLE: &str =
     "Have the other sites supply the columns, or analyse the same people as before.";
 const SAME_VALUES: &str = "Have the sites derive it from the same people and values as before.";
-const FEW_LEFT: &str = "A filter, a missing value or the model leaves out only a few people. Leave out nobody or \
-                        more people, as `cofit study submit --same-people` does.";
+const FEW_LEFT: &str = "A filter, a missing value or the model leaves out only a few people. Use the earlier \
+                        scan's filters. Leave out nobody or more people, as `cofit study submit --same-people` does.";
 const UNSHARE: &str =
     "Drop the covariate, or give it as a site covariate (--site-covar, --site-cat-covar).";
 

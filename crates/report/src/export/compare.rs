@@ -13,7 +13,7 @@ use serde::Serialize;
 
 use super::earlier::{EarlierLayout, EarlierSsfLayout};
 use super::layout::{Cell, InfoLayout, Layout, NativeLayout};
-use super::ssf::SsfLayout;
+use super::ssf::{SsfInfoLayout, SsfLayout};
 use super::{bgzf, parquet, text, unreadable};
 use crate::{Results, VariantStatus};
 
@@ -121,7 +121,10 @@ fn compare_file(
         (true, false) => [comparer::<EarlierLayout<false>>(), comparer::<EarlierSsfLayout>()],
         (true, true) => [comparer::<EarlierLayout<true>>(), comparer::<EarlierSsfLayout>()],
     };
-    let layout = layouts.into_iter().find(|(columns, _)| names == columns(results));
+    // Releases up to 0.4.0 wrote GWAS-SSF without the imputation quality.
+    let with_info = results.has_info().then(comparer::<SsfInfoLayout>);
+    let layout =
+        layouts.into_iter().chain(with_info).find(|(columns, _)| names == columns(results));
     let unknown = "its columns are not those of a cofit export of this scan; export the scan again";
     layout.ok_or(unknown)?.1(results, export, checked)
 }

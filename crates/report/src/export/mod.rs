@@ -35,7 +35,7 @@ pub use sidecar::{EncodedEvidence, Sidecar, read_provenance, read_sidecar, sidec
 pub use ssf::fits_ssf;
 pub(crate) use ssf::p_value;
 pub(crate) use table::text_cell;
-pub use table::{TableRow, write_table, write_turned_table};
+pub use table::{TableRow, p_text, real_text, write_plain_table, write_table, write_turned_table};
 
 use crate::Results;
 

@@ -16,9 +16,12 @@ use crate::{Provenance, Results, SiteSetInfo, VariantStatus};
 ///
 /// Beside it go the tabix index `FILE.tbi` and the metadata `FILE-meta.yaml`. The
 /// format cannot hold rows without an estimate, symbolic alleles or unplaced contigs, so those are
-/// omitted. The provenance's field `assembly` names the genome build.
+/// omitted. The provenance's fields `assembly` and `sex` name the genome build and the people's sex.
 pub(super) fn write(results: &Results, files: &mut OutputFiles) -> io::Result<u64> {
-    let written = tabix::write::<SsfLayout>(results, files)?;
+    let written = match results.has_info() {
+        true => tabix::write::<SsfInfoLayout>(results, files),
+        false => tabix::write::<SsfLayout>(results, files),
+    }?;
     let yaml = metadata(results, files.path(), &written.md5);
     files.write_companion(METADATA_SUFFIX, yaml.as_bytes())?;
     Ok(written.rows)
@@ -93,6 +96,38 @@ impl Layout for SsfLayout {
     }
 }
 
+/// [`SsfLayout`] followed by the format's optional column for the imputation quality.
+pub(super) struct SsfInfoLayout;
+
+impl Layout for SsfInfoLayout {
+    const COLUMNS: &[&str] = &{
+        let mut columns = ["info"; SsfLayout::COLUMNS.len() + 1];
+        columns.split_at_mut(SsfLayout::COLUMNS.len()).0.copy_from_slice(SsfLayout::COLUMNS);
+        columns
+    };
+    const ALLELES: [usize; 2] = SsfLayout::ALLELES;
+    const MISSING: &str = SsfLayout::MISSING;
+    const HAS_EXTRA_COLUMNS: bool = true;
+
+    fn chromosome(name: &str) -> Cell<'_> {
+        SsfLayout::chromosome(name)
+    }
+
+    fn chromosome_key(cell: &str) -> ChromosomeKey {
+        SsfLayout::chromosome_key(cell)
+    }
+
+    fn includes(variant: &Variant, status: &VariantStatus) -> bool {
+        SsfLayout::includes(variant, status)
+    }
+
+    fn cells<'a>(listed: ListedVariant<'a>, status: VariantStatus<'a>, row: &mut Vec<Cell<'a>>) {
+        SsfLayout::cells(listed, status, row);
+        // The format allows no more than one, which a ratio of variances can exceed.
+        row.push(status.calls().and_then(|calls| calls.info).map(|it| it.clamp(0.0, 1.0)).into());
+    }
+}
+
 fn chromosome_number(name: &str) -> Option<u32> {
     if let Ok(autosome @ 1..=22) = name.trim_start_matches("chr").parse() {
         return Some(autosome);
@@ -154,6 +189,7 @@ fn metadata(results: &Results, path: &Path, md5: &str) -> String {
         ("genome_assembly", json!(provenance.field("assembly").unwrap_or("NR"))),
         ("coordinate_system", json!("1-based")),
         ("samples", json!([sample])),
+        ("sex", json!(provenance.field("sex"))),
         ("data_file_name", json!(path.file_name().map(|name| name.to_string_lossy()))),
         ("file_type", json!("GWAS-SSF v1.0")),
         ("data_file_md5sum", json!(md5)),

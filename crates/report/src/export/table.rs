@@ -93,6 +93,47 @@ pub fn write_turned_table<'a>(
         }
         Ok(())
     };
+    write_text(path, write)
+}
+
+/// Writes a table whose cells are all the caller's own. `None` is written as `NA`.
+///
+/// # Errors
+///
+/// Fails as [`write_table`] does.
+pub fn write_plain_table(
+    path: &Path,
+    headings: &[&str],
+    rows: impl IntoIterator<Item = Vec<Option<String>>>,
+) -> io::Result<()> {
+    write_text(path, |out| {
+        writeln!(out, "{}", headings.join("\t"))?;
+        rows.into_iter().try_for_each(|row| {
+            let cell =
+                |text: &Option<String>| printed(text.as_deref().map_or(Cell::Missing, as_text));
+            writeln!(out, "{}", Vec::from_iter(row.iter().map(cell)).join("\t"))
+        })
+    })
+}
+
+/// Returns a number as exports print it.
+pub fn real_text(value: f64) -> String {
+    printed(value.into())
+}
+
+/// Returns the p-value with this -log10 as exports print it.
+pub fn p_text(log10p: f64) -> String {
+    printed(Cell::p_value(log10p))
+}
+
+fn printed(cell: Cell) -> String {
+    let mut bytes = Vec::new();
+    text::print::<NativeLayout>(&cell, &mut bytes);
+    String::from_utf8_lossy(&bytes).into()
+}
+
+/// Replaces a file, which is bgzipped if its name ends in `.gz`.
+fn write_text(path: &Path, write: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> io::Result<()> {
     write_atomically(path, |file| match path.extension().is_some_and(|it| it == "gz") {
         true => {
             let mut compressed = noodles_bgzf::io::Writer::new(file);
@@ -124,7 +165,9 @@ fn as_text(text: &str) -> Cell<'_> {
 
 /// Returns a user's text as one cell, which a spreadsheet does not take for a formula.
 pub(crate) fn text_cell(text: &str) -> Cow<'_, str> {
-    let mark = if text.trim_start().starts_with(['=', '+', '-', '@']) { "'" } else { "" };
+    let is_formula = text.trim_start().starts_with(['=', '+', '-', '@'])
+        && !(text.starts_with('-') && text.parse().is_ok_and(f64::is_finite));
+    let mark = if is_formula { "'" } else { "" };
     match (text.contains(['"', '\t', '\r', '\n']), mark) {
         (false, "") => text.into(),
         (false, _) => format!("{mark}{text}").into(),

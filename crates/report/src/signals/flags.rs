@@ -21,7 +21,7 @@ const UNCALLED_DEVIATIONS: f64 = 3.0;
 pub enum Flag {
     /// The disclosure rules withheld a variant of the region.
     Withheld,
-    /// A variant of the region is collinear, did not converge, or has no row in a conditional scan.
+    /// A variant of the region is collinear, or did not converge.
     NoEstimate,
     /// The scan did not cover a variant of the region.
     LeftOut,
@@ -37,6 +37,12 @@ pub enum Flag {
     ManySignals,
     /// A scan conditioned on a near copy of a lead.
     Substituted,
+    /// A conditional scan withheld a variant that has an unconditioned estimate, or could not fit it.
+    NoStepRow,
+    /// A conditioning variant lacks calls in enough people to matter, who are not adjusted for it.
+    Unadjusted,
+    /// People have withdrawn since the scan, so the search ran on the remaining ones.
+    LaterData,
 }
 
 impl Flag {
@@ -52,6 +58,9 @@ impl Flag {
             Self::OtherPeople => "OTHER_PEOPLE",
             Self::ManySignals => "MANY_SIGNALS",
             Self::Substituted => "SUBSTITUTED",
+            Self::NoStepRow => "NO_STEP_ROW",
+            Self::Unadjusted => "UNADJUSTED",
+            Self::LaterData => "LATER_DATA",
         }
     }
 }

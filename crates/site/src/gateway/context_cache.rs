@@ -103,6 +103,21 @@ pub(super) struct VerifiedPlan {
     _reservation: Reservation,
 }
 
+impl VerifiedScan {
+    /// Wraps the `request` of an earlier scan on the same freeze, whose plan the caller has verified.
+    pub(super) fn for_earlier(&self, digest: Digest, request: ScanRequest) -> Self {
+        Self {
+            deadline: self.deadline,
+            digest,
+            request,
+            description: String::new(),
+            freeze: self.freeze.clone(),
+            link: self.link.clone(),
+            _reservation: [size_of::<Self>(), 0].map(|bytes| self.link.reserve(bytes)),
+        }
+    }
+}
+
 impl VerifiedPlan {
     /// Wraps a plan that this site's planning job has just computed. No other job can name it.
     pub(super) fn unsigned(scan: Arc<VerifiedScan>, sites: SiteSet, admitted: Admitted) -> Self {

@@ -22,6 +22,25 @@ pub(crate) fn variants(genome: &Genome, chosen: &[u32], path: &Path) -> Result<(
     })
 }
 
+/// Writes a GTF file with a gene at some of the `chosen` variants, and no more genes than people have.
+pub(crate) fn genes(genome: &Genome, chosen: &[u32], path: &Path) -> Result<(), SynthError> {
+    const MAX_GENES: usize = 20_000;
+    const MIN_VARIANTS_PER_GENE: usize = 10;
+    const GENE_BASES: u32 = 30_000;
+    let step = chosen.len().div_ceil(MAX_GENES).max(MIN_VARIANTS_PER_GENE);
+    create(path, |out| {
+        (1..).zip(chosen.iter().step_by(step)).try_for_each(|(number, &index)| {
+            let locus = genome.variant(index).locus;
+            let (chromosome, start, end) =
+                (locus.chromosome, locus.position, locus.position + GENE_BASES);
+            writeln!(
+                out,
+                "{chromosome}\tsynth\tgene\t{start}\t{end}\t.\t+\t.\tgene_name \"GENE{number}\";"
+            )
+        })
+    })
+}
+
 /// Writes the causal variants, which a scan should find. Each effect is that of the ALT allele, and
 /// for a binary trait it is a log odds ratio.
 pub(crate) fn true_loci(consortium: &SyntheticConsortium, path: &Path) -> Result<(), SynthError> {

@@ -367,7 +367,9 @@ impl MaliciousCoordinator {
         if self.testbed.charter.rules.policy.has_checks() {
             admission = Some(self.admit(epoch, scan, Basis::Request).await?.certified());
         }
-        let plan = self.run(epoch, Job::Plan { scan, admission, earlier_plans: vec![] }).await?;
+        let plan = self
+            .run(epoch, Job::Plan { scan, admission, earlier_plans: vec![], source: None })
+            .await?;
         Ok(self.send_plan(scan, &plan))
     }
 

@@ -99,7 +99,10 @@ fn an_analyst_approves_their_own_scan() {
         let approval = Approval { scan: decisions[0].scan, hold: hold.digest(), reason };
         let basis = Basis::Approval(Signed::new(approval, &identity(signer)).into(), hold);
         let admission = Some(attacker.admit(epoch, scan, basis).await?.certified());
-        attacker.run(epoch, Job::Plan { scan, admission, earlier_plans: vec![] }).await.map(drop)
+        attacker
+            .run(epoch, Job::Plan { scan, admission, earlier_plans: vec![], source: None })
+            .await
+            .map(drop)
     };
     needs(Defence::Approvers, "not an approver", async || approve_as("analyst").await);
     assert_eq!(run(None, approve_as("approver")), Ok(()));
@@ -208,7 +211,7 @@ fn a_finished_scan_that_is_run_again_reveals_the_same_sums_or_faces_admission() 
             Some(attacker.admit(epoch, scan, Basis::Request).await.unwrap().certified());
         attacker.testbed.write_phenotypes("b", |text| text.replacen("\t0\n", "\t1.0\n", 1));
         let plan: Plan = attacker
-            .run(epoch, Job::Plan { scan, admission, earlier_plans: vec![] })
+            .run(epoch, Job::Plan { scan, admission, earlier_plans: vec![], source: None })
             .await
             .unwrap()
             .decode();
@@ -231,6 +234,7 @@ fn a_scan_that_allows_a_rerun_never_reveals_sums_of_edited_phenotypes() {
             scan,
             admission: Some(admission.certified()),
             earlier_plans,
+            source: None,
         };
         let (mut revealed, mut earlier) = (Vec::new(), Vec::new());
         for _ in 0..2 {

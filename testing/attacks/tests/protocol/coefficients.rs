@@ -59,8 +59,9 @@ async fn read_a_genome() -> AttackResult {
     let published = attacker.scan(epoch, freeze, request.clone()).await?;
 
     let scan = attacker.send_scan(freeze, signed(request));
-    let honest =
-        attacker.run(epoch, Job::Plan { scan, admission: None, earlier_plans: vec![] }).await?;
+    let honest = attacker
+        .run(epoch, Job::Plan { scan, admission: None, earlier_plans: vec![], source: None })
+        .await?;
     let plan = attacker.send_plan(scan, &target_victim(honest)).id;
     let variants = COMMON..VARIANTS;
     take_plaintexts();

@@ -32,7 +32,8 @@ fn an_earlier_admission_is_checked_again() {
             let earlier = update.record.strip_suffix(&findings[..]).unwrap();
             let admission: Option<Certified<HistoryUpdate>> =
                 Some(if is_earlier { in_format(3, earlier) } else { update.certified() });
-            let plan = attacker.run(epoch, Job::Plan { scan, admission, earlier_plans: vec![] });
+            let plan = attacker
+                .run(epoch, Job::Plan { scan, admission, earlier_plans: vec![], source: None });
             match plan.await.unwrap().decode::<Plan>().verdict {
                 Verdict::Outdated if is_earlier => {}
                 Verdict::Admitted(_) if !is_earlier => {}
@@ -48,7 +49,7 @@ fn the_sites_fit_no_batch_of_an_earlier_plan() {
         let (mut attacker, epoch, freeze) = MaliciousCoordinator::frozen().await;
         let request = attacker.testbed.request(freeze.digest, "height");
         let scan = attacker.send_scan(freeze, signed(request));
-        let job = Job::Plan { scan, admission: None, earlier_plans: vec![] };
+        let job = Job::Plan { scan, admission: None, earlier_plans: vec![], source: None };
         let finished = attacker.run(epoch, job).await.unwrap();
         let current = attacker.send_plan(scan, &finished);
         attacker.run(epoch, current.batch(COMMON)).await.unwrap();

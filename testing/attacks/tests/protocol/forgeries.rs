@@ -54,10 +54,14 @@ fn a_plan_with_a_null_model_of_the_coordinators_choosing() {
         swapped.analysis.covariates[0] = "height".into();
         let [scan, other] =
             [request, swapped].map(|request| attacker.send_scan(freeze, signed(request)));
-        let honest =
-            attacker.run(epoch, Job::Plan { scan, admission: None, earlier_plans: vec![] }).await?;
+        let honest = attacker
+            .run(epoch, Job::Plan { scan, admission: None, earlier_plans: vec![], source: None })
+            .await?;
         let other: Plan = attacker
-            .run(epoch, Job::Plan { scan: other, admission: None, earlier_plans: vec![] })
+            .run(
+                epoch,
+                Job::Plan { scan: other, admission: None, earlier_plans: vec![], source: None },
+            )
             .await?
             .decode();
 

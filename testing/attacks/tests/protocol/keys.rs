@@ -103,7 +103,9 @@ async fn reuse_masks(repeat: Repeat) -> AttackResult {
     let attempt = async |attacker: &mut MaliciousCoordinator, epoch, scan| {
         attacker.id_counter = 100;
         take_plaintexts();
-        attacker.run(epoch, Job::Plan { scan, admission: None, earlier_plans: vec![] }).await?;
+        attacker
+            .run(epoch, Job::Plan { scan, admission: None, earlier_plans: vec![], source: None })
+            .await?;
         let victims = |round: &Vec<Masked>| limbs(&round[1]);
         let uploads = attacker.uploads.iter().map(victims);
         Ok::<Vec<_>, String>(uploads.zip(plaintexts_of(&take_plaintexts(), 1, false)).collect())

@@ -26,7 +26,7 @@ async fn plan_on(
 ) -> Result<Finished, String> {
     let earlier_plans = earlier.iter().map(|plan| plan.certified()).collect();
     let epoch = attacker.epoch(sites).await?;
-    attacker.run(epoch, Job::Plan { scan, admission: None, earlier_plans }).await
+    attacker.run(epoch, Job::Plan { scan, admission: None, earlier_plans, source: None }).await
 }
 
 fn admitted(plan: &Finished) -> Admitted {

@@ -77,7 +77,7 @@ async fn with_plan_job() -> (MaliciousCoordinator, Epoch, Job) {
     let (mut attacker, epoch, freeze) = MaliciousCoordinator::frozen().await;
     let request = signed(attacker.testbed.request_on_present_files(freeze.digest, "disease"));
     let scan = attacker.send_scan(freeze, request);
-    (attacker, epoch, Job::Plan { scan, admission: None, earlier_plans: vec![] })
+    (attacker, epoch, Job::Plan { scan, admission: None, earlier_plans: vec![], source: None })
 }
 
 /// Decodes the first real number of a recorded vector.
@@ -190,7 +190,7 @@ fn rounds_are_not_replayed_in_another_job_or_on_other_sites() {
         let scan =
             attacker.send_scan(freeze, signed(attacker.testbed.request(freeze.digest, "height")));
         let plan = attacker.plan(epoch, scan).await.unwrap();
-        let planning = Job::Plan { scan, admission: None, earlier_plans: vec![] };
+        let planning = Job::Plan { scan, admission: None, earlier_plans: vec![], source: None };
         let group = attacker.epoch(&SITES[..3]).await.unwrap();
         for (job, (other_epoch, other_job)) in [
             (&plan.batch(COMMON), (epoch, &plan.batch(COMMON + 1))),

@@ -197,8 +197,9 @@ fn an_old_plan_for_a_column_that_a_site_has_since_withdrawn() {
         let freeze = attacker.send_freeze(certified.clone());
         let request = signed(attacker.testbed.request(freeze.digest, "disease"));
         let scan = attacker.send_scan(freeze, request.clone());
-        let old_plan =
-            attacker.run(epoch, Job::Plan { scan, admission: None, earlier_plans: vec![] }).await?;
+        let old_plan = attacker
+            .run(epoch, Job::Plan { scan, admission: None, earlier_plans: vec![], source: None })
+            .await?;
 
         attacker.testbed.allowed_columns = Some(vec!["age".into(), "weight".into()]);
         attacker.testbed.restart("a");

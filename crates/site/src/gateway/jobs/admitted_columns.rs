@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use cofit_core::{Columns, Digest};
+use cofit_protocol::SourceInputs;
 
 use super::columns::SiteData;
 use super::earlier_plans::final_after_withdrawal;
@@ -88,6 +89,9 @@ async fn kept_or_read(
     let mut columns = columns.map_err(|error| changed(&error))?;
     data.add_conditioning(&plan.scan.request.analysis, &admitted.conditioning_means, &mut columns)?;
     if columns_digest(site, &plan.scan, &columns) != pinned {
+        if plan.scan.request.offset_source().is_some() {
+            return Err(DeclineReason::Permanent(SourceInputs::LOST_OFFSETS.into()));
+        }
         return Err(changed(
             "its phenotypes or offsets have changed since the scan was admitted, and it has lost its \
              copy of the scan's columns; put the old files back, or submit the scan again",

@@ -90,13 +90,13 @@ pub(super) fn resolve(
             }
             ResolvedJob::of(history::VerifiedHistoryJob { job: *job, scans })
         }
-        Job::Plan { scan, admission, earlier_plans } => {
+        Job::Plan { scan, admission, earlier_plans, source } => {
             let scan = contexts.scan(scan)?;
             // Without checks there is no admission, and the plan is the scan's first job.
             if !sender.site.charter().rules.policy.has_checks() {
                 take_up(&sender.site, scan.digest, scan.deadline)?;
             }
-            ResolvedJob::of(plan::PlanJob { scan, admission, earlier_plans })
+            ResolvedJob::of(plan::PlanJob { scan, admission, earlier_plans, source })
         }
         Job::SitePcs { scan } => {
             let scan = contexts.scan(scan)?;

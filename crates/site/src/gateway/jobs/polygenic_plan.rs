@@ -37,7 +37,7 @@ pub(super) async fn complete(
     sum: &mut impl SecureSum,
 ) -> Result<Plan, DeclineReason> {
     match plan.verdict {
-        Verdict::Admitted(admitted) if scan.request.analysis.options.polygenic => {
+        Verdict::Admitted(admitted) if scan.request.fits_offsets() => {
             let source = VerifiedPlan::unsigned(scan.clone(), plan.sites.clone(), *admitted);
             let mut verdict = Box::pin(add_offsets(site, source.into(), sum)).await?;
             if let Verdict::Admitted(admitted) = &mut verdict {

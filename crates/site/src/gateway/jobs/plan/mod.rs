@@ -10,12 +10,13 @@ mod conditioning;
 mod inputs;
 mod null_fit;
 mod record;
+mod source_offsets;
 
 use cofit_core::defence::Defence;
 use cofit_core::{Columns, Digest, SecureSum, SiteSet};
 use cofit_disclosure::checks::ColumnSource;
 use cofit_protocol::history::{CheckedScan, Decision, HistoryUpdate, Ruling};
-use cofit_protocol::{Certified, InputPin, Plan, Verdict};
+use cofit_protocol::{Certified, InputPin, OffsetSource, Plan, Verdict};
 
 use self::null_fit::NullOutcome;
 pub(super) use self::null_fit::fit_segments;
@@ -37,11 +38,14 @@ pub(super) struct PlanJob {
     pub admission: Option<Certified<HistoryUpdate>>,
     /// The plans that the scan already has.
     pub earlier_plans: Vec<Certified<Plan>>,
+    /// The scan whose polygenic offsets this one takes.
+    pub source: Option<Box<OffsetSource>>,
 }
 
 impl SiteJob for PlanJob {
     fn subject(&self) -> Digest {
-        Digest::of("cofit plan job", &(self.scan.digest, &self.admission, &self.earlier_plans))
+        let records = (&self.admission, &self.earlier_plans, &self.source);
+        Digest::of("cofit plan job", &(self.scan.digest, records))
     }
 
     fn freeze(&self) -> Option<&VerifiedFreeze> {
@@ -53,9 +57,11 @@ impl SiteJob for PlanJob {
     }
 
     async fn run(&self, sites: SiteSet, sum: &mut RemoteSum) {
-        let (Self { scan, admission, earlier_plans }, site) = (self, sum.sender.site.clone());
+        let (Self { scan, admission, earlier_plans, source }, site) =
+            (self, sum.sender.site.clone());
         let plan = async {
-            let plan = make(&site, scan, admission.clone(), earlier_plans, sites, sum).await?;
+            let earlier = (&earlier_plans[..], source.as_deref());
+            let plan = make(&site, scan, admission.clone(), earlier, sites, sum).await?;
             super::polygenic_plan::complete(&site, scan, plan, sum).await
         };
         let record = block_in_place_future(watch_reads(plan)).await;
@@ -83,7 +89,7 @@ pub(super) async fn make(
     site: &GatewayState,
     scan: &VerifiedScan,
     admission: Option<Certified<HistoryUpdate>>,
-    earlier: &[Certified<Plan>],
+    (earlier, source): (&[Certified<Plan>], Option<&OffsetSource>),
     sites: SiteSet,
     sum: &mut impl SecureSum,
 ) -> Result<Plan, DeclineReason> {
@@ -123,7 +129,7 @@ pub(super) async fn make(
     let known_separations = checked.recipe.separations.len();
     let planning =
         Planning { site, scan, sites: &sites, data: &data, pinned, checked, known_separations };
-    let verdict = match planning.run(sum).await {
+    let verdict = match planning.run(source, sum).await {
         Ok(verdict) | Err(Stop::Verdict(verdict)) => verdict,
         Err(Stop::Declined(reason)) => return Err(reason),
     };
@@ -201,13 +207,21 @@ struct Planning<'a> {
 impl Planning<'_> {
     /// Takes the three steps. If the null fit leaves out more people and the scan was checked, the verdict
     /// sends it back to admission.
-    async fn run(mut self, sum: &mut impl SecureSum) -> Result<Verdict, Stop> {
+    async fn run(
+        mut self,
+        source: Option<&OffsetSource>,
+        sum: &mut impl SecureSum,
+    ) -> Result<Verdict, Stop> {
         let mut read = self.read_columns();
         let mut inputs = self.check_inputs(read.as_ref().map(|it| &it.columns), sum).await?;
         loop {
             let mut mine = read?;
             if self.pinned.is_some_and(|pinned| pinned != mine.pin) {
                 return Err(Stop::Declined(INPUTS_CHANGED.into()));
+            }
+            if self.scan.request.offset_source().is_some() {
+                self.add_source_offset(source, &mut mine.columns).await?;
+                inputs.earlier_fit = None;
             }
             match self.fit_null(&mut mine.columns, inputs.earlier_fit.take(), sum).await? {
                 NullOutcome::Fitted(null) => {

@@ -1,7 +1,7 @@
 //! The second step of planning, which fits the null models, or reuses those of an earlier scan.
 
 use cofit_core::{Analysis, Columns, SecureSum};
-use cofit_protocol::SeparatedFit;
+use cofit_protocol::{ScanRequest, SeparatedFit};
 use cofit_regression::{ModelFit, NullFitError, NullModel, fit_null, fit_null_if_shared};
 
 use super::{Planning, Stop};
@@ -41,7 +41,7 @@ impl Planning<'_> {
                 Ok(earlier.models)
             }
             None => {
-                let fits = fit_nulls(site, &request.analysis, columns, self.consents(), sum);
+                let fits = fit_nulls(site, request, columns, self.consents(), sum);
                 poll_with_permit(&site.planning_permits, fits).await
             }
         };
@@ -85,18 +85,18 @@ impl Planning<'_> {
 /// checks, each fit includes the shared-covariate test.
 async fn fit_nulls(
     site: &GatewayState,
-    analysis: &Analysis,
+    request: &ScanRequest,
     columns: &Columns,
     consents: bool,
     sum: &mut impl SecureSum,
 ) -> Result<(NullModel, Vec<NullModel>), NullFitError> {
-    let rules = &site.charter().rules;
+    let (rules, analysis) = (&site.charter().rules, &request.analysis);
     let whole = match rules.policy.has_checks() {
         true => fit_null_if_shared(columns, rules, sum).await?,
         false => fit_null(columns, sum).await?,
     };
     // A source scan runs without the options, so they are applied after it.
-    let whole = if analysis.options.polygenic { whole } else { whole.with_options(analysis) };
+    let whole = if request.fits_offsets() { whole } else { whole.with_options(analysis) };
     let segments = fit_segments(site, analysis, &whole, columns, consents, sum).await?;
     Ok((whole, segments))
 }
