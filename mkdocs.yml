@@ -46,7 +46,6 @@ nav:
       - Exports and reports: results.md
       - When a scan is held: held-scans.md
       - Signals, credible sets and colocalisation: fine-mapping.md
-      - Disclosure rules and held scans: disclosure.md
       - The web page: web.md
       - Python: python.md
   - For a site's operator:
