@@ -1,6 +1,7 @@
 //! Answers tasks as a worker with one thread does, and counts the CPU time by kind of task.
 
 use std::collections::BTreeMap;
+use std::ffi::CString;
 
 use cofit_core::{CHUNK_VARIANTS, Columns};
 use cofit_genotypes::{Chunk, Store};
@@ -43,9 +44,22 @@ fn cpu_seconds() -> f64 {
 
 impl Costs {
     fn time<T>(&mut self, kind: &'static str, work: impl FnOnce() -> T) -> T {
-        let (start, result) = (cpu_seconds(), work());
-        *self.seconds.entry(kind).or_default() += cpu_seconds() - start;
+        let (start, result) = (self.begin(kind), work());
+        self.end(kind, start);
         result
+    }
+
+    /// Names the thread after the `kind` of work, so that `perf report --comm later` has only the later reads.
+    /// The designs and the first job are left out.
+    fn begin(&self, kind: &str) -> f64 {
+        let name = CString::new(if self.start > 0.0 { kind } else { "start" });
+        set_name(&name.expect("it has no zero")).expect("the name is short");
+        cpu_seconds()
+    }
+
+    fn end(&mut self, kind: &'static str, start: f64) {
+        *self.seconds.entry(kind).or_default() += cpu_seconds() - start;
+        set_name(c"replay").expect("the name is short");
     }
 
     fn total(&self) -> f64 {
@@ -92,8 +106,6 @@ impl<'a> Worker<'a> {
     pub(crate) fn start_job(&mut self, rows: usize) {
         if self.jobs.len() == 1 {
             self.costs = Costs { start: self.costs.total(), ..Costs::default() };
-            // This lets `perf report --comm timed` leave out the start.
-            set_name(c"timed").expect("the name is short");
         }
         self.costs.rows += rows;
         self.chunks.clear();
@@ -109,7 +121,6 @@ impl<'a> Worker<'a> {
     }
 
     pub(crate) fn costs(self) -> Costs {
-        set_name(c"replay").expect("the name is short");
         let design_bytes = self.designs.iter().map(PreparedDesign::memory_bytes).sum();
         Costs { people: self.store.inventory().sample_ids.len(), design_bytes, ..self.costs }
     }
@@ -137,9 +148,9 @@ impl<'a> Worker<'a> {
         let mut replies = BTreeMap::new();
         for (kind, _, places) in runs {
             let run = Vec::from_iter(places.iter().map(|&place| &tasks[place]));
-            let start = cpu_seconds();
+            let start = self.costs.begin(kind);
             let answers = self.compute(&run);
-            *self.costs.seconds.entry(kind).or_default() += cpu_seconds() - start;
+            self.costs.end(kind, start);
             let (answers, bytes) = self.costs.time("reply", || {
                 let packed = answers.into_iter().zip(&run).map(|(it, (_, task))| it.packed(task));
                 let packed = Vec::from_iter(packed);
