@@ -1,6 +1,6 @@
 //! Answers tasks as a worker with one thread does, and counts the CPU time by kind of task.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::CString;
 
 use cofit_core::{CHUNK_VARIANTS, Columns};
@@ -32,8 +32,12 @@ pub(crate) struct Costs {
     /// The seconds for the designs and the first job.
     start: f64,
     design_bytes: usize,
+    /// The reads after a row's second, in all jobs. Most follow a failed verdict.
+    thrice: usize,
     /// The bytes of the replies of each kind.
     reply_bytes: BTreeMap<&'static str, usize>,
+    /// The same for the requests.
+    request_bytes: BTreeMap<&'static str, usize>,
     replies: blake3::Hasher,
 }
 
@@ -121,8 +125,20 @@ impl<'a> Worker<'a> {
     }
 
     pub(crate) fn costs(self) -> Costs {
+        let mut thrice = 0;
+        for job in &self.jobs {
+            let later = job.visits.iter().flatten().filter(|(_, task)| kind(task) == "later");
+            let rows =
+                later.flat_map(|(scan, task)| task.variants().iter().map(move |it| (scan, it)));
+            thrice += rows.clone().count() - BTreeSet::from_iter(rows).len();
+        }
         let design_bytes = self.designs.iter().map(PreparedDesign::memory_bytes).sum();
-        Costs { people: self.store.inventory().sample_ids.len(), design_bytes, ..self.costs }
+        Costs {
+            people: self.store.inventory().sample_ids.len(),
+            design_bytes,
+            thrice,
+            ..self.costs
+        }
     }
 
     /// Answers each kind of task by itself, in runs of a few chunks.
@@ -130,6 +146,10 @@ impl<'a> Worker<'a> {
         let mut requests = BTreeMap::<_, Vec<usize>>::new();
         for (place, (_, task)) in tasks.iter().enumerate() {
             requests.entry((kind(task), task.chunk())).or_default().push(place);
+            let bytes = postcard::to_stdvec(task).expect("tasks serialise");
+            *self.costs.request_bytes.entry(kind(task)).or_default() += bytes.len();
+            self.costs
+                .time("request", || postcard::from_bytes::<Task>(&bytes).expect("it is sound"));
             *self.costs.task_rows.entry(kind(task)).or_default() += task.variants().len();
         }
         let mut runs = Vec::<(&str, usize, Vec<usize>)>::new();
@@ -200,31 +220,36 @@ impl GroupWorkers for Worker<'_> {
 
 /// Prints a line for each site, or for each turn of one site.
 pub(crate) fn print_table<'a>(lines: impl Iterator<Item = (&'a str, &'a Costs)>) {
-    const KINDS: [&str; 7] = ["store", "counts", "first", "later", "newton", "other", "reply"];
+    const KINDS: [&str; 8] =
+        ["store", "request", "counts", "first", "later", "newton", "other", "reply"];
     println!(
         "Microseconds a row by kind, and in all; ns a dosage; the percentage of rows read again;"
     );
-    println!("bytes a row in replies; seconds for the designs and the first job; MB of designs.");
-    let names = ["all", "ns", "again", "bytes", "start", "MB"];
+    println!(
+        "the number of further reads; bytes a row in replies; seconds for the designs and the first job; MB of designs."
+    );
+    let names = ["all", "ns", "again", "thrice", "bytes", "start", "MB"];
     let header = String::from_iter(KINDS.iter().chain(&names).map(|name| format!("{name:>8}")));
     println!("site     people{header}  replies");
-    let mut bytes = Vec::new();
+    let mut bytes = [Vec::new(), Vec::new()];
     for (name, costs) in lines {
-        bytes = costs.reply_bytes.iter().map(|(kind, all)| (kind, all / costs.rows)).collect();
+        bytes = [&costs.reply_bytes, &costs.request_bytes]
+            .map(|all| all.iter().map(|(kind, all)| (kind, all / costs.rows)).collect());
         let (rows, people) = (costs.rows as f64, costs.people);
         let micros = |seconds: f64| format!("{:8.2}", 1e6 * seconds / rows);
         let kinds = KINDS.map(|kind| micros(costs.seconds.get(kind).copied().unwrap_or(0.0)));
         println!(
-            "{name:8}{people:7}{}{}{:8.3}{:8.1}{:8.0}{:8.2}{:8}  {}",
+            "{name:8}{people:7}{}{}{:8.3}{:8.1}{:8}{:8.0}{:8.2}{:8}  {}",
             kinds.concat(),
             micros(costs.total()),
             1e9 * costs.total() / rows / people as f64,
             100.0 * costs.task_rows.get("later").copied().unwrap_or(0) as f64 / rows,
+            costs.thrice,
             costs.reply_bytes.values().sum::<usize>() as f64 / rows,
             costs.start,
             costs.design_bytes / 1_000_000,
             &costs.replies.finalize().to_hex()[..8],
         );
     }
-    println!("The last line's bytes by kind: {bytes:?}");
+    println!("The last line's bytes by kind: {:?}, and in requests {:?}", bytes[0], bytes[1]);
 }

@@ -1,8 +1,8 @@
 //! Runs the first read of logistic scans: for a group of records, one loop over the samples for all scans.
 
 use bytemuck::cast_slice;
-use cofit_regression::GAMMA_TERMS;
 use cofit_regression::linalg::lanes::{LANES, Lanes, from_fn};
+use cofit_regression::{GAMMA_TERMS, Precision};
 
 use super::ancestry::{DosageFit, PreparedAncestry};
 use super::aside_sums::AsideSums;
@@ -144,7 +144,8 @@ fn read<V: Register>(
                         aside.complete(reader, &places, &mut row_sums);
                         let mut scalars = row_sums.expand(scan, &blocks[block], &mut vectors);
                         let rows = from_fn(|lane| places[lane].map(|place| rows[place].0.row));
-                        packer.push(rows, (&mut scalars, &vectors), task.own_columns);
+                        let precision = Precision::at_null(scalars.phi[2], scan.rows.sample_share);
+                        packer.push(rows, (&mut scalars, &vectors), (&precision, task.own_columns));
                     },
                 );
             }

@@ -68,6 +68,8 @@ pub(crate) struct DesignRows {
     /// The value of the basis's first column.
     pub(super) constant: f64,
     pub(crate) summary: BasisSummary,
+    /// This site's share of the scan's analysed samples. It affects only the speed.
+    pub(crate) sample_share: f64,
     /// The pooled share of males, if their dosages are halved.
     pub(crate) male_share: Option<f64>,
     /// The conditioning variants' dosages, with a zero for each sample that is not analysed.
@@ -126,6 +128,7 @@ impl DesignRows {
             design_constant: design.constant(),
             constant,
             summary: basis.map(|basis| basis.summary.clone()).unwrap_or_default(),
+            sample_share: design.outcome.len() as f64 / design.pooled.samples,
             male_share: design.males.as_ref().map(|males| males.share),
             conditioning: design.conditioning.iter().map(of_analysed).collect(),
             sources,

@@ -89,7 +89,12 @@ impl Consortium {
     /// Returns workers that take every scan for a huge one, and so round its columns most coarsely.
     pub(crate) fn coarse_workers(&self, engine: Engine, threads: usize) -> Workers {
         self.workers_after(
-            |design| (design.pooled.unit_se, design.pooled.samples) = (0.0, 1e9),
+            |design| {
+                design.pooled.unit_se = 0.0;
+                if design.family.is_quantitative() {
+                    design.pooled.samples = 1e9;
+                }
+            },
             engine,
             threads,
         )

@@ -28,8 +28,9 @@ fn shares_of_slack(kind: &str) -> Vec<f64> {
                 let exact = exact.get_or_insert_with(|| consortium.reference(site, *scan, task));
                 let Partials::Expansions(exact) = exact else { panic!("{kind} has no expansions") };
                 for (power, slack) in estimate.slack.iter().enumerate() {
-                    let pairs = exact.row(row).1.gamma[power][1..].iter().zip(&estimate.terms);
-                    let squares = pairs.map(|(is, terms)| (is - f64::from(terms[power])).powi(2));
+                    let pairs =
+                        exact.row(row).1.gamma[power][1..].iter().zip(estimate.terms[power]);
+                    let squares = pairs.map(|(is, term)| (is - term).powi(2));
                     shares.push(squares.sum::<f64>().sqrt() / (slack + 1e-9));
                 }
             }

@@ -123,8 +123,9 @@ fn check_row(
         1e-10 * dot(&basis.residuals, &basis.residuals).sqrt() + 6.0 * expansion.phi_sd[1];
     assert!((expansion.score - dot(&basis.residuals, g)).abs() < allowed);
     assert!((expansion.phi[1] - dot(&basis.residuals, &h)).abs() < allowed);
-    let lost = vectors.gamma[0].iter().zip(&basis.summary.null_score).map(|(a, b)| (a - b).abs());
-    assert!(lost.sum::<f64>() <= expansion.gamma_slack[0]);
+    let lost =
+        vectors.gamma[0].iter().zip(&basis.summary.null_score).map(|(a, b)| (a - b) * (a - b));
+    assert!(lost.sum::<f64>().sqrt() <= expansion.gamma_slack[0]);
     for (j, factorial) in [(1, 1.0), (2, 2.0), (3, 6.0), (4, 24.0)] {
         let terms = each(&|i| -derivative(j, i) * h[i].powi(j as i32) / factorial);
         compare(

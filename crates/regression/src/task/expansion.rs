@@ -1,5 +1,4 @@
-//! A site's Taylor model of its own log-likelihood for one variant, and the points at which a
-//! gateway asks for one.
+//! A site's Taylor model of its own log-likelihood for one variant.
 //!
 //! Let g be the column that a [`GenotypeCoding`](crate::GenotypeCoding) with the variant's
 //! fill and no projection defines, and z the columns of the site's [`SiteBasis`](crate::SiteBasis).
@@ -47,8 +46,10 @@ pub struct Expansion<T = f64, Degree = u8> {
     pub gamma_sd: [[T; GAMMA_TERMS]; 2],
     /// A bound on the length of each coefficient's other errors.
     pub gamma_slack: [T; GAMMA_TERMS],
-    /// The same for what a [`GammaEstimate`] adds to those, which is nothing in the intercept's entry.
+    /// The same for what a [`GammaEstimate`](crate::GammaEstimate) adds to those, which is nothing in the intercept's entry.
     pub estimate_slack: [T; 3],
+    /// A bound on the length of what the tangent of the site's own columns has lost in packing.
+    pub tangent_slack: T,
     /// The degree of φ.
     pub phi_degree: Degree,
     /// The degree of Γ.
@@ -150,114 +151,5 @@ impl Expansions {
 
     pub(crate) fn size_bytes(&self) -> usize {
         size_of_val(&self.scalars[..]) + size_of_val(&self.vectors[..])
-    }
-}
-
-/// Asks for a variant's expansion at the null fit, where β and `base` are zero. The worker chooses
-/// the tangent, from the site's frozen data and the scan alone.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct NullPoint {
-    /// The column's [`fill`](crate::GenotypeCoding::fill).
-    pub mean: f64,
-    /// Whether the sums must be computed in float64, without rounded planes.
-    pub exact: bool,
-}
-
-/// The scalar part of a point at which a variant is read again.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SeriesPoint {
-    /// The column's [`fill`](crate::GenotypeCoding::fill).
-    pub mean: f64,
-    /// The value of β.
-    pub beta: f64,
-    /// Whether the sums must be computed in float64.
-    pub exact: bool,
-    /// The earlier expansion's [`Expansion::score`]. A read in float32 takes it over, because it
-    /// would lose too much of it.
-    pub score: f64,
-    /// The standard deviation of the rounding error in `score`.
-    pub score_sd: f64,
-    /// The limits for the first entries of [`Expansion::phi_slack`]. The worker takes its cheapest
-    /// method that stays below all, or else reads everybody in float64.
-    pub max_slack: [f64; 3],
-}
-
-/// Γ at a point, as far as an earlier expansion knows it. A read that may take this over needs no products
-/// with the covariates, which are a third of its work.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct GammaEstimate {
-    /// The first three coefficients for each column but the intercept.
-    pub terms: Vec<[f32; 3]>,
-    /// A bound on the length of each coefficient's error.
-    pub slack: [f64; 3],
-}
-
-/// The points at which several variants are read again, in flat buffers.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SeriesPoints {
-    columns: usize,
-    scalars: Vec<SeriesPoint>,
-    #[serde(with = "super::packed::halves")]
-    vectors: Vec<f64>,
-    estimates: Vec<Option<GammaEstimate>>,
-}
-
-impl SeriesPoints {
-    /// Returns an empty list, for a basis with this many columns.
-    pub fn new(columns: usize) -> Self {
-        Self { columns, scalars: Vec::new(), vectors: Vec::new(), estimates: Vec::new() }
-    }
-
-    pub(crate) fn reserve(&mut self, rows: usize) {
-        self.scalars.reserve_exact(rows);
-        self.estimates.reserve_exact(rows);
-        self.vectors.reserve_exact(2 * rows * self.columns);
-    }
-
-    /// Adds a point.
-    ///
-    /// # Panics
-    ///
-    /// Panics unless `base` and `tangent` have one entry for each column.
-    pub fn push(&mut self, point: SeriesPoint, base: &[f64], tangent: &[f64]) {
-        assert_eq!([base.len(), tangent.len()], [self.columns; 2]);
-        self.scalars.push(point);
-        self.vectors.extend_from_slice(base);
-        self.vectors.extend_from_slice(tangent);
-        self.estimates.push(None);
-    }
-
-    /// Lets the read at the last point take over an estimate of Γ.
-    pub fn offer(&mut self, estimate: GammaEstimate) {
-        if let Some(last) = self.estimates.last_mut() {
-            *last = Some(estimate);
-        }
-    }
-
-    /// Returns the estimate that was offered for one point, if any was.
-    pub fn estimate(&self, row: usize) -> Option<&GammaEstimate> {
-        self.estimates.get(row)?.as_ref()
-    }
-
-    /// Returns the number of points.
-    pub fn rows(&self) -> usize {
-        self.scalars.len()
-    }
-
-    /// Returns one point, with the `base` and the `tangent` that its expansion must have.
-    ///
-    /// # Panics
-    ///
-    /// Panics if there is no such row.
-    #[inline]
-    pub fn row(&self, row: usize) -> (&SeriesPoint, &[f64], &[f64]) {
-        let k = self.columns;
-        let (base, tangent) = self.vectors[2 * row * k..][..2 * k].split_at(k);
-        (&self.scalars[row], base, tangent)
-    }
-
-    pub(crate) fn has_shape(&self, rows: usize, columns: usize) -> bool {
-        (self.rows(), self.columns, self.vectors.len()) == (rows, columns, 2 * rows * columns)
-            && self.estimates.iter().flatten().all(|estimate| estimate.terms.len() + 1 == columns)
     }
 }

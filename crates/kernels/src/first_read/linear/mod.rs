@@ -127,7 +127,11 @@ impl<'a> LinearReads<'a> {
                             sums.write(survey, (reader, first), &mut row_sums);
                             let records = (survey.denominators(first), fills);
                             let mut scalars = row_sums.expand(task.scan, records, &mut vectors);
-                            self.packer.push(rows, (&mut scalars, &vectors), task.own_columns);
+                            self.packer.push(
+                                rows,
+                                (&mut scalars, &vectors),
+                                (&Default::default(), task.own_columns),
+                            );
                         },
                     );
                 }

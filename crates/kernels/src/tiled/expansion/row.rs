@@ -21,7 +21,9 @@ pub(super) struct Row<'a> {
     pub beta: f64,
     pub shift: Vec<f64>,
     pub slope: Vec<f64>,
-    /// The same two as coefficients of the sources. Only a logistic row needs them.
+    /// The first entries of the base and the tangent that a later read was asked for.
+    asked: Option<[f64; 2]>,
+    /// `shift` and `slope` as coefficients of the sources. Only a logistic row needs them.
     pub source_line: [Vec<f64>; 2],
     /// The kernels' Σ r g, and the standard deviation of its error.
     pub score: (f64, f64),
@@ -30,7 +32,7 @@ pub(super) struct Row<'a> {
     /// The limits for the slack of φ₀, φ₁ and φ₂. A row at the null fit has none.
     pub max_slack: Option<[f64; 3]>,
     /// Γ, if a logistic row need not sum it.
-    pub estimate: Option<&'a GammaEstimate>,
+    pub estimate: Option<GammaEstimate<'a>>,
 }
 
 impl<'a> Row<'a> {
@@ -45,6 +47,7 @@ impl<'a> Row<'a> {
             beta: 0.0,
             shift,
             slope,
+            asked: None,
             source_line,
             score,
             is_exact,
@@ -57,7 +60,7 @@ impl<'a> Row<'a> {
         genotype: Genotype<'a>,
         place: (usize, usize),
         (point, base, tangent): (&SeriesPoint, &[f64], &[f64]),
-        estimate: Option<&'a GammaEstimate>,
+        estimate: Option<GammaEstimate<'a>>,
     ) -> Self {
         let (mut shift, mut slope, centring) =
             (base.to_vec(), tangent.to_vec(), centring(&genotype));
@@ -72,6 +75,7 @@ impl<'a> Row<'a> {
             beta,
             shift,
             slope,
+            asked: Some([base[0], tangent[0]]),
             source_line,
             score,
             is_exact,
@@ -119,7 +123,7 @@ impl<'a> Row<'a> {
         let Some(estimate) = self.estimate else { return };
         for (power, gradient) in taylor.gradient[..3].iter_mut().enumerate() {
             gradient.truncate(1);
-            gradient.extend(estimate.terms.iter().map(|terms| -f64::from(terms[power])));
+            gradient.extend(estimate.terms[power].iter().map(|term| -term));
         }
         add_scaled(&mut taylor.gradient[0][1..], 1.0, &self.genotype.rows.summary.null_score[1..]);
     }
@@ -184,8 +188,8 @@ impl<'a> Row<'a> {
         gamma.iter_mut().zip(gradient).for_each(|(gamma, term)| add_scaled(gamma, -1.0, term));
         base.copy_from_slice(&self.shift);
         tangent.copy_from_slice(&self.slope);
-        base[0] -= self.beta * centring;
-        tangent[0] -= centring;
+        [base[0], tangent[0]] =
+            self.asked.unwrap_or([base[0] - self.beta * centring, tangent[0] - centring]);
     }
 
     /// Writes a logistic model's bounds, from the visited samples' `sizes` and those of any `others`.

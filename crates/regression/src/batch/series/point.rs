@@ -2,16 +2,19 @@
 
 use super::bound::{self, Lengths, Position};
 use super::fit::{FitBuffers, SeriesFit, block_of};
-use super::lanes::{Each, LANES, Lanes, from_fn, shifted};
+use super::lanes::{Each, LANES, Lanes, dot, from_fn, shifted};
 use super::message::Series;
 use super::replies::BlockExpansions;
 use super::scan::Scan;
 use crate::linalg::vectorised;
-use crate::task::{OWN_TANGENT_ERROR, cut};
+use crate::task::rounded_up;
 use crate::{GammaEstimate, SeriesPoints};
 
-/// The leading bytes of a point's coefficients. A read is valid at any point, and 2^-20 is near enough.
-const COEFFICIENT_BYTES: u8 = 4;
+/// A point's coefficients are rounded to this share of their distance from the earlier read's line, and at least to
+/// the second share of their length. A read is valid at any point, and its errors go with the square of the first.
+const COEFFICIENT_SHARES: [f64; 2] = [1.0 / 1024.0, 1.0 / 4_194_304.0];
+/// An estimate of Γ is rounded to this share of its slack.
+const ESTIMATE_UNIT_SHARE: f64 = 1.0 / 32.0;
 /// An estimate of Γ may cause this many times the error that a worker's shortcuts may. Tuned so that it
 /// fails no verdict.
 const ESTIMATE_SHARE_OF_SLACK: f64 = 1.8;
@@ -26,9 +29,9 @@ pub(super) fn points_of(scan: &Scan, fits: &[&SeriesFit], buffers: &FitBuffers) 
         #[inline(always)]
         || {
             let (mut rows, mut series) = (BlockExpansions::new(scan), Series::new(scan));
-            let (mut lines, mut line) =
-                (vec![Lanes::ZERO; 2 * scan.columns], vec![0.0; 2 * scan.columns]);
-            let mut gradients = vec![[Lanes::ZERO; 3]; scan.columns];
+            let (mut lines, mut gradients) =
+                (vec![Lanes::ZERO; 2 * scan.columns], vec![Lanes::ZERO; 3 * scan.columns]);
+            let mut numbers = vec![0.0; 3 * scan.columns];
             let mut points = SeriesPoints::new(scan.columns);
             points.reserve(fits.len());
             for fits in fits.chunks(LANES) {
@@ -36,51 +39,63 @@ pub(super) fn points_of(scan: &Scan, fits: &[&SeriesFit], buffers: &FitBuffers) 
                 rows.load(&block, &buffers.replies);
                 series.load_paths(&block, buffers);
                 let t = Lanes::of(&block, |fit| fit.beta) - rows.scalars.beta;
-                let (mut u, mut squares): ([Lengths; 3], [Lanes; 3]) = Default::default();
-                let mut own_tangent = Lengths::default();
-                for (column, gradient) in gradients.iter_mut().enumerate() {
+                let mut distances = [Lanes::ZERO; 2];
+                for column in 0..scan.columns {
                     let (old, gamma) = (rows.line(column, t), shifted(rows.gamma(column), t));
                     let new = match column.checked_sub(scan.basis.own) {
-                        None => {
-                            own_tangent[column.min(1)] += old[1].squared();
-                            [old[0] + gamma[0], old[1] + gamma[1]]
-                        }
+                        None => [old[0] + gamma[0], old[1] + gamma[1]],
                         Some(place) => {
                             let [value, slope, ..] = series.path_in_basis(scan, place);
                             [value, slope]
                         }
                     };
-                    let new = new.each(|all| all.map(|one| cut(one, COEFFICIENT_BYTES)));
-                    [lines[column], lines[scan.columns + column]] = new;
-                    let moved = [new[0] - old[0], new[1] - old[1], Lanes::ZERO];
-                    for power in 0..3 {
-                        gradient[power] = gamma[power] - moved[power];
-                        squares[power] += gradient[power].squared() * f64::from(column > 0);
-                        u[power][column.min(1)] += moved[power].squared();
+                    for power in 0..2 {
+                        lines[power * scan.columns + column] = new[power];
+                        distances[power] += (new[power] - old[power]).squared();
+                    }
+                    (0..3)
+                        .for_each(|power| gradients[power * scan.columns + column] = gamma[power]);
+                }
+                for (line, distance) in lines.chunks_mut(scan.columns.max(1)).zip(distances) {
+                    let [of_distance, of_length] = COEFFICIENT_SHARES;
+                    let least = of_length * dot(line, line).sqrt();
+                    round_coarsely(line, (of_distance * distance.sqrt()).max(least));
+                }
+                let mut u: [Lengths; 3] = Default::default();
+                for column in 0..scan.columns {
+                    for (power, old) in rows.line(column, t).into_iter().enumerate() {
+                        let place = power * scan.columns + column;
+                        let moved = lines[place] - old;
+                        gradients[place] -= moved;
+                        u[power][column.min(1)] += moved.squared();
                     }
                 }
                 let estimates =
                     [Lanes::of(&block, |fit| fit.beta), Lanes::of(&block, |fit| fit.se)];
                 let balance = bound::balance(&block, estimates, 1);
                 // The own columns have also moved by what their tangent has lost on its way here.
-                let lost = [t.abs(), Lanes::splat(1.0), Lanes::ZERO].each(|factor| {
-                    own_tangent.each(|squares| OWN_TANGENT_ERROR * factor * squares.sqrt())
-                });
-                let u = from_fn(|j| from_fn(|part| u[j][part].sqrt() + lost[j][part]));
+                let lost = [t.abs(), Lanes::splat(1.0), Lanes::ZERO]
+                    .each(|factor| factor * rows.scalars.tangent_slack);
+                let u = from_fn(|j| from_fn(|part| u[j][part].sqrt() + lost[j]));
                 let position = Position { t, u, omitted: Default::default(), balance };
-                let error = bound::errors(scan, &rows.scalars, &position).1;
-                let ([_, in_score, in_information], unit) =
-                    (error.effects(balance), f64::from(f32::EPSILON));
-                let slack: [Lanes; 3] = from_fn(|j| {
-                    error.squares[j].sqrt() * [1.0, 1.0, 0.5][j]
-                        + unit * squares[j].sqrt()
-                        + lost[j][1]
-                });
+                let mut error = bound::errors(scan, &rows.scalars, &position).1;
+                error.squares = from_fn(|j| (error.squares[j].sqrt() + lost[j]).squared());
+                let [_, in_score, in_information] = error.effects(balance);
+                let mut slack: [Lanes; 3] =
+                    from_fn(|j| error.squares[j].sqrt() * [1.0, 1.0, 0.5][j]);
+                for (slack, gradient) in
+                    slack.iter_mut().zip(gradients.chunks_mut(scan.columns.max(1)))
+                {
+                    let rounding = round_coarsely(&mut gradient[1..], ESTIMATE_UNIT_SHARE * *slack);
+                    *slack = (*slack + rounding).map(rounded_up);
+                }
                 // The error also meets the path's curvature.
-                let in_information = in_information + 2.0 * squares[2].sqrt() * slack[0];
+                let curvature = gradients.get(2 * scan.columns + 1..).unwrap_or_default();
+                let in_information =
+                    in_information + 2.0 * dot(curvature, curvature).sqrt() * slack[0];
                 for (lane, fit) in fits.iter().enumerate() {
-                    line.iter_mut().zip(&lines).for_each(|(to, all)| *to = all.0[lane]);
-                    let (base, tangent) = line.split_at(scan.columns);
+                    numbers.iter_mut().zip(&lines).for_each(|(to, all)| *to = all.0[lane]);
+                    let (base, tangent) = numbers[..lines.len()].split_at(scan.columns);
                     let score = [rows.scalars.score.0[lane], rows.scalars.phi_sd[1].0[lane]];
                     let point = super::series_point(scan, fit, score);
                     points.push(point, base, tangent);
@@ -88,15 +103,29 @@ pub(super) fn points_of(scan: &Scan, fits: &[&SeriesFit], buffers: &FitBuffers) 
                         point.max_slack.each(|limit| ESTIMATE_SHARE_OF_SLACK * limit);
                     let suffices =
                         in_score.0[lane] < first && 0.5 * in_information.0[lane] < second;
-                    if suffices && !fit.is_at_point {
-                        let terms =
-                            gradients[1..].iter().map(|terms| terms.each(|all| all.0[lane] as f32));
-                        let slack = slack.each(|all| all.0[lane]);
-                        points.offer(GammaEstimate { terms: terms.collect(), slack });
+                    if suffices && !fit.is_at_point && scan.columns > 0 {
+                        numbers.iter_mut().zip(&gradients).for_each(|(to, all)| *to = all.0[lane]);
+                        let terms = from_fn(|j| &numbers[j * scan.columns..][1..scan.columns]);
+                        points.offer(GammaEstimate { terms, slack: slack.each(|all| all.0[lane]) });
                     }
                 }
             }
             points
         },
     )
+}
+
+/// Rounds a `vector` to multiples of the greatest power of two up to `most`, so that it travels in few bytes. Returns
+/// the length of the change.
+#[inline(always)]
+fn round_coarsely(vector: &mut [Lanes], most: Lanes) -> Lanes {
+    // Beside this number, float64 has no finer digits than the unit.
+    let rounder = most.map(|most| f64::from_bits(most.to_bits() >> 52 << 52)) * (3u64 << 51) as f64;
+    let mut squares = Lanes::ZERO;
+    for entry in vector {
+        let rounded = (*entry + rounder) - rounder;
+        squares += (rounded - *entry).squared();
+        *entry = rounded;
+    }
+    squares.sqrt()
 }

@@ -121,8 +121,8 @@ pub(super) fn advance(
                     }
                     let is_near = gradient.keeps_weights(scan, wire_noise);
                     add_unsent(&mut errors, sent, maximum.t, round, is_aiming);
-                    let is_small = budget
-                        .allows(&errors, Lanes::of(&block, |fit| scan.share(fit.is_at_point)));
+                    let shares = from_fn(|lane| scan.share(block[lane], maximum.beta.0[lane]));
+                    let is_small = budget.allows(&errors, Lanes(shares));
                     vouches = from_fn(|i| {
                         is_small[i]
                             && is_near[i]

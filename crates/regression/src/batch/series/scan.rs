@@ -2,6 +2,7 @@
 
 use cofit_core::Test;
 
+use super::fit::SeriesFit;
 use crate::{BasisSummary, NullModel, SiteModel};
 
 /// The most error in β or SE that a row may have. Publishing rounds by a further 5e-8.
@@ -14,8 +15,10 @@ const FLOAT64_ALLOWANCE: f64 = 1e-11;
 /// This much of the tolerance is divided equally among the sites, and the rest by their null weights. Tuned
 /// for speed: a small site's people have larger leverages, so its errors are nearly a large site's.
 const EQUAL_SHARE: f64 = 0.65;
-/// The same where each site chooses whether to read again. Tuned for speed: a small site's read is cheap.
-const EQUAL_SHARE_BY_CHOICE: f64 = 0.35;
+/// The same where each site chooses whether to read again, for a |β| up to the first of [`CHOICE_BETAS`] and from the
+/// second on. Tuned for speed: a small site's read is cheap, but a large site needs little of its share after a short step.
+const EQUAL_SHARES_BY_CHOICE: [f64; 2] = [EQUAL_SHARE, 0.35];
+const CHOICE_BETAS: [f64; 2] = [0.015, 0.03];
 
 /// One scan's constants. All but `basis` and `weight_share` are the same at every site.
 pub(super) struct Scan<'a> {
@@ -67,10 +70,14 @@ impl<'a> Scan<'a> {
         }
     }
 
-    /// Returns this site's share of a row's tolerance. All sites' shares add up to one.
+    /// Returns this site's share of the tolerance of a `fit` whose latest maximum is at `beta`. All sites' shares add up to one.
     #[inline(always)]
-    pub(super) fn share(&self, is_at_point: bool) -> f64 {
-        let equal = if is_at_point || self.is_linear { EQUAL_SHARE } else { EQUAL_SHARE_BY_CHOICE };
+    pub(super) fn share(&self, fit: &SeriesFit, beta: f64) -> f64 {
+        let ([near, far], [first, last]) = (EQUAL_SHARES_BY_CHOICE, CHOICE_BETAS);
+        let equal = match fit.is_at_point || self.is_linear {
+            true => EQUAL_SHARE,
+            false => near + (far - near) * ((beta.abs() - first) / (last - first)).clamp(0.0, 1.0),
+        };
         equal / self.sites + (1.0 - equal) * self.weight_share
     }
 

@@ -10,19 +10,20 @@
 
 mod packer;
 mod section;
+mod units;
 mod words;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::packer::Packer;
 use self::section::Section;
-pub(crate) use self::words::{
-    EXACT_SCALARS, OWN_TANGENT_ERROR, SCALARS, cut, degrees, numbers_per_row,
-};
+pub(super) use self::section::Table;
+pub use self::units::Precision;
+pub(crate) use self::words::{EXACT_SCALARS, SCALARS, degrees, numbers_per_row, rounded_up};
 use self::words::{SCORE, read_words};
 use super::expansion::VECTORS;
 use super::{Expansions, GAMMA_TERMS, Task, Work};
-use crate::linalg::lanes::from_fn;
+use crate::linalg::lanes::{LANES, from_fn};
 use crate::{BasisSummary, DesignShape};
 
 const CACHE_LINE_WORDS: usize = 8;
@@ -83,12 +84,12 @@ pub(crate) struct PackedRow<'a> {
 /// Unpacks one row into each lane of `numbers`. Those that are not `wanted` get any values, and `joined` is
 /// working memory.
 #[inline(always)]
-pub(crate) fn unpack_rows<const N: usize>(
-    rows: &[PackedRow; N],
+pub(crate) fn unpack_rows(
+    rows: &[PackedRow; LANES],
     wanted: &[bool],
-    (numbers, joined): (&mut [[f64; N]], &mut Vec<[u64; N]>),
+    (numbers, joined): (&mut [[f64; LANES]], &mut Vec<[u64; LANES]>),
 ) {
-    let places: [_; N] = from_fn(|lane| {
+    let places: [_; LANES] = from_fn(|lane| {
         let PackedRow { reply, row, .. } = rows[lane];
         let (number, slot) = reply.place_of(row);
         (&reply.sections[number], slot)
@@ -98,7 +99,7 @@ pub(crate) fn unpack_rows<const N: usize>(
         let lines = section.row(slot).iter().step_by(CACHE_LINE_WORDS);
         std::hint::black_box(lines.fold(0, |all, word| all | word[0]));
     }
-    numbers.fill([0.0; N]);
+    numbers.fill([0.0; LANES]);
     for (first, &(section, _)) in places.iter().enumerate() {
         let slot = |lane: usize| std::ptr::eq(places[lane].0, section).then_some(places[lane].1);
         if (0..first).all(|lane| slot(lane).is_none()) {
@@ -106,7 +107,8 @@ pub(crate) fn unpack_rows<const N: usize>(
         }
     }
     let columns = rows[0].reply.columns;
-    read_words(numbers, columns);
+    let own_columns = rows.iter().fold(0, |most, row| row.task.own_columns.max(most));
+    read_words(numbers, [columns, own_columns]);
     for (lane, &PackedRow { reply, task, row }) in rows.iter().enumerate() {
         xor_repeats(task, row, |place, bits| {
             numbers[place][lane] = f64::from_bits(numbers[place][lane].to_bits() ^ bits);
@@ -213,17 +215,17 @@ impl PackedExpansions {
     pub fn unpack(&self, task: &Task) -> Expansions {
         let (mut expansions, places) =
             (Expansions::zeros(task.variants.len(), self.columns), numbers_per_row(self.columns));
-        let (wanted, mut numbers) = (vec![true; places], vec![[0.0]; places]);
+        let (wanted, mut numbers) = (vec![true; places], vec![[0.0; LANES]; places]);
         for row in 0..expansions.rows() {
             let packed = PackedRow { reply: self, task, row };
-            unpack_rows(&[packed], &wanted, (&mut numbers, &mut Vec::new()));
-            let ([[phi], [first], [others]], numbers) = (degrees(&numbers), numbers.as_flattened());
+            unpack_rows(&[packed; LANES], &wanted, (&mut numbers, &mut Vec::new()));
+            let [phi, first, others] = degrees(&numbers).map(|lanes| lanes[0]);
             let (scalars, vectors) = expansions.row_mut(row);
             (scalars.phi_degree, scalars.gamma_degree) = (phi, [first, others]);
-            scalars.fill(numbers, f64::from);
+            scalars.fill(&numbers, |lanes| lanes[0]);
             let entries =
                 vectors.gamma.into_iter().chain([vectors.base, vectors.tangent]).flatten();
-            entries.zip(&numbers[SCALARS..]).for_each(|(entry, number)| *entry = *number);
+            entries.zip(&numbers[SCALARS..]).for_each(|(entry, number)| *entry = number[0]);
         }
         expansions
     }
@@ -231,31 +233,6 @@ impl PackedExpansions {
     /// Returns the memory that they take.
     pub fn size_bytes(&self) -> usize {
         size_of_val(&self.slots[..]) + self.sections.iter().map(Section::size_bytes).sum::<usize>()
-    }
-}
-
-/// Serialises floats as the halves of their bits, and leaves the trailing halves out if all are zero.
-pub(super) mod halves {
-    use serde::{Deserializer, Serializer};
-    use serde_bytes::ByteBuf;
-
-    use super::*;
-
-    pub(crate) fn serialize<S: Serializer>(numbers: &[f64], to: S) -> Result<S::Ok, S::Error> {
-        let halves = |numbers: &[f64], shift: u32| {
-            let half = |number: &f64| ((number.to_bits() >> shift) as u32).to_le_bytes();
-            ByteBuf::from(Vec::from_iter(numbers.iter().map(half)).into_flattened())
-        };
-        let are_short = numbers.iter().fold(0, |bits, number| bits | number.to_bits() as u32) == 0;
-        (halves(numbers, 32), halves(if are_short { &[] } else { numbers }, 0)).serialize(to)
-    }
-
-    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<f64>, D::Error> {
-        let (leading, trailing) = <(ByteBuf, ByteBuf)>::deserialize(from)?;
-        let bits = |half: &[u8; 4]| u64::from(u32::from_le_bytes(*half));
-        let mut all = Vec::from_iter(leading.as_chunks().0.iter().map(|half| bits(half) << 32));
-        all.iter_mut().zip(trailing.as_chunks().0).for_each(|(all, half)| *all |= bits(half));
-        Ok(all.into_iter().map(f64::from_bits).collect())
     }
 }
 

@@ -1,12 +1,13 @@
 //! Packs expansions as a kernel computes them, a block of rows at a time.
 
 use super::section::{Section, Words};
+use super::units::Precision;
 use super::words::{SCALARS, numbers_per_row, write_words};
 use super::{PackedPart, xor_repeats};
 use crate::linalg::lanes::{LANES, Lanes, from_fn};
 use crate::linalg::vectorised;
 use crate::task::expansion::VECTORS;
-use crate::{Expansion, Expansions, Task};
+use crate::{Expansion, Expansions, Task, Work};
 
 /// Collects rows of one task that are alike, and makes a [`PackedPart`] of them. It keeps its memory.
 #[derive(Default)]
@@ -27,14 +28,14 @@ impl Packer {
         &mut self,
         rows: [Option<usize>; LANES],
         (scalars, vectors): (&mut Expansion<Lanes, [u8; LANES]>, &[Lanes]),
-        own_columns: usize,
+        (precision, own_columns): (&Precision, usize),
     ) {
         let Some(first) = rows.iter().position(Option::is_some) else { return };
         self.places = numbers_per_row(vectors.len() / VECTORS);
         let start = self.is_kept.len() * self.places;
         self.words.resize(self.words.len().max(start + self.places), [0; LANES]);
         let words = &mut self.words[start..][..self.places];
-        write_words(scalars, vectors, own_columns, words);
+        write_words((scalars, vectors), (precision, own_columns), words);
         let is_kept = rows.map(|row| row.is_some());
         if is_kept.contains(&false) {
             for words in words {
@@ -62,30 +63,12 @@ impl Packer {
     ///
     /// Panics if there are fewer expansions than rows, or if the task lacks one of its points.
     pub fn pack(&mut self, expansions: &Expansions, task: &Task, rows: &[usize]) -> PackedPart {
-        self.pack_with(expansions, (Some(task), task.own_columns), rows)
-    }
-
-    /// Does the same for a first read, given its [`Task::own_columns`].
-    pub fn pack_first(
-        &mut self,
-        all: &Expansions,
-        own_columns: usize,
-        rows: &[usize],
-    ) -> PackedPart {
-        self.pack_with(all, (None, own_columns), rows)
-    }
-
-    fn pack_with(
-        &mut self,
-        expansions: &Expansions,
-        (task, own_columns): (Option<&Task>, usize),
-        rows: &[usize],
-    ) -> PackedPart {
         let columns = expansions.columns();
         let words = rows.len().div_ceil(LANES) * numbers_per_row(columns);
         self.words.resize(self.words.len().max(words), [0; LANES]);
         let mut numbers = vec![Lanes::ZERO; SCALARS + VECTORS * columns];
         let mut block = Expansion::<Lanes, [u8; LANES]>::default();
+        let mut precision = Precision::default();
         for (first, rows) in (0..).step_by(LANES).zip(rows.chunks(LANES)) {
             for (lane, &row) in rows.iter().enumerate() {
                 let ((&(mut scalars), vectors), mut places) =
@@ -96,7 +79,8 @@ impl Packer {
                 };
                 scalars.runs().into_iter().for_each(|run| put(run));
                 vectors.gamma.into_iter().chain([vectors.base, vectors.tangent]).for_each(put);
-                if let Some(task) = task {
+                if let Work::ExpandAt(points) = task.work() {
+                    precision.set(lane, points.row(row).0);
                     xor_repeats(task, row, |place, bits| {
                         let number = &mut numbers[place].0[lane];
                         *number = f64::from_bits(number.to_bits() ^ bits);
@@ -110,7 +94,11 @@ impl Packer {
                 || {
                     block.fill(&numbers, |lanes| lanes);
                     let rows = from_fn(|lane| rows.get(lane).copied());
-                    self.push(rows, (&mut block, &numbers[SCALARS..]), own_columns);
+                    self.push(
+                        rows,
+                        (&mut block, &numbers[SCALARS..]),
+                        (&precision, task.own_columns),
+                    );
                 },
             );
         }

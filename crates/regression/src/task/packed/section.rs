@@ -7,10 +7,14 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use super::words::BOUND_BITS;
 use crate::linalg::lanes::{LANES, from_fn};
+use crate::linalg::vectorised;
 
 /// The highest bit of a word.
 pub(super) const SIGN: u64 = 1 << 63;
+/// The number of low bits that are zero in a bound.
+const SHORT_SHIFT: u32 = 52 - BOUND_BITS;
 /// The zeros after the last row, which let every row be read and written in whole words.
 const PADDING_BYTES: usize = 8;
 
@@ -18,12 +22,12 @@ const PADDING_BYTES: usize = 8;
 pub(super) type Words = [u64; LANES];
 
 /// Says how the rows hold their word at one place. A place at which all are zero has no field.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 struct Field {
     place: u32,
     /// The bits that each row has for it. They hold what its magnitude has beyond `least`, and then any sign.
     bits: u8,
-    /// The number of low bits that are zero in all magnitudes, and so are left out.
+    /// The number of low bits that are zero in all magnitudes, and so are left out. It is zero or [`SHORT_SHIFT`].
     shift: u8,
     is_signed: bool,
     least: u64,
@@ -32,6 +36,7 @@ struct Field {
 /// Some rows with the same fields. Clones share their bytes.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Section {
+    #[serde(with = "tags")]
     fields: Arc<[Field]>,
     pub rows: usize,
     row_bytes: usize,
@@ -56,7 +61,8 @@ impl Field {
         if used == 0 {
             return None;
         }
-        let (shift, is_signed) = (used.trailing_zeros(), used >= SIGN);
+        let shift = if used.trailing_zeros() >= SHORT_SHIFT { SHORT_SHIFT } else { 0 };
+        let is_signed = used >= SIGN;
         let least = least.into_iter().fold(i64::MAX, i64::min) as u64 >> shift;
         let range = (most.into_iter().fold(0, i64::max) as u64 >> shift) - least;
         let bits = 64 - range.leading_zeros() + u32::from(is_signed);
@@ -74,6 +80,88 @@ impl Field {
         let (value, sign) = (bits & !u64::MAX.unbounded_shl(self.bits.into()), self.is_signed);
         let magnitude = (value >> u32::from(sign)).wrapping_add(self.least) << (self.shift % 64);
         magnitude | (value & u64::from(sign)) << 63
+    }
+}
+
+/// Serialises each field as a tag and its least value. The tag takes one byte if the field follows the last
+/// and has its shift.
+mod tags {
+    use serde::{Deserializer, Serializer};
+
+    use super::*;
+
+    /// The number of widths that a field can have.
+    const WIDTHS: u64 = 65;
+
+    pub(super) fn serialize<S: Serializer>(fields: &[Field], to: S) -> Result<S::Ok, S::Error> {
+        let (mut next, mut last_shift) = (0, 0);
+        to.collect_seq(fields.iter().map(|&Field { place, bits, shift, is_signed, least }| {
+            let change = u64::from(place.wrapping_sub(next)) << 1 | u64::from(shift != last_shift);
+            (next, last_shift) = (place.wrapping_add(1), shift);
+            ((change * WIDTHS + u64::from(bits)) << 1 | u64::from(is_signed), least)
+        }))
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(
+        from: D,
+    ) -> Result<Arc<[Field]>, D::Error> {
+        let (mut next, mut shift) = (0u32, 0);
+        let field = |(tag, least): (u64, u64)| {
+            let (change, bits) = ((tag >> 1) / WIDTHS, ((tag >> 1) % WIDTHS) as u8);
+            let place = next.wrapping_add((change >> 1) as u32);
+            (next, shift) =
+                (place.wrapping_add(1), shift ^ ((change & 1) as u8 * SHORT_SHIFT as u8));
+            Field { place, bits, shift, is_signed: tag & 1 == 1, least }
+        };
+        Ok(Vec::deserialize(from)?.into_iter().map(field).collect())
+    }
+}
+
+/// Any rows of a few words, packed as one [`Section`].
+#[derive(Serialize, Deserialize)]
+pub(in crate::task) struct Table(Section);
+
+impl Table {
+    /// Packs the `words` of each of the `rows`.
+    pub(in crate::task) fn new<T, const N: usize>(
+        rows: &[T],
+        words: impl Fn(&T) -> [u64; N],
+    ) -> Self {
+        let mut blocks = vec![[[0; LANES]; N]; rows.len().div_ceil(LANES)];
+        for (block, rows) in blocks.iter_mut().zip(rows.chunks(LANES)) {
+            for lane in 0..LANES {
+                let row = words(&rows[lane.min(rows.len() - 1)]);
+                block.iter_mut().zip(row).for_each(|(place, word)| place[lane] = word);
+            }
+        }
+        let is_kept = Vec::from_iter(rows.chunks(LANES).map(|rows| from_fn(|it| it < rows.len())));
+        Self(vectorised(
+            #[inline(always)]
+            || Section::new(blocks.as_flattened(), N, &is_kept),
+        ))
+    }
+
+    /// Makes a `row` of each row's words. Returns `None` if the table is malformed, or has over `most` rows.
+    pub(in crate::task) fn rows<T, const N: usize>(
+        &self,
+        most: usize,
+        row: impl Fn([u64; N]) -> T,
+    ) -> Option<Vec<T>> {
+        let count = (self.0.is_sound(N) && self.0.rows <= most).then_some(self.0.rows)?;
+        let (mut all, mut joined) = (Vec::with_capacity(count), Vec::new());
+        for first in (0..count).step_by(LANES) {
+            let (mut block, rows) = ([[0.0; LANES]; N], from_fn(|lane| first + lane));
+            vectorised(
+                #[inline(always)]
+                || {
+                    let rows = rows.map(|row| (row < count).then_some(row));
+                    self.0.read(rows, &[true; N], (&mut block, &mut joined));
+                },
+            );
+            let lanes = 0..LANES.min(count - first);
+            all.extend(lanes.map(|lane| row(from_fn(|place| block[place][lane].to_bits()))));
+        }
+        Some(all)
     }
 }
 

@@ -1,6 +1,6 @@
-use super::words::{BOUND_BITS, GAMMA_BITS};
+use super::words::BOUND_BITS;
 use super::*;
-use crate::{Expansion, NullPoint, SeriesPoint, SeriesPoints};
+use crate::{Expansion, ExpansionVectors, GammaEstimate, NullPoint, SeriesPoint, SeriesPoints};
 
 const COLUMNS: usize = 5;
 
@@ -23,7 +23,7 @@ fn example(rows: usize) -> (Task, Expansions) {
             *entry = root * (f64::from(n) + index as f64).sin().powi(n);
         }
         (row.0.phi_degree, row.0.gamma_degree) = (5, [3, index as u8]);
-        let (beta, max_slack) = (row.0.beta, [0.0; 3]);
+        let (beta, max_slack) = (row.0.beta, [1.0, 1e-6 * root * root * (index % 2) as f64, 1e-5]);
         let point =
             SeriesPoint { mean: 1.0, beta, exact: false, score: 0.0, score_sd: 0.0, max_slack };
         points.push(point, row.1.base, row.1.tangent);
@@ -38,19 +38,28 @@ fn bounds_only_grow_and_cover_what_is_lost_and_all_else_is_exact() {
     let mut unpacked = PackedExpansions::new(&all, &task).unpack(&task);
     for index in 0..all.rows() {
         let ((before, was), (after, is)) = (all.row_mut(index), unpacked.row_mut(index));
-        let exact = |e: &Expansion| (e.beta, e.score, e.phi, e.phi_degree, e.gamma_degree);
+        let exact = |e: &Expansion| (e.beta, e.score, e.phi[0], e.phi_degree, e.gamma_degree);
         assert_eq!((exact(before), was.base, was.tangent), (exact(after), is.base, is.tangent));
+        let Work::ExpandAt(points) = task.work() else { unreachable!() };
+        let largest = before.phi.iter().fold(before.score.abs(), |most, it| it.abs().max(most));
+        for power in 1..before.phi.len() {
+            let added = after.phi_slack[power] - before.phi_slack[power];
+            let lost = (before.phi[power] - after.phi[power]).abs();
+            // Adding the score rounds once more, and so does adding to the slack.
+            let rounding = f64::from(power == 1) * largest + after.phi_slack[power];
+            assert!(lost <= added + 2.0 * f64::EPSILON * rounding);
+            let allowed = points.row(index).0.max_slack[1] / 32.0 + 1e-14 * largest;
+            assert!(lost <= allowed * 32f64.powi(power as i32 - 1));
+        }
+        before.phi_slack = after.phi_slack;
         for (term, (was, is)) in was.gamma.iter().zip(&is.gamma).enumerate() {
-            let lost = was.iter().zip(is.iter()).map(|(was, is)| (was - is).abs());
-            let length = lost.clone().map(|lost| lost * lost).sum::<f64>().sqrt();
-            if term == 0 {
-                assert!(lost.clone().zip(was.iter()).all(|(lost, was)| lost < 1e-8 * was.abs()));
-            } else {
-                let unit =
-                    (2.0 * before.phi[2]).abs().sqrt() / (1u64 << GAMMA_BITS[term - 1]) as f64;
-                assert!(lost.clone().all(|lost| lost <= 0.5 * unit));
+            let squares = was.iter().zip(is.iter()).map(|(was, is)| (was - is) * (was - is));
+            let length = squares.sum::<f64>().sqrt();
+            if index % 2 == 0 && term > 0 {
+                let root = (2.0 * before.phi[2]).abs().sqrt();
+                assert!(length <= 5e-9 * root * 32f64.powi(term as i32 - 1));
             }
-            before.gamma_slack[term] += if term == 0 { lost.sum() } else { length };
+            before.gamma_slack[term] += length;
         }
         for (was, is) in before.runs().iter().zip(after.runs()).skip(3) {
             let is_just_above = |(was, is): (&f64, &f64)| {
@@ -127,24 +136,31 @@ fn numbers_that_are_out_of_range_show_in_the_bounds() {
 }
 
 #[test]
-fn only_the_own_covariates_tangents_are_cut_short() {
-    let all = example(1).1;
+fn only_the_own_columns_tangent_is_rounded_and_its_slack_covers_that() {
+    let mut all = example(1).1;
+    let (scalars, vectors) = all.row_mut(0);
+    (scalars.phi[2], scalars.tangent_slack) = (-50.0, 0.0);
+    vectors.gamma.into_iter().for_each(|term| term.fill(0.01));
+    vectors.tangent.copy_from_slice(&[3.1, -0.7, 0.3, 0.1, 1e-15]);
     let task = Task { own_columns: 3, ..Task::new(vec![0], Work::Expand(Vec::new())) };
     let unpacked = PackedExpansions::new(&all, &task).unpack(&task);
-    let (was, is) = (all.row(0).1.tangent, unpacked.row(0).1.tangent);
-    assert!((1..3).all(|i| (0.9997..1.0).contains(&(is[i] / was[i]))));
-    assert_eq!((was[0], &was[3..]), (is[0], &is[3..]));
+    let (was, (scalars, ExpansionVectors { tangent, .. })) =
+        (all.row(0).1.tangent, unpacked.row(0));
+    let lost = (0..3).map(|i| (tangent[i] - was[i]).powi(2)).sum::<f64>().sqrt();
+    assert!(0.0 < lost && lost <= scalars.tangent_slack && scalars.tangent_slack < 1e-3);
+    assert_eq!(tangent[3..], [0.1, 0.0]);
 }
 
 #[test]
-fn points_travel_exactly_and_short_ones_take_half_the_bytes() {
-    let [long, short] = [0.1, cut(0.1, 4)].map(|number| {
-        let Work::ExpandAt(mut points) = example(0).0.work().clone() else { unreachable!() };
-        let Work::ExpandAt(one) = example(1).0.work().clone() else { unreachable!() };
-        points.push(*one.row(0).0, &[1.0; COLUMNS], &[number; COLUMNS]);
+fn points_travel_exactly_and_coarse_ones_take_a_byte_for_each_coefficient() {
+    let [long, short] = [[0.1, 0.7, 0.2, 0.3, 0.9], [0.25, 1.5, 0.0, -2.0, 7.75]].map(|numbers| {
+        let Work::ExpandAt(mut points) = example(3).0.work().clone() else { unreachable!() };
+        points.push(*points.row(0).0, &[1.0; COLUMNS], &numbers);
+        points.offer(GammaEstimate { terms: [&numbers[1..]; 3], slack: [0.1, 0.5, 0.0] });
         let bytes = postcard::to_stdvec(&points).unwrap();
         assert_eq!(postcard::from_bytes(&bytes), Ok(points));
+        assert!(postcard::from_bytes::<SeriesPoints>(&[&[6], &bytes[1..]].concat()).is_err());
         bytes.len()
     });
-    assert_eq!(long - short, 8 * COLUMNS);
+    assert!(long - short >= 7 * 17);
 }

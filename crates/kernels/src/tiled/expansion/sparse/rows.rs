@@ -5,7 +5,7 @@
 //! Γ have one more coefficient each.
 
 use cofit_regression::linalg::lanes::{LANES, Lanes, dot, from_fn};
-use cofit_regression::{Expansion, GAMMA_TERMS, PackedPart, Packer};
+use cofit_regression::{Expansion, GAMMA_TERMS, PackedPart, Packer, Precision};
 
 use super::SparseRow;
 use super::sums::{POWER_SUMS, Projection};
@@ -85,7 +85,11 @@ impl<'a> RowSums<'a> {
                     }
                     let mut scalars = self.expand_block::<V>(numbers, spare, &mut vectors);
                     let places = from_fn(|lane| places.get(lane).copied());
-                    packer.push(places, (&mut scalars, &vectors), own_columns);
+                    let precision = match self.design.family.is_binary() {
+                        true => Precision::at_null(scalars.phi[2], self.design.sample_share),
+                        false => Precision::default(),
+                    };
+                    packer.push(places, (&mut scalars, &vectors), (&precision, own_columns));
                 },
             );
         }
