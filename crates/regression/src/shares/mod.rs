@@ -40,8 +40,10 @@ const MAX_SHARE_LEFT_OF_PROXY: f64 = 0.1;
 /// If no site's weight in the residuals differs from that in the trait by more than this factor, one coarse total
 /// serves both. Tuned for bytes: it is two steps of the weights' grid.
 const MAX_NEAR_WEIGHT_RATIO: f64 = 1.5;
-/// The unit in which weights are added. It suits totals from about 0.01 to 1e13, and others take one more round.
+/// The unit in which weights are added. It suits totals from about 0.01 to 1e9, and others take one more round.
 const WEIGHT_UNIT: f64 = 1.0 / 65_536.0;
+/// A site whose weight is too large for that sends noise, which is this many times any sum of the others.
+const MIN_NOISE_RATIO: i64 = 256;
 
 /// How one site takes part in the test of each variant's shares.
 #[derive(Clone)]
@@ -148,7 +150,7 @@ impl ShareRule {
         mine.extend(sets.iter().map(|is| is * self.residual_weight));
         let sent = mine.iter().map(|&it| blurred(it, MAX_BLUR, self.secret));
         let flags = [1.0, MAX_NEAR_WEIGHT_RATIO].map(|ratio| differs_by(ratio).into());
-        let mut totals = add_weights(sent.chain(flags).collect(), sum).await?;
+        let mut totals = add_weights(sent.chain(flags).collect(), self.secret, sum).await?;
         let (any_is_far, any_differs) = (totals.pop() > Some(0.0), totals.pop() > Some(0.0));
         totals.iter_mut().for_each(|total| *total /= 1.0 - MAX_BLUR);
         let part = |at: usize| if mine[at] > 0.0 { mine[at] / totals[at] } else { 0.0 };
@@ -188,12 +190,24 @@ impl ShareRule {
 /// Returns upper bounds on the totals of the sites' `weights`, which are zero only where all those are.
 ///
 /// Usual weights travel as integers, and so can share a round with the counts of carriers.
-async fn add_weights(weights: Vec<f64>, sum: &mut impl SecureSum) -> Result<Vec<f64>, BatchError> {
+async fn add_weights(
+    weights: Vec<f64>,
+    secret: Digest,
+    sum: &mut impl SecureSum,
+) -> Result<Vec<f64>, BatchError> {
     let (sites, length) = (sum.site_count() as i64, weights.len());
-    let most = i64::MAX / sites;
-    let field = |weight: &f64| (((weight / WEIGHT_UNIT).ceil() as i64).min(most), Forecast::Any);
+    let least_noise = i64::MAX / sites / 2;
+    let field = |weight: &f64| match (weight / WEIGHT_UNIT).ceil() as i64 {
+        units if units < least_noise / (MIN_NOISE_RATIO * sites) => (units, Forecast::Any),
+        // A known number in its place would open the other sites' sum, and the next round this site's weight.
+        _ => {
+            let Digest(draw) = Digest::of("cofit weight out of range", &(secret, weight));
+            let draw = i64::from_le_bytes(std::array::from_fn(|byte| draw[byte]));
+            (least_noise + draw.rem_euclid(least_noise), Forecast::Any)
+        }
+    };
     let totals = add_fields(weights.iter().map(field).collect(), sum).await?;
-    if totals.iter().all(|&total| total == 0 || (64 * sites..most).contains(&total)) {
+    if totals.iter().all(|&total| total == 0 || (64 * sites..least_noise).contains(&total)) {
         return Ok(totals.into_iter().map(|total| total as f64 * WEIGHT_UNIT).collect());
     }
     let totals = sum.sum_f64(weights).await;

@@ -68,3 +68,40 @@ fn verdicts_are_those_of_the_exact_terms_on_any_scale() {
         );
     }
 }
+
+/// A secure sum that keeps the totals of its integers.
+struct KeepingTotals(cofit_core::sum::LocalSum, Vec<i64>);
+
+impl SecureSum for KeepingTotals {
+    fn site_count(&self) -> usize {
+        self.0.site_count()
+    }
+
+    fn site_index(&self) -> usize {
+        self.0.site_index()
+    }
+
+    async fn sum_i64(&mut self, mine: Vec<i64>) -> Vec<i64> {
+        self.1 = self.0.sum_i64(mine).await;
+        self.1.clone()
+    }
+
+    async fn sum_f64(&mut self, mine: Vec<f64>) -> Vec<f64> {
+        self.0.sum_f64(mine).await
+    }
+}
+
+#[test]
+fn a_weight_that_is_out_of_range_does_not_open_the_other_sites_sum() {
+    let opened = |secret: u8| {
+        let sites = [1e15, 2e9, 3e8].into_iter().zip(local_sums(3)).map(async |(weight, sum)| {
+            let mut sum = KeepingTotals(sum, Vec::new());
+            let totals = add_weights(vec![weight], Digest([secret; 32]), &mut sum).await.unwrap();
+            assert!((totals[0] / (1e15 + 2.3e9) - 1.0).abs() < 1e-9);
+            sum.1[0] as f64 * WEIGHT_UNIT
+        });
+        block_on(join_all(sites))[0]
+    };
+    let totals = (0..8).map(opened);
+    assert!(totals.clone().fold(0.0, f64::max) - totals.fold(f64::MAX, f64::min) > 100.0 * 2.3e9);
+}
