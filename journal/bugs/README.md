@@ -388,6 +388,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [An approval can cover a difference of one person that its hold did not mark](hold-misses-few-people.md)
 - [Two holds gave advice that did not apply](holds-with-wrong-advice.md)
 - [The largest `--site-timeout` crashes the coordinator](huge-timeout-crashes-coordinator.md)
+- [A site's weight beyond the integers' range could be worked out](huge-weight-shows-itself.md)
 - [A hung gateway was not charged, or another site was lost in its place](hung-gateway-outlasts-restarts.md)
 - [A coordinator whose ledger reads hang keeps its scans for two minutes](hung-reader-keeps-lease.md)
 - [An id that R wrote as `1e+05` drops its person](id-in-scientific-notation.md)

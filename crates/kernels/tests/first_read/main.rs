@@ -122,7 +122,9 @@ fn check_row(
     let allowed =
         1e-10 * dot(&basis.residuals, &basis.residuals).sqrt() + 6.0 * expansion.phi_sd[1];
     assert!((expansion.score - dot(&basis.residuals, g)).abs() < allowed);
-    assert!((expansion.phi[1] - dot(&basis.residuals, &h)).abs() < allowed);
+    assert!(
+        (expansion.phi[1] - dot(&basis.residuals, &h)).abs() < allowed + expansion.phi_slack[1]
+    );
     let lost =
         vectors.gamma[0].iter().zip(&basis.summary.null_score).map(|(a, b)| (a - b) * (a - b));
     assert!(lost.sum::<f64>().sqrt() <= expansion.gamma_slack[0]);
@@ -132,7 +134,7 @@ fn check_row(
             expansion.phi[j + 1],
             &terms,
             &each(&|i| h[i] / (j + 1) as f64),
-            [expansion.phi_sd[j + 1], 0.0],
+            [expansion.phi_sd[j + 1], expansion.phi_slack[j + 1]],
         );
         for (column, z) in basis.columns.iter().enumerate().filter(|_| j < 4) {
             compare(
