@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use cofit_core::VariantIndex;
 use cofit_genotypes::{Chunk, Store};
 use cofit_kernels::Scratch;
-use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot, watch};
 
 use super::chunk_cache::ChunkCache;
 use super::chunk_source::ChunkSource;
@@ -18,7 +18,7 @@ use super::messages::{
     ChunkQuery, PinnedChunk, RequestId, TaskOutput, Urgency, WorkerResponse, weighted_rows,
 };
 use super::read_ahead::ReadAhead;
-use super::run_queue::RunQueue;
+use super::run_queue::{RunQueue, Ticket};
 use crate::BoxError;
 use cofit_importer::StoreImporter;
 use cofit_transport::blocking::{DedicatedThread, run_blocking};
@@ -210,7 +210,7 @@ impl WorkerContext {
         urgency: Urgency,
         tasks: Vec<ResolvedTask>,
     ) -> Result<Vec<TaskOutput>, BoxError> {
-        let (reply, answer) = oneshot::channel();
+        let (reply, mut answer) = oneshot::channel();
         let request = QueuedFit::new(chunk, tasks, reply);
         if let Some(outputs) = request.known_outputs() {
             return Ok(outputs);
@@ -230,26 +230,31 @@ impl WorkerContext {
         let lane = if urgency == Urgency::LookUp { &self.look_ups } else { &self.bulk };
         // A run takes at most half of the requests in flight, so that the next need not wait for more.
         let size = variants.min(2 * weighted_rows(request.rows(), samples));
-        lane.run_queue().push(size, (records, request));
-        self.run_next(lane).await?;
+        let ticket = lane.run_queue().push(size, (records, request));
+        // An earlier request's run may take this one along. Its response must then not wait for a thread.
+        tokio::select! {
+            biased;
+            outputs = &mut answer => return Ok(outputs??),
+            permit = lane.thread_permits.acquire() => self.run_group(lane, ticket, permit?).await,
+        }
         Ok(answer.await??)
     }
 
-    /// Waits for a free thread, and runs the next group of queued requests on it.
+    /// Computes the request with this `ticket` together with some later ones, unless another run has taken it.
     ///
-    /// Every request calls this once after it is queued, and every call takes the oldest request,
-    /// so none is left in the queue. The group need not include the caller's own request.
-    async fn run_next(self: &Arc<Self>, lane: &Lane) -> Result<(), BoxError> {
-        let _permit = lane.thread_permits.acquire().await?;
-        let (context, group) = (self.clone(), lane.run_queue().pop_group(self.threads));
-        if !group.is_empty() {
-            self.compute(move |scratch| {
-                let group = group.into_iter().filter_map(|request| context.read(request));
-                run_fused(group.collect(), scratch);
-            })
-            .await;
+    /// The results are handed over here, and not by the computing thread, so that their responses share a packet.
+    async fn run_group(self: &Arc<Self>, lane: &Lane, ticket: Ticket, permit: SemaphorePermit<'_>) {
+        let (context, group) = (self.clone(), lane.run_queue().pop_group(ticket, self.threads));
+        if group.is_empty() {
+            return;
         }
-        Ok(())
+        let results = self.compute(move |scratch| {
+            let group = group.into_iter().filter_map(|request| context.read(request));
+            run_fused(group.collect(), scratch)
+        });
+        let results = results.await;
+        drop(permit);
+        results.into_iter().for_each(|(reply, outputs)| drop(reply.send(outputs)));
     }
 
     /// Reads a request's records if they are still unread. If that fails, the request is sent the

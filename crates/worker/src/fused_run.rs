@@ -12,8 +12,10 @@ use super::designs::{ResolvedTask, Retention};
 use super::early_reads::CountedRead;
 use super::messages::{PinnedChunk, TaskOutput};
 
+/// One output for each of a request's tasks.
+type Outputs = Result<Vec<TaskOutput>, KernelError>;
 /// Leads to whoever waits for a request's outputs.
-type ReplySender = oneshot::Sender<Result<Vec<TaskOutput>, KernelError>>;
+type ReplySender = oneshot::Sender<Outputs>;
 
 /// A request that waits in the run queue.
 pub(crate) struct QueuedFit {
@@ -80,18 +82,22 @@ impl QueuedFit {
     }
 }
 
-/// Runs a group of requests through the kernels together, and sends each its result.
-pub(crate) fn run_fused(mut group: Vec<(Arc<Chunk>, QueuedFit)>, scratch: &mut Scratch) {
+/// Runs a group of requests through the kernels together, and returns the result of each.
+pub(crate) fn run_fused(
+    mut group: Vec<(Arc<Chunk>, QueuedFit)>,
+    scratch: &mut Scratch,
+) -> Vec<(ReplySender, Outputs)> {
     match answer_all(&group, scratch) {
         Ok(answers) => {
             let mut answers = answers.into_iter();
-            for (_, QueuedFit { tasks, reply, .. }) in group {
-                drop(reply.send(Ok(answers.by_ref().take(tasks.len()).collect())));
-            }
+            let result = |(_, QueuedFit { tasks, reply, .. })| {
+                (reply, Ok(answers.by_ref().take(tasks.len()).collect()))
+            };
+            group.into_iter().map(result).collect()
         }
-        Err(error) if group.len() == 1 => drop(group.remove(0).1.reply.send(Err(error))),
+        Err(error) if group.len() == 1 => vec![(group.remove(0).1.reply, Err(error))],
         // Run them one by one, so that only the request at fault fails and has its chunk repaired.
-        Err(_) => group.into_iter().for_each(|request| run_fused(vec![request], scratch)),
+        Err(_) => group.into_iter().flat_map(|request| run_fused(vec![request], scratch)).collect(),
     }
 }
 

@@ -5,7 +5,7 @@
 //! A batch of deferred variants, which has a few from each of many chunks, is therefore far cheaper
 //! in one run than in many.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 
 use cofit_core::CHUNK_VARIANTS;
 
@@ -13,39 +13,41 @@ use cofit_core::CHUNK_VARIANTS;
 /// in the L2 cache. Tuned by timing ten concurrent scans: a run of four whole chunks was 6% slower.
 const MAX_RUN_VARIANTS: usize = 3 * CHUNK_VARIANTS as usize / 2;
 
-/// A first-in, first-out queue of requests, from which a thread takes a group at a time.
+/// Identifies a request in its queue.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Ticket(u64);
+
+/// The waiting requests, from which a thread takes a group at a time.
 pub(crate) struct RunQueue<T> {
-    /// The waiting requests, oldest first, each with its number of variants.
-    requests: VecDeque<(usize, T)>,
+    /// Each request with its number of variants, oldest first.
+    requests: BTreeMap<Ticket, (usize, T)>,
+    tickets: u64,
 }
 
 impl<T> Default for RunQueue<T> {
     fn default() -> Self {
-        Self { requests: VecDeque::new() }
+        Self { requests: BTreeMap::new(), tickets: 0 }
     }
 }
 
 impl<T> RunQueue<T> {
     /// Adds a request that computes `variants` variants.
-    pub(crate) fn push(&mut self, variants: usize, request: T) {
-        self.requests.push_back((variants, request));
+    pub(crate) fn push(&mut self, variants: usize, request: T) -> Ticket {
+        self.tickets += 1;
+        self.requests.insert(Ticket(self.tickets), (variants, request));
+        Ticket(self.tickets)
     }
 
-    /// Removes the requests for one fused run: the oldest, and later ones that fit within
-    /// [`MAX_RUN_VARIANTS`]. It takes at most one thread's share of the queue, to leave the others
-    /// work.
-    pub(crate) fn pop_group(&mut self, threads: usize) -> Vec<T> {
+    /// Removes the requests for one fused run: the `first`, and others that fit within [`MAX_RUN_VARIANTS`].
+    /// It takes at most one thread's share of the queue, to leave the others work, and none if the first has gone.
+    pub(crate) fn pop_group(&mut self, first: Ticket, threads: usize) -> Vec<T> {
         let share = self.requests.len().div_ceil(threads);
-        let (mut group, mut variants_left) = (Vec::new(), MAX_RUN_VARIANTS);
-        for (variants, request) in std::mem::take(&mut self.requests) {
-            if group.is_empty() || (group.len() < share && variants <= variants_left) {
-                variants_left = variants_left.saturating_sub(variants);
-                group.push(request);
-            } else {
-                self.requests.push_back((variants, request));
-            }
-        }
-        group
+        let Some((variants, first)) = self.requests.remove(&first) else { return Vec::new() };
+        let mut variants_left = MAX_RUN_VARIANTS.saturating_sub(variants);
+        let others = self.requests.extract_if(.., |_, (variants, _)| {
+            variants_left.checked_sub(*variants).map(|left| variants_left = left).is_some()
+        });
+        std::iter::once(first).chain(others.take(share - 1).map(|(_, (_, it))| it)).collect()
     }
 }
 
@@ -55,9 +57,9 @@ mod tests {
 
     fn groups(threads: usize, requests: &[usize]) -> Vec<Vec<usize>> {
         let mut queue = RunQueue::default();
-        requests.iter().for_each(|&variants| queue.push(variants, variants));
-        let all = std::iter::repeat_with(|| queue.pop_group(threads));
-        all.take_while(|group| !group.is_empty()).collect()
+        let tickets = Vec::from_iter(requests.iter().map(|&it| queue.push(it, it)));
+        let all = tickets.into_iter().map(|ticket| queue.pop_group(ticket, threads));
+        all.filter(|group| !group.is_empty()).collect()
     }
 
     #[test]

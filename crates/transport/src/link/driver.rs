@@ -61,7 +61,11 @@ async fn write_frames(mut output: impl AsyncWrite + Unpin, queues: &LinkQueues) 
         tokio::select! {
             biased;
             frames = queues.take_outgoing() => {
-                let Some(frames) = frames else { return output.shutdown().await };
+                let Some(mut frames) = frames else { return output.shutdown().await };
+                // The runtime runs a task next after the one that woke it. Without this, messages from
+                // several ready tasks would each take a system call and a packet.
+                tokio::task::yield_now().await;
+                frames.append(&mut queues.take_more_outgoing());
                 for (frame, _reservation) in frames {
                     output.write_all(frame.bytes()).await?;
                     queues.backlog_bytes.fetch_sub(frame.size_bytes(), Relaxed);

@@ -127,6 +127,11 @@ impl LinkQueues {
         .await
     }
 
+    /// Takes the frames that have been queued since, if there are any.
+    pub(super) fn take_more_outgoing(&self) -> Vec<(Frame, Reservation)> {
+        std::mem::take(&mut self.state().outgoing)
+    }
+
     /// Waits until a frame of this length may be read, and reserves its memory. Returns `None` once
     /// the link has ended.
     ///
