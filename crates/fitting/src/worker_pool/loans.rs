@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cofit_genotypes::EncodedChunk;
-use cofit_regression::Task;
+use cofit_regression::{Task, Work};
 use cofit_transport::Sender;
 use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::time::Instant;
@@ -25,8 +25,13 @@ const MIN_WAIT: Duration = Duration::from_millis(100);
 /// The task must also have waited for as long as this many of the borrower's requests take. Shorter
 /// queues come and go by chance. Chosen at full size, in `journal/the-whole-week.md`.
 const MIN_WAIT_REQUESTS: u32 = 3;
-/// Tasks on fewer variants are quicker to compute than their chunk is to copy.
-const MIN_LOAN_VARIANTS: usize = 32;
+/// A chunk with fewer rows is quicker to fit than to copy, even if all its visits are still to come.
+const MIN_LOAN_ROWS: usize = 32;
+/// After its first visit, a chunk is lent only for the work of this many second reads. Derived: a copy takes as much
+/// of a lender's core as a third of them, if that core also runs its network. See `journal/worker-pool.md`.
+const MIN_LATE_LOAN_ROWS: usize = 1024;
+/// A Newton-Raphson step costs about as much as this many second reads.
+const SECOND_READS_PER_STEP: usize = 8;
 /// The most copies that are on their way at once, which limits the gateway's memory.
 const MAX_COPIES_IN_TRANSIT: usize = 8;
 /// The limit on the borrowed chunks of each of a worker's threads.
@@ -34,9 +39,16 @@ const MAX_BORROWED_BYTES_PER_THREAD: u64 = 128 << 20;
 /// A borrowed chunk is released once it has not been used for this long.
 const MAX_UNUSED_TIME: Duration = Duration::from_secs(30);
 
-/// Returns whether these tasks on one chunk take longer than copying it.
-pub(super) fn is_worth_a_loan<'a>(tasks: impl Iterator<Item = &'a Task>) -> bool {
-    tasks.map(|task| task.variants().len()).sum::<usize>() >= MIN_LOAN_VARIANTS
+/// Returns whether lending their chunk would finish these tasks sooner. A holder that `is_stuck` loses nothing by
+/// the copy.
+pub(super) fn is_worth_a_loan<'a>(tasks: impl Iterator<Item = &'a Task>, is_stuck: bool) -> bool {
+    let share = |task: &Task| match task.work() {
+        Work::Count { .. } => MIN_LATE_LOAN_ROWS / MIN_LOAN_ROWS,
+        _ if is_stuck => MIN_LATE_LOAN_ROWS / MIN_LOAN_ROWS,
+        Work::Evaluate(_) | Work::EvaluateCox(_) => SECOND_READS_PER_STEP,
+        _ => 1,
+    };
+    tasks.map(|task| share(task) * task.variants().len()).sum::<usize>() >= MIN_LATE_LOAN_ROWS
 }
 
 /// The chunks that are on their way to a borrower.

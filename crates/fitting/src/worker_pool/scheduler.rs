@@ -403,9 +403,11 @@ impl Scheduler {
     /// Asks busy workers for copies of their chunks, on behalf of those that have run out of work.
     fn lend_to_idle_workers(&mut self, now: Instant) {
         let mut loans = std::mem::take(&mut self.loans);
+        let stuck = Vec::from_iter(self.workers.values().filter(|it| it.is_stuck()));
         let is_worth_copying = |group: &TaskGroup| {
+            let is_stuck = stuck.iter().any(|it| it.stores(group.chunk));
             let fits = group.tasks.iter().filter_map(|id| self.pending.get(id)?.kind.fit());
-            is_worth_a_loan(fits.map(|fit| &fit.task))
+            is_worth_a_loan(fits.map(|fit| &fit.task), is_stuck)
                 && self.counter_of(group).is_none()
                 && self.reader_ahead(group).is_none()
         };

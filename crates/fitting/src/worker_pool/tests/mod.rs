@@ -3,7 +3,7 @@
 mod failing_workers;
 mod model_site;
 
-use model_site::{ModelSite, Speeds, job_cost};
+use model_site::{Costs, ModelSite, Speeds};
 
 const WORKERS: u32 = 8;
 const JOBS: u32 = 300;
@@ -11,7 +11,7 @@ const JOBS: u32 = 300;
 /// Checks that all jobs end within a tenth more than the time that `capacity` usual workers compute for.
 async fn assert_runs_like(capacity: f64, speeds: Speeds) {
     let site = ModelSite::start(WORKERS, JOBS, speeds).await;
-    let limit = (JOBS * job_cost()).mul_f64(1.1 / capacity);
+    let limit = (JOBS * Costs::FREE_COPIES.of_job()).mul_f64(1.1 / capacity);
     let ends = tokio::time::timeout(limit, site.run(4 * WORKERS as usize)).await;
     assert_eq!(ends.map(|ends| ends.len()), Ok(JOBS as usize), "within {limit:?}");
 }
@@ -36,4 +36,21 @@ async fn a_site_owes_nothing_once_others_have_done_a_hung_workers_tasks() {
     site.run(1).await;
     tokio::time::sleep(std::time::Duration::from_secs(60)).await;
     assert!(!site.is_silent());
+}
+
+/// Returns how long 100 jobs with these `costs` take if one worker has 40% of the others' speed, as a share of
+/// the time that it needs for its own shard.
+async fn share_of_slow_shards_time(costs: &'static Costs) -> f64 {
+    let speeds: Speeds = |worker, _| if worker == 0 { 0.4 } else { 1.0 };
+    let site = ModelSite::with_costs(costs, WORKERS, 100, speeds).await;
+    let ends = site.run(4 * WORKERS as usize).await;
+    ends[99].div_duration_f64((100 * costs.of_job() / WORKERS).div_f64(0.4))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_with_one_core_lends_only_what_costs_more_than_the_copy() {
+    let share = share_of_slow_shards_time(&Costs::ONE_CORE).await;
+    assert!(share < 0.6, "{share}");
+    let share = share_of_slow_shards_time(&Costs::STOCKED).await;
+    assert!(share < 1.15, "{share}");
 }

@@ -24,15 +24,60 @@ use cofit_worker::messages::{
 
 const SCANS: usize = 30;
 const CHUNKS_PER_JOB: u32 = 4;
-/// A job's visits to each of its chunks: how many scans take part, and the milliseconds of a worker's
-/// time. They resemble the counts, two reads and three Newton steps at the slow site of `docs/scale.md`.
-const VISITS: [(usize, u32); 6] = [(30, 200), (30, 950), (20, 550), (2, 50), (2, 50), (2, 50)];
 /// About that site's size. The scheduler expects a small store's tasks to be short, and queues more of them.
 const PEOPLE: u32 = 200_000;
-/// The time that the rounds after each visit take.
-const ROUNDS: Duration = Duration::from_millis(700);
-/// The time that copying a chunk takes. It needs none of the worker's threads.
-const COPY: Duration = Duration::from_millis(250);
+
+/// What a job costs, in milliseconds of a worker at its usual speed.
+pub(super) struct Costs {
+    /// A job's visits to each of its chunks: how many scans take part, and the time.
+    visits: &'static [(usize, u32)],
+    /// How many of those are a chunk's first visits, which count.
+    counting_visits: u32,
+    /// Whether the workers have read the first visits ahead.
+    has_stock: bool,
+    /// What a copy of a chunk takes of its lender's core, and of its borrower's.
+    copy_ms: [u32; 2],
+    /// The further time that a copy takes.
+    copy_delay: Duration,
+    /// A worker's core goes to each of its duties in turn, for this long.
+    slice_ms: u32,
+    /// The time that the rounds after each visit take.
+    rounds: Duration,
+}
+
+impl Costs {
+    /// Workers with a spare core for their network. The visits resemble the counts, two reads and three Newton steps.
+    pub(super) const FREE_COPIES: Self = Self {
+        visits: &[(30, 200), (30, 950), (20, 550), (2, 50), (2, 50), (2, 50)],
+        counting_visits: 2,
+        has_stock: false,
+        copy_ms: [0; 2],
+        copy_delay: Duration::from_millis(250),
+        slice_ms: 50,
+        rounds: Duration::from_millis(700),
+    };
+    /// The slow site of `docs/scale.md`, whose workers have one core each.
+    pub(super) const ONE_CORE: Self = Self {
+        visits: &[(30, 800), (20, 200), (2, 10), (2, 10), (2, 10), (2, 10)],
+        counting_visits: 1,
+        has_stock: false,
+        copy_ms: [230, 180],
+        copy_delay: Duration::ZERO,
+        slice_ms: 10,
+        rounds: Duration::from_millis(700),
+    };
+    /// The same after another site's outage.
+    pub(super) const STOCKED: Self = Self {
+        visits: &[(30, 10), (20, 200), (2, 10), (2, 10), (2, 10), (2, 10)],
+        has_stock: true,
+        ..Self::ONE_CORE
+    };
+
+    /// Returns the time that one worker at its usual speed needs for a job.
+    pub(super) fn of_job(&self) -> Duration {
+        self.visits.iter().map(|&(_, ms)| Duration::from_millis((CHUNKS_PER_JOB * ms).into())).sum()
+    }
+}
 
 /// Gives the share of its usual speed at which the worker with some index runs, after some time.
 pub(super) type Speeds = fn(u32, Duration) -> f64;
@@ -42,18 +87,29 @@ pub(super) struct ModelSite {
     pub pool: WorkerPool,
     models: Vec<Arc<SharedModel>>,
     jobs: u32,
+    costs: &'static Costs,
 }
 
 impl ModelSite {
     /// Starts a site that has the chunks for this many jobs.
     pub(super) async fn start(workers: u32, jobs: u32, speeds: Speeds) -> Self {
+        Self::with_costs(&Costs::FREE_COPIES, workers, jobs, speeds).await
+    }
+
+    /// Does the same with other `costs`.
+    pub(super) async fn with_costs(
+        costs: &'static Costs,
+        workers: u32,
+        jobs: u32,
+        speeds: Speeds,
+    ) -> Self {
         let pool = start_pool();
         for index in 0..workers {
             let shard = shard(index, workers, jobs * CHUNKS_PER_JOB);
-            tokio::spawn(serve(index, shard, speeds, pool.clone()));
+            tokio::spawn(serve(index, shard, (costs, speeds), pool.clone()));
         }
         let models = register_models(&pool).await;
-        Self { pool, models, jobs }
+        Self { pool, models, jobs, costs }
     }
 
     /// Runs all jobs, `window` at a time. Returns how long it was until each one ended, in ascending order.
@@ -70,10 +126,10 @@ impl ModelSite {
 
     pub(super) async fn run_job(&self, job: u32) {
         let mut session = self.pool.start_batch(Urgency::Bulk);
-        for (visit, (scans, enough)) in (0..).zip(VISITS) {
-            let work = match visit {
-                0 | 1 => Work::Count { group: SampleGroup::All, enough },
-                _ => Work::CountParts { parts: Vec::new(), enough },
+        for (visit, &(scans, enough)) in (0..).zip(self.costs.visits) {
+            let work = match visit < self.costs.counting_visits {
+                true => Work::Count { group: SampleGroup::All, enough },
+                false => Work::CountParts { parts: Vec::new(), enough },
             };
             let tasks = (job * CHUNKS_PER_JOB..(job + 1) * CHUNKS_PER_JOB).flat_map(|chunk| {
                 let first = chunk * CHUNK_VARIANTS + visit;
@@ -81,15 +137,10 @@ impl ModelSite {
                 (0..scans).map(move |scan| (scan, task.clone()))
             });
             session.workers(&self.models).run(tasks.collect()).await;
-            sleep(ROUNDS).await;
+            sleep(self.costs.rounds).await;
         }
         session.finish();
     }
-}
-
-/// Returns the time that one worker at its usual speed needs for a job.
-pub(super) fn job_cost() -> Duration {
-    VISITS.iter().map(|&(_, ms)| Duration::from_millis((CHUNKS_PER_JOB * ms).into())).sum()
 }
 
 /// Starts a pool without workers.
@@ -160,42 +211,73 @@ pub(super) async fn register_models(pool: &WorkerPool) -> Vec<Arc<SharedModel>> 
 }
 
 /// Joins the pool, and answers its requests.
-async fn serve(index: u32, inventory: Inventory, speeds: Speeds, pool: WorkerPool) {
-    let (id, start) = (WorkerId(index.into()), Instant::now());
-    let [_near, mut far] = join(&pool, id.0, inventory, false);
-    let thread = Arc::new(Semaphore::new(1));
+async fn serve(
+    index: u32,
+    inventory: Inventory,
+    (costs, speeds): (&'static Costs, Speeds),
+    pool: WorkerPool,
+) {
+    let [_near, mut far] = join(&pool, index.into(), inventory, false);
+    let [thread, core] = [1, 1].map(Semaphore::new);
+    let worker =
+        Arc::new(ModelWorker { index, costs, speeds, start: Instant::now(), thread, core });
     while let Ok(message) = far.receiver.recv().await {
         let (request, tasks) = match message {
             ToWorker::Fit(request, _, _, tasks) => (request, Some(tasks)),
             ToWorker::Describe(request, ..) => (request, None),
+            ToWorker::Lend(..) => {
+                worker.spend(costs.copy_ms[1]).await;
+                continue;
+            }
             _ => continue,
         };
-        let (thread, events) = (thread.clone(), pool.events.clone());
+        let (worker, events) = (worker.clone(), pool.events.clone());
         tokio::spawn(async move {
             let outputs = Ok(if let Some(tasks) = tasks {
-                let _permit = thread.acquire().await;
-                compute(&tasks, || speeds(index, start.elapsed())).await
+                worker.compute(&tasks).await
             } else {
-                sleep(COPY).await;
+                worker.spend(costs.copy_ms[0]).await;
+                sleep(costs.copy_delay).await;
                 vec![TaskOutput::Copy(Box::new(EncodedChunk::new(0)))]
             });
-            let response = WorkerResponse { request, outputs, read_ahead: None, shows_speed: true };
-            drop(events.send(PoolEvent::Responded(id, response)));
+            let read_ahead = costs.has_stock.then_some(0..u32::MAX);
+            let response = WorkerResponse { request, outputs, read_ahead, shows_speed: true };
+            drop(events.send(PoolEvent::Responded(WorkerId(index.into()), response)));
         });
     }
 }
 
-/// Takes as many milliseconds at the usual speed as the tasks' `enough` says, and returns empty counts.
-async fn compute(tasks: &[FitTask], speed: impl Fn() -> f64) -> Vec<TaskOutput> {
-    let (mut left_ms, counts) = match *tasks[0].task.work() {
-        Work::Count { enough, .. } => (f64::from(enough), tasks[0].variants().len()),
-        Work::CountParts { enough, .. } => (f64::from(enough), 0),
-        _ => unreachable!("the jobs only count"),
-    };
-    while left_ms > 0.0 {
-        left_ms -= 50.0 * speed();
-        sleep(Duration::from_millis(50)).await;
+/// A worker with one thread for its tasks, and one core for all that it does.
+struct ModelWorker {
+    index: u32,
+    costs: &'static Costs,
+    speeds: Speeds,
+    start: Instant,
+    thread: Semaphore,
+    core: Semaphore,
+}
+
+impl ModelWorker {
+    /// Takes as many milliseconds at the usual speed as the tasks' `enough` says, and returns empty counts.
+    async fn compute(&self, tasks: &[FitTask]) -> Vec<TaskOutput> {
+        let (ms, counts) = match *tasks[0].task.work() {
+            Work::Count { enough, .. } => (enough, tasks[0].variants().len()),
+            Work::CountParts { enough, .. } => (enough, 0),
+            _ => unreachable!("the jobs only count"),
+        };
+        let _permit = self.thread.acquire().await;
+        self.spend(ms).await;
+        let output = |_| TaskOutput::Partials(Partials::Counts(vec![Default::default(); counts]));
+        tasks.iter().map(output).collect()
     }
-    let output = |_| TaskOutput::Partials(Partials::Counts(vec![Default::default(); counts]));
-    tasks.iter().map(output).collect()
+
+    /// Uses the core for this many milliseconds at the usual speed.
+    async fn spend(&self, ms: u32) {
+        let (mut left_ms, slice_ms) = (f64::from(ms), self.costs.slice_ms);
+        while left_ms > 0.0 {
+            let _permit = self.core.acquire().await;
+            left_ms -= f64::from(slice_ms) * (self.speeds)(self.index, self.start.elapsed());
+            sleep(Duration::from_millis(slice_ms.into())).await;
+        }
+    }
 }
