@@ -131,3 +131,25 @@ At full size `cac5418c`, which lacks the last changes, took 12 µs and 2.3 GB, a
 The series is now a third of a gateway at full size, and a fifth here. We guessed that it waits for memory, since a row leaves the caches between rounds. But [prefetching the next block](../experiments/row-cost/prefetch.patch)
 took it only from 2.56 to 2.65 µs down to 2.43 to 2.50, at two gateways in two runs each, and the whole did not move. It was not kept, and not tried at full size, where four times as many rows are in flight.
 Nothing else has over 5% by itself. The next step would be to keep the fits in lanes between rounds, and to unpack a reply once: each round now gathers eight fits of 456 bytes and unpacks their replies twice.
+
+## On Zen 5, at full size
+
+At `79573d56` and 84,000 rows a second, a gateway took 9.1 µs a row, and the largest 12. They used a quarter and a third of their cores, so they do not set the week. The profile below is of 14 sites, 620,000 people
+and 8,192 variants on one busy Xeon, with line tables and call stacks. A seventh of it is done once for each scan.
+
+| part | share |
+|---|---|
+| unpacking the workers' replies, four times for a binary row | 10% |
+| the rest of the series | 14% |
+| narrow sums, masks and tags | 10% |
+| links and waking threads | 13% |
+| the audit log, saved rounds and the look at the withdrawal list | 4% |
+| the gate | 7% |
+| decoding replies, the scheduler and its cache | 7% |
+| Newton-Raphson | 3% |
+| p-values and published digits | 3% |
+
+| change | gain, by its share of the profile |
+|---|---|
+| Long runs of proved fields travel several to a value, in the same bits. Votes and counts are two fifths of a row's fields. | the tags from 1.65% to 1.2% |
+| [A chunk's fits in the order of their frequency](../experiments/row-cost/by-frequency.patch), so that a block of eight has one kind of record | unpacking from 9.1% to 7.7%, but the sort took half of that back and uploads grew by 0.2 bytes. Not kept: what remains is cache misses. |

@@ -139,3 +139,32 @@ Eight scans of 60,000 variants ran at four sites, of which the largest had six s
 | with them | 6 s | 35 s after the stop, of which 20 pass before a stand-in is asked |
 
 All eight exports were identical to those of a run without faults. The wait is the 10 s until a silent link counts as lost, less the work that was in hand. This has not been run at full size.
+
+## Loans from a worker with one core
+
+At full size, with every stock full, the week stopped at 155,000 rows a second. Two of the slow site's workers were on hosts 2.6 times slower than the rest, and the other 35 were idle.
+One of the two spent its whole core on lending 1.65 chunks a second, although its own share was 1.1. So a copy cost it 200 ms, which is as much as the chunk's second reads, and it copied some chunks twice.
+
+The model of the slow site had given copies a core of their own. It can now charge them to the lender and the borrower: 230 and 180 ms, beside 800 for a first visit and 200 for second reads.
+These are thousands of rows a second for 37 model workers and 164 jobs in flight, from [one run each](../experiments/lending-model/one-core.patch) in virtual time. Each line after the second adds one change to the second.
+
+| | even | two at 0.38 | all from 0.4 to 1.2 | a seventh at half, in turn | one at 0.15 |
+|---|---|---|---|---|---|
+| **with full stocks:** before | 468 | 203 | 220 | 259 | 118 |
+| **only a first visit is worth a loan, unless the holder is stuck** | 472 | 226 | 230 | 281 | 150 |
+| the holder leaves a lent chunk to its borrower | 472 | 226 | 230 | 281 | 150 |
+| **without stocks:** before | 137 | 129 | 110 | 121 | 117 |
+| only a first visit is worth a loan | 137 | 129 | 110 | 121 | 117 |
+| the holder leaves a lent chunk to its borrower | 137 | 129 | 110 | 120 | 117 |
+| that, and lending after one request's time | 137 | 129 | 111 | 121 | 117 |
+| that, and at most two copies from one holder | 137 | 128 | 111 | 121 | 115 |
+
+Only the first change was kept. Its real form still lends for a later visit of over a thousand second reads, or of 128 Newton-Raphson steps, as Cox scans have. Without stocks the newest task is a first visit anyway, so
+nothing changes there, and the site is within 2 to 12% of its workers' sum. What it loses is the copies themselves. **None of this has run at full size.**
+
+## Responses that waited for another run
+
+Each request waited for a thread and then ran the oldest group, even if an earlier run had already taken it along. So the responses of a fused group left one by one, each after a further run, and each in a packet of its own.
+A request now responds as soon as its run ends. A link's writer also lets the other ready tasks queue their frames first, since the runtime would otherwise run it straight after the first of them.
+
+We found this by reading. On one machine the smallest worker is never saturated, and its 6 to 7 context switches for a thousand rows did not move. So the gain is not measured.

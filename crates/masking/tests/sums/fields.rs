@@ -80,6 +80,19 @@ proptest! {
 }
 
 #[test]
+fn long_runs_of_proved_fields_share_values_and_stay_exact() {
+    for limit in [0, 1, 15, 210, 16_128, 1 << 20, 1 << 62] {
+        let run = |length: usize| {
+            let total =
+                move |at: usize| if at.is_multiple_of(3) { limit } else { (at as u64).min(limit) };
+            (0..length).map(move |at| (total(at) as i64, Forecast::AtMost(limit)))
+        };
+        let part = Vec::from_iter(run(1001).chain([(7, near(0, 4.0, 0))]).chain(run(64)));
+        assert_eq!(upload_bytes(3, &[part, run(63).collect()]).len(), 1);
+    }
+}
+
+#[test]
 fn a_wrap_that_its_block_misses_is_found_before_any_total_is_returned() {
     // This total is 0 modulo the width of any checksum.
     let mut part = vec![(0, near(0, 1.0, 0)); 1000];

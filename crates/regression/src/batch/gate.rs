@@ -60,7 +60,8 @@ pub(super) async fn pass<'a>(
     )
     .await;
     let (proxies, mut asked) = (proxies?, variants.into_iter().zip(weightless).zip(lacking_sites?));
-    let passed = Vec::from_iter(counted.into_iter().filter_map(|(variant, own)| {
+    let mut passed = Vec::with_capacity(counted.len());
+    passed.extend(counted.into_iter().filter_map(|(variant, own)| {
         let ((_, weightless), lacking_sites) = asked.find(|it| it.0.0 == variant)?;
         let calls = (lacking_sites == 0).then(|| model.counted_people());
         Some(Passed { variant, own, weightless, calls })
