@@ -25,3 +25,10 @@ A first version of the third sampled the first 512 people, and ignored the large
 
 **The widest model.** Its 498 nearly collinear covariates make the checks refit without single people, and each refit read and hashed every column's file. A job now keeps 8 MB of them. The test with twelve such scans took 185 s before and 168 s after, under a higher load, so the gain is not established.
 It has its usual limit again. The refits themselves remain.
+
+## An attack on the shortcuts
+
+Somebody else read all five. The caches are keyed by all that their values depend on, and the sample for separation is a proof whoever is in it.
+
+**The sample of two measurements can change that rule's verdict, but not the scan's.** A trait was edited at a third of the sampled places, so that it differed from an earlier one in 5 to 8% of each site's people, with 91% or more of the difference at one site.
+On real programs the rule for versions then took the two for unrelated, whereas it held the same edits one place further on. The subtraction check held both, under either policy, since it reads every value. A test keeps that.

@@ -81,3 +81,7 @@ Both win back most of so short an outage, when nothing else is near its limit, a
 
 **The review.** Somebody else read the packing, the early reads and the turns, without running them, and found no wrong row, panic or deadlock. `gather` trusted that its replies were centred alike, and now checks that.
 A lender stops reading ahead during each copy, which costs only time. The bounds of `sparse/rows.rs` were not part of that review. The kernels' tests check them against exact sums.
+
+**An attack on the stocks** found nothing. A read is stored under the digests of its design's inputs and of its chunk, with the variants that the freeze has set aside, and a read that has filled a dosage is used only for the same fill.
+A [rebuilt shard](worker-pool.md) is verified at every read. The tests had no site intercepts, with which records with missing calls are read ahead too. On real programs, such scans of a binary and of a quantitative trait outlived a
+restarted gateway and a damaged store, and their exports equalled those of a fresh worker to the letter. That is now a test. By reading, a design of a replaced store with other people makes each reader pause for a minute, for up to 15 minutes, which costs only time.

@@ -181,3 +181,6 @@ We expected the vote to replace the test `frequency`, and the rules for traces t
 
 One cohort of the fault tests, of 8,000 people and 12,000 variants, lost 7 sound variants at one site of 674 people, which is 0.06%. Its rows then differed from the pooled fit of the files.
 Asking for more plain reversals before any is taken would have lowered the catch at a distant ancestry, and was not tried. The checker now reads what each site declared before the first fault, refits without those records, and fails if a site lost 0.2%.
+
+**A reading of the secret shift** found no way round it. Each pair's shift is drawn apart from its limit for voting, from a secret that outlives a key's rotation, so a repeated freeze shows nothing new. A linkage of zero stays below the first band.
+The shift spans 0.06, and one person can move a small site's linkage by more, as the threat model says of the votes. The plain rule's limit of 0.1 is still public, but crossing it moves the log odds by at most 0.24, within a secret range of 0.4. We did not measure the table again.

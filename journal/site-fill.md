@@ -53,7 +53,7 @@ In four turns, the old fill took 1.21, 0.92, 1.14 and 1.09 s, and the new one 1.
 
 ## What remains
 
-These follow from comparing two scans' exact results, and from the definition itself. The first was [shown on real programs](bugs/fill-shows-sites-frequency.md), and the others are reasoned.
+These follow from comparing two scans' exact results, and from the definition itself. The first was [shown on real programs](bugs/fill-shows-sites-frequency.md), and now needs that site's consent. The others are reasoned.
 
 - A scan under definition 1, less the same scan under definition 2, depends only on the sites that have missing calls. If that is one site, the rows show how far its mean is from the pooled one. The same may hold for `--case-freq` with and without site intercepts, where the charter allows both.
 - With `--x-males 0/1`, the fill is halved too. The products with sex under the two codings of X then differ by about the total of the filled dosages.

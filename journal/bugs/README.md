@@ -20,7 +20,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [An earlier release's ledger with a damaged entry is not served](earlier-ledger-with-damaged-entry.md)
 - [A sound Cox scan can be held](early-leavers-hold-cox-scan.md)
 - [Two scans can still differ in a few people at variants that others lack](few-people-with-calls.md)
-- [A site's own fill can show its allele frequency](fill-shows-sites-frequency.md)
 - [Four scans leave one person at the sites that carry a variant](four-scans-leave-one-carrier.md)
 - [Everyone less each privacy group can be one person](groups-leave-one-person.md)
 - [People of another ancestry hide nobody](hidden-by-other-ancestry.md)
@@ -322,6 +321,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Under `standard`, some differences of scans still isolate a few people](few-people-in-other-differences.md)
 - [A site's FIDs change without a new freeze](fids-change-without-freeze.md)
 - [A file that is cut in its last value is used](file-cut-in-last-value.md)
+- [A site's own fill can show its allele frequency](fill-shows-sites-frequency.md)
 - [A filter could leave out a group that one site dominates](filter-leaves-dominated-group.md)
 - [A filter can name a person](filter-names-person.md)
 - [A filter may omit a few people](filter-omits-few-people.md)

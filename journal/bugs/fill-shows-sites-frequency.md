@@ -1,6 +1,6 @@
 # A site's own fill can show its allele frequency
 
-**Status.** Open. It came with [the fill by each site's own mean](../site-fill.md).
+**Status.** Fixed for scans of the same people. It came with [the fill by each site's own mean](../site-fill.md).
 
 **Found by.** A second reader of that change.
 
@@ -11,20 +11,20 @@ Where one site had 300 of 360 missing calls, one scan with `--case-freq` gave it
 
 **Fix.** The part about `--case-freq` is fixed. A site's mean is its part of the total divided by its fills, so the rule for shares now weighs the fills' squares. A site with 300 of 360 then has 99%, and the largest of fourteen uneven sites about 65%.
 
-The repeat across definitions is open. `SE` alone shows the difference, so any trait of the same people does, and not only a repeat. These ways were considered, and none was built.
+In the repeat across definitions, `SE` alone shows the difference, so any trait of the same people does. These ways were considered.
 
 | way | why not |
 |---|---|
 | withhold the rows whose fills are mostly one site's, in later scans of those people | After an upgrade, every complete trait would lose the variants of any one site's batch, for good |
 | hold the first such scan until the sites with missing calls consent | Every upgraded consortium's first scan would wait for nearly all of its sites. They cannot really refuse, since the earlier fill gives false hits |
 | keep the earlier fill for people who were scanned with it | It keeps those false hits, and a row would depend on the history |
+| **apply [the rule for dominated differences](../weighing-differences.md) to the fills** | Chosen |
 
-**Test.** `test_case_frequencies_are_right_and_never_give_one_sites_mean` covers `--case-freq`. The repeat has none, since it needs a stored consortium of 0.4.0 in which one site alone lacks calls.
+Two such scans differ in the people whose dosages are filled. So the rule needs only a fourth kind of difference: a site must consent if it has 20 fills, and over 90% of all fills, at over 1% of the sampled variants.
+That asks one site, once for each set of people, and only where one of its batches lacks variants. Imputed files have no fills, and calls that fail at random at all sites hold nothing. A site that refuses can fill those calls itself.
+Each new record of the history says that its scans fill by site, in a field that earlier releases' padding reads as false. The vote on that shares a round, so a consortium without earlier scans takes no further round.
 
-## Known issue: One site's data, rank 5
+**What remains.** A scan that leaves out ten people at three sites is not compared. Its `SE` then has those people's noise, which by estimate is about a quarter of the difference in the case above. The two codings of X are not compared either.
 
-**A scan of 0.4.0 or earlier, and its repeat under this release, can give one site's allele frequency,** at variants where that site has the missing calls.
-
-**Meanwhile.** Share only one release's export of a scan.
-
-**Shown by.** none yet
+**Test.** `test_case_frequencies_are_right_and_never_give_one_sites_mean` covers `--case-freq`, and `test_a_repeat_needs_the_consent_of_a_site_that_has_nearly_all_the_fills` the repeat.
+No stored consortium of 0.4.0 has such a site, so that test takes calls from one after the upgrade. It shows the hold, and does not repeat the attack's arithmetic.

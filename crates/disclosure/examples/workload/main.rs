@@ -144,6 +144,7 @@ fn check_name(cause: &Cause) -> &'static str {
         | Cause::Reranked { .. }
         | Cause::RepeatedOption { .. }
         | Cause::EarlierScan(_)
+        | Cause::OtherFill { .. }
         | Cause::WithoutCases { .. }
         | Cause::Consent { .. } => "pair",
         Cause::Share { .. } => "share",

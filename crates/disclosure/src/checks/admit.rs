@@ -306,7 +306,7 @@ fn enter_columns(
     outcome: &JobVerdicts,
     body: &mut Body,
 ) -> (PrivatePart, usize) {
-    let mut part = PrivatePart::default();
+    let mut part = PrivatePart { fills_by_site: true, ..PrivatePart::default() };
     let mut references = BTreeMap::new();
     for (index, column) in job.columns.iter().enumerate() {
         let Some(standing) = &outcome.standings[index] else { continue };

@@ -85,6 +85,7 @@ impl Cause {
             | Self::SiteSets { column, role, listed }
             | Self::Controls { column, role, listed }
             | Self::Dominated { column, role, listed }
+            | Self::OtherFill { column, role, listed }
             | Self::WithoutCases { column, role, listed }
             | Self::Remainder { column, role, listed }
             | Self::Reranked { column, role, listed }

@@ -243,7 +243,10 @@ impl Decider<'_> {
         } else if pairs.dominated.contains_key(&(column, target))
             && !pairs.remainders.contains(&(column, target))
         {
-            return Err(Cause::Dominated { column: name, role, listed });
+            return Err(match pairs.pair(column, target).differs {
+                0 if role == Role::Analysed => Cause::OtherFill { column: name, role, listed },
+                _ => Cause::Dominated { column: name, role, listed },
+            });
         } else if pairs.close_controls.contains(&(column, target)) {
             return Err(Cause::Controls { column: name, role, listed });
         }

@@ -164,6 +164,16 @@ impl fmt::Display for Explanation<'_> {
                 describe(column, *role),
                 describe_pairs(listed),
             ),
+            Cause::OtherFill { column, role, listed } => write!(
+                f,
+                "{}{} is the same as in a scan of release 0.4.0 or earlier{}, which filled missing dosages \
+                 with the mean of all sites. One site has nearly all the missing calls of over 1% of the \
+                 variants, so the two scans could give its allele frequencies there. To run it, ask for an \
+                 approval, and that site must then consent, once for these people",
+                Check::Pair.heading(),
+                describe(column, *role),
+                describe_pairs(listed),
+            ),
             Cause::Share { columns } => {
                 let fault = |(column, role, how): &(String, Role, Concentration)| {
                     let how = match (how, role) {

@@ -252,6 +252,15 @@ pub enum Cause {
         /// The pairs that an approval would cover.
         listed: Vec<Finding>,
     },
+    /// The same holds of the missing dosages, which an earlier release's scan of these people has filled otherwise.
+    OtherFill {
+        /// The column's name.
+        column: String,
+        /// The column's role.
+        role: Role,
+        /// The pairs that an approval would cover.
+        listed: Vec<Finding>,
+    },
     /// The scan is approved, but waits for this earlier one of its study, from which its hold listed a difference.
     EarlierScan(String),
     /// A trait's scores and the allele count of its cases or controls give that of one or two sites' people without weight.

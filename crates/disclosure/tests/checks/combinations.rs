@@ -322,3 +322,23 @@ fn copies_at_some_sites_do_not_hide_the_nearest_column() {
         "the covariate differs in one called person"
     );
 }
+
+#[test]
+fn edits_at_the_people_whom_a_comparison_samples_hide_no_sites_difference() {
+    for policy in [Standard, Strict] {
+        let mut network = Network::new(policy, &[60_000, 8200, 8200, 8200, 8200], 1);
+        network.add("y", |random, _, _| 120.0 + 10.0 * random.normal());
+        network.add("edit", |random, site, at| {
+            let (step, size, share_of_others) =
+                if site == 0 { (30, 22.0, 0.07) } else { (5, 9.0, 0.0) };
+            let is_edited = random.chance(if at % step == 0 { 0.32 } else { share_of_others });
+            f64::from(is_edited) * size * random.normal().signum()
+        });
+        for site in 0..5 {
+            let y = network.column(site, "y").clone();
+            network.column(site, "edit").iter_mut().zip(y).for_each(|(it, y)| *it += y);
+        }
+        assert_eq!(network.check(&Model::of("y")), "admitted");
+        assert_eq!(network.check(&Model::of("edit")), "remainder edit");
+    }
+}

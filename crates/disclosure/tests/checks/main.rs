@@ -63,6 +63,7 @@ fn summary(verdict: &CheckVerdict) -> String {
         Cause::SiteSets { column, .. } => format!("site sets {column}"),
         Cause::Controls { column, .. } => format!("controls {column}"),
         Cause::Dominated { column, .. } => format!("dominated {column}"),
+        Cause::OtherFill { column, .. } => format!("other fill {column}"),
         Cause::Remainder { column, .. } => format!("remainder {column}"),
         Cause::Reranked { column, .. } => format!("reranked {column}"),
         Cause::RepeatedOption { column, option, .. } => format!("{option} {column}"),

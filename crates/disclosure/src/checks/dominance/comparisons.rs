@@ -37,6 +37,9 @@ pub(super) enum Kind {
     Values,
     /// Their alleles, whatever the traits. Those of a site's cases and of its controls give its scores too.
     Alleles,
+    /// All but the missing dosages, since the people are the same. Only the earlier scan has filled those with the mean
+    /// of all sites, so the standard errors show how far a site's own is from that.
+    Fills,
 }
 
 /// A scan, less some others. Each is an index into [`Scans::all`].
@@ -103,7 +106,8 @@ impl<'a> Scans<'a> {
             |scan: &Scanned| [scan.people, scan.outcome].map(|it| self.job.stored_digest(it));
         let (mut latest, mut candidates, mut differs) = (BTreeMap::new(), Vec::new(), Vec::new());
         for scan in self.all.iter().filter(|scan| matches!(scan.outcome, Target::Entry(_))) {
-            let selection = scan.analysis.as_ref().map(|it| (&it.stratum, &it.filters));
+            let selection =
+                scan.analysis.as_ref().map(|it| (&it.stratum, &it.filters, it.site_intercepts));
             let names =
                 (self.job.spec_of(scan.outcome), selection, Vec::from_iter(scan.covariates()));
             if let Some(before) = latest.insert(Digest::of("cofit names of a scan", &names), scan) {
@@ -244,6 +248,36 @@ impl<'a> Scans<'a> {
         candidates.into_iter().map(comparison).collect()
     }
 
+    /// Pairs each new scan with the first one of the same people that had another fill. It takes up to one round.
+    pub(super) async fn of_fills(
+        &self,
+        pairs: &Pairs,
+        sample: &VariantSample,
+        sum: &mut impl SecureSum,
+    ) -> Vec<Comparison> {
+        let has_intercepts =
+            |it: &Scanned| it.analysis.as_ref().is_some_and(|it| it.site_intercepts);
+        let all = self.all.iter().zip(0..).filter(|it| has_intercepts(it.0));
+        let (earlier, new): (Vec<_>, Vec<_>) =
+            all.partition(|it| matches!(it.0.people, Target::Entry(_)));
+        let candidates = Vec::from_iter(new.into_iter().filter_map(|(scan, at)| {
+            let Target::Column(column) = scan.people else { return None };
+            let &(_, whole) =
+                earlier.iter().find(|it| pairs.pair(column, it.0.people).differs == 0)?;
+            Some(Comparison { whole, subtracted: vec![at], kind: Kind::Fills })
+        }));
+        let flags = candidates.iter().flat_map(|it| {
+            let is_pooled = |at: usize| self.job.view.entries[at].has_pooled_fill;
+            [
+                matches!(self.all[it.whole].people, Target::Entry(at) if is_pooled(at)),
+                sample.has_gaps(),
+            ]
+        });
+        let totals = count_sites(flags.collect(), sum).await;
+        let all = candidates.into_iter().zip(totals.chunks(2));
+        all.filter(|it| !it.1.contains(&0)).map(|it| it.0).collect()
+    }
+
     /// Returns whether a comparison could show more of this site than the allele counts of a trait's people, which any
     /// site shows that lacks another trait.
     pub(super) fn could_expose_me(&self, comparison: &Comparison) -> bool {
@@ -307,7 +341,8 @@ impl<'a> Scans<'a> {
         pairs.into_iter().zip((0..).map(overlap)).collect()
     }
 
-    /// Returns the people who do not cancel in a comparison at this site, unless it has lost a scan's people.
+    /// Returns the people who do not cancel in a comparison at this site, unless it has lost a scan's people. For fills,
+    /// it returns all who could lack a call.
     pub(super) fn differing(&self, comparison: &Comparison) -> Option<People> {
         let whole = &self.all[comparison.whole];
         if comparison.kind == Kind::Alleles {
@@ -318,6 +353,9 @@ impl<'a> Scans<'a> {
             return Some(ours?.combine(&theirs?, |a, b| a ^ b));
         }
         let analysed = whole.analysed.as_ref()?;
+        if comparison.kind == Kind::Fills {
+            return Some(analysed.clone());
+        }
         let nobody = analysed.combine(analysed, |_, _| 0);
         let (mut once, mut twice) = (nobody.clone(), nobody);
         for &scan in &comparison.subtracted {

@@ -6,6 +6,7 @@
 //! for a scan less the sum of several of its [`strata`]. A trait that is a sum of several is compared with each of them.
 //! Allele counts cancel whatever the traits, so two scans whose
 //! people are equal at some site are compared too, but not for a site that simply lacks one of the traits.
+//! A scan differs from one of the same people under release 0.4.0 or earlier in those whose dosages are filled.
 //!
 //! The sites test a fixed [`sample`] of variants. A site is *exposed* at a variant if it has enough carriers and
 //! over 90% of the variance among the people who differ, and if the scans would publish the variant's rows. A site
@@ -23,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::defence::Defence;
 use cofit_core::shares::{MAX_ODDS, rounded};
-use cofit_core::{Digest, SecureSum};
+use cofit_core::{Digest, SecureSum, side_by_side};
 use rayon::prelude::*;
 
 use self::comparisons::{Comparison, Kind, Scans};
@@ -91,12 +92,21 @@ pub(crate) async fn dominated_pairs(
     };
     let scans = Scans::new(job, columns, evaluator, source, sample, sum).await;
     let test = Test { job, sample, scans: &scans };
-    let comparisons = match only {
-        None => Vec::from_iter(scans.comparisons(pairs, sum).await),
-        Some(traits) => scans.comparisons_of(traits),
+    let (comparisons, of_fills) = match only {
+        None => {
+            let scans = &scans;
+            side_by_side(
+                sum,
+                |mut sum| async move { Vec::from_iter(scans.comparisons(pairs, &mut sum).await) },
+                |mut sum| async move { scans.of_fills(pairs, sample, &mut sum).await },
+            )
+            .await
+        }
+        Some(traits) => (scans.comparisons_of(traits), Vec::new()),
     };
-    let mut suspects = Vec::new();
-    for some in test.worth_testing(&comparisons, sum).await.chunks(MAX_AT_ONCE) {
+    let (mut tested, mut suspects) = (test.worth_testing(&comparisons, sum).await, Vec::new());
+    tested.extend(&of_fills);
+    for some in tested.chunks(MAX_AT_ONCE) {
         suspects.extend(test.dominated(some, sum).await);
     }
     let members = BTreeSet::from_iter(suspects.iter().flat_map(|it| it.0.members()));
@@ -214,7 +224,10 @@ impl Test<'_> {
         let measure = |comparison: &&Comparison| {
             let differing = self.scans.differing(comparison);
             let min_carriers = self.min_carriers(comparison, differing.as_ref());
-            let spreads = differing.map(|it| self.sample.spreads(&it));
+            let spreads = differing.map(|it| match comparison.kind {
+                Kind::Fills => self.sample.fills(&it),
+                _ => self.sample.spreads(&it),
+            });
             let own = (0..self.sample.len()).map(|at| spreads.as_ref().map(|all| all[at]));
             let noises =
                 self.noises(comparison.members(), ("difference", comparison.kind as u8), sites);
@@ -314,7 +327,7 @@ impl Test<'_> {
         let stratum = *comparison.subtracted.last().expect("a comparison subtracts a scan");
         let column = |scan: usize| match comparison.kind {
             Kind::Values => self.scans.all[scan].outcome,
-            Kind::People => self.scans.all[scan].people,
+            Kind::People | Kind::Fills => self.scans.all[scan].people,
             Kind::Alleles => self.scans.all[scan].counted,
         };
         let Target::Column(newest) = column(stratum.max(comparison.whole)) else {

@@ -69,6 +69,8 @@ impl GenotypeSpread {
 pub struct VariantSample {
     /// For each variant, the people who have at least one ALT allele, and those who have two.
     genotypes: Vec<[People; 2]>,
+    /// For each variant, the people who lack a call, unless nobody or everybody does.
+    missing: Vec<Option<People>>,
     /// Sketches are of the same people as the genotypes, so they are kept for just as long.
     #[serde(skip)]
     pub(super) sketches: SketchCache,
@@ -89,10 +91,18 @@ impl VariantSample {
         let commonest = (0..3).rev().max_by_key(|&call| counts[call]).unwrap_or(0);
         let calls = || dosages.iter().map(|&it| if it.is_nan() { commonest } else { call(it) });
         self.genotypes.push([1, 2].map(|least| People::from_flags(calls().map(|it| it >= least))));
+        let has_gaps = (1..dosages.len()).contains(&counts.iter().sum());
+        self.missing
+            .push(has_gaps.then(|| People::from_flags(dosages.iter().map(|it| it.is_nan()))));
     }
 
     pub(super) fn len(&self) -> usize {
         self.genotypes.len()
+    }
+
+    /// Returns whether some people lack a call of a variant that others have.
+    pub(super) fn has_gaps(&self) -> bool {
+        self.missing.iter().any(Option::is_some)
     }
 
     /// Returns each variant's spread among these `people`.
@@ -108,6 +118,17 @@ impl VariantSample {
             }
         };
         self.genotypes.iter().map(spread).collect()
+    }
+
+    /// Returns the same of the dosages that take these people's own mean. Each counts as one carrier of a rare allele.
+    pub(super) fn fills(&self, people: &People) -> Vec<GenotypeSpread> {
+        let count = people.count();
+        let fills = |missing: &Option<People>| {
+            let missing = missing.as_ref().map(|it| it.count_shared(people));
+            let carriers = missing.filter(|&it| it < count).unwrap_or(0);
+            GenotypeSpread { carriers, squares: carriers.into() }
+        };
+        self.missing.iter().map(fills).collect()
     }
 }
 

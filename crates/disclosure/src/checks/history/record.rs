@@ -131,6 +131,9 @@ pub(crate) struct PrivatePart {
     pub(crate) has_reread_sets: bool,
     /// The digest of each set of people as it was scanned, less the withdrawn, if the site accepted a rebuild.
     pub(crate) scanned: Vec<(EntryRef, Option<ColumnDigest>)>,
+    /// Whether the record's scans with site intercepts fill a missing dosage with its own site's mean. Releases up
+    /// to 0.4.0 took the mean of all sites.
+    pub(crate) fills_by_site: bool,
 }
 
 /// How a column has changed between two rebuilds, apart from withdrawals.
@@ -264,6 +267,7 @@ mod tests {
             variants: [(0, TestedVariants::new(Digest::default(), (0..9000).step_by(2)))].into(),
             extents: vec![TestedVariants::new(Digest::default(), 0..9000).extent(); 300],
             has_reread_sets: full,
+            fills_by_site: full,
             scanned: vec![(far, full.then(ColumnDigest::default)); 200],
             edits: vec![Edit::Any; if full { 200 * 200 } else { 0 }],
         };

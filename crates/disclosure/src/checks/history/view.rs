@@ -65,6 +65,9 @@ pub(crate) struct Known<'a> {
     pub(crate) variants: Option<&'a TestedVariants>,
     /// The variants that the entry's scan tested, if this site knows them.
     pub(crate) extent: Option<&'a Extent>,
+    /// Whether this site knows that the entry's scan filled missing dosages with the mean of all sites, even if it had
+    /// site intercepts.
+    pub(crate) has_pooled_fill: bool,
     /// Whether the current values may differ from those that were scanned by more than withdrawals.
     pub(crate) is_edited: bool,
     /// What the last rebuild found, unless none since release 0.3.0 has examined the column.
@@ -166,6 +169,7 @@ impl<'a> View<'a> {
                             .and_then(|part| part.variants.get(&entry.scan?)),
                         extent: (opened.part.as_ref())
                             .and_then(|part| part.extents.get(entry.scan?)),
+                        has_pooled_fill: opened.part.as_ref().is_some_and(|it| !it.fills_by_site),
                         is_edited: false,
                         last_edit: None,
                         is_in_ledger,
