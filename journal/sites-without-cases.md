@@ -76,10 +76,11 @@ A set needs the consent when it takes what is left below 1/4, 1/16 or 1/64. So s
 Three things had to follow, and each has a test.
 
 - A held set would have let its like in the same job pass, since that adds nothing. The later one now waits for it.
-- An approval for one variant would have done the same for all variants. So the regression is repeated without the sets of fewer variants.
+- An approval for one variant would have done the same for all variants. So once a trait is explained, the regression is repeated for each choice of sets that have tested one of the new scan's variants.
+  The first version repeated it only with the sets that had *all* of them. A second reader then passed two halves of the cases, on ranges that were one variant apart. The history keeps only 64 ranges of a scan that was not approved, so its shorter ones are still missed after such a consent.
 - A consent was recognised by the site's own values, [which are zeros there](bugs/cases-show-site-without-cases.md).
 
-It takes one round in a job that knows a trait with people without weight, a second if that is so at one or two sites, and two more if a limit is passed. Only the Gram matrix of the sets and their products with those traits are computed, by counting bits.
+It takes one round in a job that knows a trait with people without weight, a second if that is so at one or two sites, and up to five more once a limit is passed. Only the Gram matrix of the sets and their products with those traits are computed, by counting bits.
 It does not look among the people with calls, so on Y a set of the male cases passes if the men have under three quarters of the cases.
 
 ## The oracle, read against the definition

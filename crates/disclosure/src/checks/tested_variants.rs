@@ -97,6 +97,22 @@ impl TestedVariants {
         })
     }
 
+    /// Returns one `variant` of the same list.
+    pub(crate) fn only(&self, variant: VariantIndex) -> Self {
+        Self::new(self.list, [variant])
+    }
+
+    /// Returns the first of these variants that is not before `start`.
+    pub(crate) fn first_from(&self, start: VariantIndex) -> Option<VariantIndex> {
+        let range = self.ranges.get(self.ranges.partition_point(|it| it.end <= start))?;
+        Some(range.start.max(start))
+    }
+
+    /// Yields each index at which these variants begin or cease.
+    pub(crate) fn edges(&self) -> impl Iterator<Item = VariantIndex> {
+        self.ranges.iter().flat_map(|it| [it.start, it.end])
+    }
+
     /// Says for each variant, up to the last one of the `scans`, whether any of them tests it.
     pub(crate) fn flags_of_union(scans: &[&Self]) -> Vec<bool> {
         let mut flags = vec![false; scans.iter().map(|it| it.end()).max().unwrap_or(0) as usize];
@@ -136,6 +152,11 @@ pub(crate) struct Extent {
 }
 
 impl Extent {
+    /// Returns the longest ranges that the scan tested, which are usually all.
+    pub(crate) fn longest(&self) -> &TestedVariants {
+        &self.longest
+    }
+
     /// Returns whether the scan is known to have tested all these `variants`.
     pub(crate) fn includes(&self, variants: &TestedVariants) -> bool {
         self.longest.includes(variants) || self.digest == variants.extent().digest

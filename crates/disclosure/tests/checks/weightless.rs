@@ -209,6 +209,18 @@ fn a_consent_for_one_variant_does_not_cover_like_sets_at_the_others() {
         let verdict = network.check(&of_tenths(1, tenths));
         assert!(verdict.starts_with("without cases"), "{verdict}");
     }
+    // Halves of the cases add up only at the variants that they share.
+    let halves = [
+        (1..=5, 10..1000, "admitted"),
+        (6..=10, 1000..1100, "admitted"),
+        (6..=10, 999..1001, "without cases"),
+    ];
+    for (name, (tenths, variants, expected)) in (1..).zip(halves) {
+        let variants = TestedVariants::new(Digest::default(), variants);
+        let half = Submission { variants, ..network.submission(&of_tenths(name, tenths)) };
+        let verdict = summary(&network.decide(&[half])[0].verdict);
+        assert!(verdict.starts_with(expected), "{verdict}");
+    }
 }
 
 #[test]

@@ -8,8 +8,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cofit_core::SecureSum;
 use cofit_core::shares::rounded;
+use cofit_core::{SecureSum, VariantIndex};
 
 use super::factor::{common_people, dot};
 use super::span::{FactorKey, factor};
@@ -21,8 +21,9 @@ use crate::checks::dominance::Dominance;
 use crate::checks::evaluate::Evaluator;
 use crate::checks::history::{HistoryError, Values};
 use crate::checks::job::{CheckJob, Target};
+use crate::checks::messages::gather;
 use crate::checks::pair::Pairs;
-use crate::checks::tested_variants::TestedVariants;
+use crate::checks::tested_variants::{Extent, TestedVariants};
 use crate::checks::versions::Pair;
 use crate::counts::count_sites;
 
@@ -88,20 +89,29 @@ pub(crate) async fn shown_by_cases(
         return Ok(ShownByCases::default());
     }
 
-    // A consent for some variants must not cover the others, so the sets of fewer variants are also left out.
-    let mut scopes = vec![None];
-    for own in new.iter().filter_map(|&it| job.scan_of(it)).map(|it| &it.submission.variants) {
-        let is_same = |it: &&TestedVariants| it.includes(own) && own.includes(it);
-        if !scopes.iter().flatten().any(is_same) {
-            scopes.push(Some(own));
-        }
-    }
     let sets = Vec::from_iter(job.entries_and(&new).filter(is_set));
-    let mut regressions = Vec::new();
-    for scope in scopes {
-        regressions.extend(regress(job, &traits, &sets, scope, evaluator, values)?);
+    let of_all = regress(job, &traits, &sets, None, evaluator, values)?;
+    let (mut crossings, explained) = find_crossings(of_all, sum).await;
+    // A consent for some variants must not cover the others, so the sets that share a variant are also taken alone.
+    if !explained.is_empty() && !new.is_empty() {
+        let (scans, mut regressions) = (distinct_variants(job, &new), Vec::new());
+        let mine = Vec::from_iter(scans.iter().map(|it| telling_variants(job, &sets, it)));
+        let all = gather(mine, sum).await?;
+        for (at, scan) in scans.into_iter().enumerate() {
+            for &variant in BTreeSet::from_iter(all.iter().filter_map(|it| it.get(at)).flatten()) {
+                let kept = testing(job, &sets, scan, variant);
+                regressions.extend(regress(
+                    job,
+                    &explained,
+                    &sets,
+                    Some(&kept),
+                    evaluator,
+                    values,
+                )?);
+            }
+        }
+        crossings.extend(find_crossings(regressions, sum).await.0);
     }
-    let crossings = crossings(regressions, sum).await;
     let crossings = Vec::from_iter(crossings.into_iter().map(|(it, at)| (it, sets[at])));
     Ok(ask_for_consents(job, pairs, columns, &crossings, sum).await)
 }
@@ -116,13 +126,13 @@ impl Trait {
     }
 }
 
-/// Regresses each of the `traits` on those `sets` whose scans tested all the variants of the `scope`, if one is given.
+/// Regresses each of the `traits` on the `sets`, or on those that are `kept`.
 /// A column that this site has lost counts as zeros.
 fn regress(
     job: &CheckJob,
     traits: &[Trait],
     sets: &[Target],
-    scope: Option<&TestedVariants>,
+    kept: Option<&[bool]>,
     evaluator: &Evaluator,
     values: &Values,
 ) -> Result<Vec<Regression>, HistoryError> {
@@ -135,13 +145,13 @@ fn regress(
         |it| job.stored_digest(it).filter(|it| !lost.contains(it)).unwrap_or(ColumnDigest::ZERO);
     // Equal sets are one term, so each number of sets has its own number of terms.
     let (mut terms, mut seen, mut lengths) = (Vec::new(), BTreeSet::new(), vec![0]);
-    for &set in sets {
-        let is_term = scope.is_none_or(|it| has_tested(job, set, it)) && seen.insert(stored(set));
+    for (at, &set) in sets.iter().enumerate() {
+        let is_term = kept.is_none_or(|it| it[at]) && seen.insert(stored(set));
         terms.extend(is_term.then(|| stored(set)));
         lengths.push(terms.len());
     }
     let read = |at: usize| values.read(terms[at]);
-    let factor = factor(FactorKey::Counted(scope.is_some()), false, &terms, values, &read)?;
+    let factor = factor(FactorKey::Counted(kept.is_some()), false, &terms, values, &read)?;
     let cases = traits.iter().map(|it| values.read(stored(it.column)));
     let cases = cases.collect::<Result<Vec<_>, _>>()?;
     let coordinates = factor.coordinates(&cases, values.people, &read)?;
@@ -167,33 +177,69 @@ fn regress(
     Ok(traits.iter().zip(coordinates).map(regression).collect())
 }
 
-/// Returns whether the scan of a `set` tested all these `variants`, as far as this site knows.
-fn has_tested(job: &CheckJob, set: Target, variants: &TestedVariants) -> bool {
-    match set {
-        Target::Zero => true,
-        Target::Column(at) => {
-            job.scan_of(at).is_none_or(|it| it.submission.variants.includes(variants))
+/// Returns the variants of the scans of these `columns`, without repeats.
+fn distinct_variants<'a>(job: &CheckJob<'a>, columns: &[usize]) -> Vec<&'a TestedVariants> {
+    let mut all = Vec::<&TestedVariants>::new();
+    for own in columns.iter().filter_map(|&it| job.scan_of(it)).map(|it| &it.submission.variants) {
+        if !all.iter().any(|it| it.includes(own) && own.includes(it)) {
+            all.push(own);
         }
+    }
+    all
+}
+
+/// Returns the variants that the scan of a `set` is known to have tested, or `None` if it may have tested all.
+fn known_variants<'a>(job: &CheckJob<'a>, set: Target) -> Option<&'a TestedVariants> {
+    match set {
+        Target::Zero => None,
+        Target::Column(at) => job.scan_of(at).map(|it| &it.submission.variants),
         Target::Entry(at) => {
             let known = &job.view.entries[at];
-            known.extent.is_none_or(|it| it.includes(variants))
-                && known.variants.is_none_or(|it| it.includes(variants))
+            known.variants.or(known.extent.map(Extent::longest))
         }
     }
 }
 
-/// Returns each trait with the place of each set that takes what is left below a further limit. It takes one round,
-/// and another if there are any.
-async fn crossings(regressions: Vec<Regression>, sum: &mut impl SecureSum) -> Vec<(Trait, usize)> {
+/// Says for each of the `sets` whether its scan has tested one `variant` of a new `scan`.
+fn testing(
+    job: &CheckJob,
+    sets: &[Target],
+    scan: &TestedVariants,
+    variant: VariantIndex,
+) -> Vec<bool> {
+    let one = scan.only(variant);
+    let has_all = |at: usize| job.view.entries[at].extent.is_some_and(|it| it.includes(scan));
+    let has_tested = |&set: &Target| {
+        known_variants(job, set).is_none_or(|it| it.includes(&one))
+            || matches!(set, Target::Entry(at) if has_all(at))
+    };
+    sets.iter().map(has_tested).collect()
+}
+
+/// Returns one variant of a new `scan` for each choice of the `sets` that [have tested](testing) some.
+fn telling_variants(job: &CheckJob, sets: &[Target], scan: &TestedVariants) -> Vec<VariantIndex> {
+    let edges = sets.iter().filter_map(|&it| known_variants(job, it)).flat_map(|it| it.edges());
+    let candidates = BTreeSet::from_iter(edges.filter_map(|it| scan.first_from(it)));
+    let mut seen = BTreeSet::new();
+    candidates.into_iter().filter(|&it| seen.insert(testing(job, sets, scan, it))).collect()
+}
+
+/// Returns each trait with the place of each set that takes what is left below a further limit, and then the traits
+/// that end below any. It takes one round, and another if there are such sets.
+async fn find_crossings(
+    regressions: Vec<Regression>,
+    sum: &mut impl SecureSum,
+) -> (Vec<(Trait, usize)>, Vec<Trait>) {
     let passed = |left: f64, all: f64| LIMITS.iter().filter(|&&it| left < it * all).count();
     let ends =
         regressions.iter().flat_map(|it| [0, it.judged, it.left.len() - 1].map(|at| it.left[at]));
     let totals = sum.sum_f64(ends.collect()).await;
-    let open = regressions.iter().zip(totals.as_chunks().0);
-    let open =
-        Vec::from_iter(open.filter(|&(_, &[all, from, to])| passed(to, all) > passed(from, all)));
+    let mut open = Vec::from_iter(regressions.iter().zip(totals.as_chunks().0));
+    open.retain(|&(_, &[all, _, to])| passed(to, all) > 0);
+    let explained = open.iter().map(|it| it.0.of).collect();
+    open.retain(|&(_, &[all, from, to])| passed(to, all) > passed(from, all));
     if open.is_empty() {
-        return Vec::new();
+        return (Vec::new(), explained);
     }
     let steps = open.iter().flat_map(|(it, _)| &it.left[it.judged + 1..]);
     let mut steps = sum.sum_f64(steps.copied().collect()).await.into_iter();
@@ -205,7 +251,7 @@ async fn crossings(regressions: Vec<Regression>, sum: &mut impl SecureSum) -> Ve
             before = before.max(passed(left, all));
         }
     }
-    found
+    (found, explained)
 }
 
 /// Keeps the `crossings` of a trait and a set to which some site has yet to consent. It takes one round if there are any.

@@ -93,7 +93,7 @@ pub(super) enum FactorKey {
     Values(ColumnDigest, bool),
     /// The newest [volume](super::subtraction) of all shared columns, after the older one that has this number.
     Volumes(Among, usize),
-    /// The [sets whose alleles are counted](super::cases), without those of fewer variants if the flag is set.
+    /// The [sets whose alleles are counted](super::cases), or only those that share some variant if the flag is set.
     Counted(bool),
     /// Those of a regression that the next job is unlikely to repeat.
     Other,
