@@ -35,6 +35,8 @@ in which it had joined would have taken accounts that were not yet its own.
 
 Its test then failed in 11 of 15 runs on an idle machine. Scans that got rows in the same tick raced for the watch's lock, and the losers did not follow, so they now wait a tick for it.
 The test still failed in 2 of 12, which we put down to its only batch ending before the scans' first tick. It now holds that batch for a second, and asserts the same.
+Somebody else then confirmed that cause. With the nodes' clocks slowed fivefold, as on a machine that is five times as fast, no scan followed in 8 of 8 runs without the hold, and all did in 8 of 8 with it. On a busy machine at its own speed, all followed in 40 of 40 runs without the hold.
+A real scan follows with its next rows, so only the test was at fault.
 
 A scan that has no rows yet still watches by itself. So a study that is submitted during an outage costs what it did.
 
@@ -49,3 +51,11 @@ What is left there is flat: the supervisor's and the scheduler's walks through t
 Seed 13 of the simulation failed once hard rows stayed in their first jobs, before this change. A site was in a crash loop, which let short jobs through and no long ones. A scan that had only long ones left lost the
 site, which rejoined half a second later. Other scans' short jobs then cleared its account, and the scan waited a second timeout. Others' rows now count for a rejoined site only once it has been back for 10 s.
 We did not make that permanent, since a scan of low priority would then be reduced by one restart hours later.
+
+## A second reading
+
+It looked for a site that is lost too early, or never, and found neither.
+
+- Scans of two freezes can share a watch, and a site may be unready for only one of them. But the other's rows then clear the account, after the stalled scan has left with its own.
+- A cancelled follower's lease fails the shared entry only until its driver is dropped, and the next tick writes it again.
+- A follower cannot be replaced while it waits, since a new driver needs rows of its own first.
