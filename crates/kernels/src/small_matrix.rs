@@ -1,7 +1,7 @@
 //! Multiplies vectors of about a dozen numbers by a fixed matrix, which each row needs several times.
 
 use cofit_regression::linalg::lanes::Lanes;
-use cofit_regression::linalg::vectorised;
+use cofit_regression::linalg::{ShortVector, vectorised};
 
 /// The number of outputs whose sums stay in registers together.
 const WIDTH: usize = 16;
@@ -49,6 +49,17 @@ impl SmallMatrix {
         let mut sums = runs.into_flattened();
         sums.truncate(self.outputs);
         sums
+    }
+
+    /// Returns the product with `inputs`. A usual design's needs no allocation.
+    #[inline]
+    pub(crate) fn short_product(&self, inputs: &[f64]) -> ShortVector {
+        match &self.runs[..] {
+            [run] => {
+                ShortVector::from_buf_and_len(product(run, inputs.iter().copied()), self.outputs)
+            }
+            _ => self.times(inputs).into(),
+        }
     }
 
     /// Replaces `vector` by its product. A usual design's needs no allocation.

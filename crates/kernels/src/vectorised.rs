@@ -13,12 +13,12 @@ use crate::first_read::{
     Preparation,
 };
 use crate::simd::register::with_registers;
-use crate::tiled::{self, DesignRows, ExpansionTask, SampleBlock, SparseTask, TiledTask};
+use crate::tiled::{self, DesignRows, ExpansionTask, Spares, SparseTask, TiledTask};
 
 /// One thread's buffers for decoded dosages, which are reused from one call to the next.
 #[derive(Default)]
 pub struct Scratch {
-    blocks: Vec<SampleBlock>,
+    tiled: Spares,
     first_read: Buffers,
     pub(crate) cox: crate::cox::CoxBuffers,
 }
@@ -88,7 +88,7 @@ pub(crate) fn answer(
         (counts.into_iter(), expand(level, tasks, reads, scratch)?.into_iter());
     let mut others = match others.is_empty() {
         true => Vec::new().into_iter(),
-        false => tiled::answer(level, &others, &mut scratch.blocks)?.into_iter(),
+        false => tiled::answer(level, &others, &mut scratch.tiled)?.into_iter(),
     };
     let reply = |&(.., task): &VectorTask| match task.work() {
         Work::Count { .. } => counts.next().map(Partials::Counts),
@@ -103,7 +103,7 @@ fn expand(
     level: SimdLevel,
     tasks: &[VectorTask],
     mut first_reads: Vec<FirstReply>,
-    Scratch { blocks, first_read: Buffers { packer, .. }, .. }: &mut Scratch,
+    Scratch { tiled: spares, first_read: Buffers { packer, .. }, .. }: &mut Scratch,
 ) -> Option<Vec<Partials>> {
     let is_first = |task: &Task| matches!(task.work(), Work::Expand(_));
     let firsts = tasks.iter().filter(|it| is_first(it.2)).zip(&mut first_reads);
@@ -114,7 +114,7 @@ fn expand(
         is_read: &mut reply.is_read,
     }));
     if !sparse.is_empty() {
-        let parts = tiled::expand_sparse(level, &mut sparse, packer)?;
+        let parts = tiled::expand_sparse(level, &mut sparse, (packer, spares))?;
         first_reads.iter_mut().zip(parts).for_each(|(reply, part)| reply.parts.extend(part));
     }
 
@@ -135,7 +135,7 @@ fn expand(
     }
     let (mut unfinished, parts): (Vec<_>, Vec<_>) = all.into_iter().unzip();
     if unfinished.iter().any(|task| !task.wanted.is_empty()) {
-        tiled::complete_expansions(level, &mut unfinished, blocks)?;
+        tiled::complete_expansions(level, &mut unfinished, spares)?;
     }
     let finish = |(ExpansionTask { rows, task, wanted, reply, .. }, parts): (_, Option<Vec<_>>)| {
         let Some(mut parts) = parts else { return Partials::Expansions(reply) };

@@ -171,12 +171,11 @@ impl<'a> Worker<'a> {
             let start = self.costs.begin(kind);
             let answers = self.compute(&run);
             self.costs.end(kind, start);
-            let (answers, bytes) = self.costs.time("reply", || {
+            let bytes = self.costs.time("reply", || {
                 let packed = answers.into_iter().zip(&run).map(|(it, (_, task))| it.packed(task));
-                let packed = Vec::from_iter(packed);
-                let bytes = postcard::to_stdvec(&packed).expect("replies serialise");
-                (packed, bytes)
+                postcard::to_stdvec(&Vec::from_iter(packed)).expect("replies serialise")
             });
+            let answers: Vec<Partials> = postcard::from_bytes(&bytes).expect("replies are sound");
             *self.costs.reply_bytes.entry(kind).or_default() += bytes.len();
             self.costs.replies.update(&bytes);
             replies.extend(places.into_iter().zip(answers));

@@ -22,7 +22,7 @@ use cofit_genotypes::SimdLevel;
 pub(crate) use self::pair::Pair;
 
 /// The type of one lane: `f32` or `f64`.
-pub(crate) trait Real: Pod + PartialOrd {
+pub(crate) trait Real: Pod + Send + PartialOrd {
     /// The number of stored mantissa bits.
     const FRACTION_BITS: u32;
     const IS_SINGLE: bool = Self::FRACTION_BITS == 23;
@@ -62,7 +62,7 @@ impl Real for f64 {
 
 /// A SIMD vector, which holds one number for each of `COUNT` samples.
 pub(crate) trait SimdVector:
-    Pod + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Self> + Div<Output = Self>
+    Pod + Send + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Self> + Div<Output = Self>
 {
     type Real: Real;
     /// The float64 vectors of the same instruction set.

@@ -9,10 +9,10 @@ use std::ops::{Add, Sub};
 use cofit_core::Family;
 use cofit_regression::{CrossProducts, GenotypeCoding};
 
-use super::decoder::SampleBlock;
+use super::accumulators::Accumulators;
 use super::products::add_products;
 use super::tile::Tile;
-use super::visits::{Accumulators, Genotype, Sums, TileCoding, Visit, Visitor, Workspace};
+use super::visits::{Genotype, Sums, TileCoding, Visit, Visitor, Workspace};
 use crate::simd::{Doubles, reals};
 
 /// The most variants that are visited together, which limits their accumulators to a few megabytes.
@@ -22,7 +22,6 @@ const MAX_VISITS: usize = 1024;
 pub(super) fn compute<V: Doubles>(
     visitor: &mut Visitor<V>,
     requests: &[(Genotype, &GenotypeCoding)],
-    blocks: &mut Vec<SampleBlock>,
 ) -> Option<Vec<CrossProducts>> {
     let mut all = Vec::with_capacity(requests.len());
     for requests in requests.chunks(MAX_VISITS) {
@@ -38,7 +37,7 @@ pub(super) fn compute<V: Doubles>(
             };
             Visit { genotype, carriers: None, sums }
         }));
-        visitor.run(&mut visits, blocks)?;
+        visitor.run(&mut visits)?;
         all.extend(visits.into_iter().map(|Visit { mut sums, .. }| CrossProducts {
             with_columns: sums.with_columns.totals().to_vec(),
             with_itself: sums.with_itself.total(),

@@ -3,10 +3,9 @@
 //! Each variant is decoded once, however many scans ask about it. Dense variants are decoded one
 //! block of samples at a time, so that the decoded dosages stay in the cache.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
-use cofit_core::VariantIndex;
+use cofit_core::{CHUNK_VARIANTS, VariantIndex};
 use cofit_genotypes::{Chunk, Dosages, FloatDecoder, MISSING, QuantisedDecoder};
 use cofit_regression::NewtonPoint;
 
@@ -27,14 +26,37 @@ pub(super) const BLOCK_SAMPLES: usize = 4 * MAX_TILE_SAMPLES;
 pub(super) struct VariantSlot(usize);
 
 /// The buffer for one variant's decoded codes in one block of samples.
-#[derive(Clone)]
 #[repr(align(64))]
-pub(crate) struct SampleBlock([u16; BLOCK_SAMPLES]);
+pub(super) struct SampleBlock([u16; BLOCK_SAMPLES]);
+
+impl SampleBlock {
+    #[cold]
+    fn zeros() -> Self {
+        Self([0; BLOCK_SAMPLES])
+    }
+}
+
+/// A number for some variants of a few chunks.
+#[derive(Default)]
+struct VariantMap(Vec<(*const Chunk, [Option<u32>; CHUNK_VARIANTS as usize])>);
+
+impl VariantMap {
+    /// Returns the place of a variant's number, unless the chunk lacks the variant.
+    fn entry(&mut self, chunk: &Chunk, variant: VariantIndex) -> Option<&mut Option<u32>> {
+        chunk.holds(variant).then_some(())?;
+        let place = self.0.iter().rposition(|known| std::ptr::eq(known.0, chunk));
+        let place = place.unwrap_or(self.0.len());
+        if place == self.0.len() {
+            self.0.push((chunk, [None; _]));
+        }
+        Some(&mut self.0[place].1[(variant % CHUNK_VARIANTS) as usize])
+    }
+}
 
 /// The decoders of all variants in a fused run, which its scans share.
 pub(super) struct SharedDecoder<'a> {
     samples: usize,
-    slots: BTreeMap<(*const Chunk, VariantIndex), VariantSlot>,
+    slots: VariantMap,
     variants: Vec<VariantDecoder<'a>>,
     /// One buffer for each entry of `variants`.
     blocks: &'a mut Vec<SampleBlock>,
@@ -76,16 +98,16 @@ enum CarrierDosages {
 }
 
 impl<'a> SharedDecoder<'a> {
-    pub(crate) fn new(samples: usize, blocks: &'a mut Vec<SampleBlock>) -> Self {
-        Self { samples, slots: BTreeMap::new(), variants: Vec::new(), blocks }
+    pub(super) fn new(samples: usize, blocks: &'a mut Vec<SampleBlock>) -> Self {
+        Self { samples, slots: VariantMap::default(), variants: Vec::new(), blocks }
     }
 
     /// Returns the variant's slot, and starts a decoder if it has none yet. Returns `None` if the
     /// record does not decode.
     pub(crate) fn slot(&mut self, chunk: &'a Chunk, variant: VariantIndex) -> Option<VariantSlot> {
-        let key = (std::ptr::from_ref(chunk), variant);
-        if let Some(&slot) = self.slots.get(&key) {
-            return Some(slot);
+        let known = self.slots.entry(chunk, variant)?;
+        if let Some(slot) = *known {
+            return Some(VariantSlot(slot as usize));
         }
         let (slot, record) = (VariantSlot(self.variants.len()), StoredDosages::of(chunk, variant)?);
         let has_missing = match &record {
@@ -100,8 +122,8 @@ impl<'a> SharedDecoder<'a> {
             end: 0,
             reals: Vec::new(),
         });
-        self.blocks.resize(self.blocks.len().max(slot.0 + 1), SampleBlock([0; BLOCK_SAMPLES]));
-        self.slots.insert(key, slot);
+        self.blocks.resize_with(self.blocks.len().max(slot.0 + 1), SampleBlock::zeros);
+        *known = Some(slot.0 as u32);
         Some(slot)
     }
 

@@ -7,6 +7,7 @@
 //! A variant's sums have the same bits in any company and with any instruction set. Throughout, a result
 //! of `None` means that a record did not decode, unless a comment says otherwise.
 
+mod accumulators;
 mod analysed;
 mod cross_products;
 mod decoder;
@@ -18,15 +19,16 @@ mod prefetches;
 mod products;
 mod row_matrix;
 mod sources;
+mod spares;
 mod tile;
 mod visits;
 
 use cofit_genotypes::{Chunk, SimdLevel};
 use cofit_regression::{GenotypeCoding, Partials, Task, Work};
 
-pub(crate) use self::decoder::SampleBlock;
 pub(crate) use self::design_rows::{DesignRows, NullSamples};
 pub(crate) use self::expansion::{ExpansionTask, SparseTask, complete_expansions, expand_sparse};
+pub(crate) use self::spares::Spares;
 use self::visits::{Genotype, Visitor};
 use crate::simd::{SimdVector, Vectorised, dispatch};
 
@@ -43,14 +45,14 @@ pub(crate) struct TiledTask<'a> {
 pub(crate) fn answer(
     level: SimdLevel,
     tasks: &[TiledTask],
-    blocks: &mut Vec<SampleBlock>,
+    spares: &mut Spares,
 ) -> Option<Vec<Partials>> {
-    dispatch(level, TiledTasks { tasks, blocks })
+    dispatch(level, TiledTasks { tasks, spares })
 }
 
 struct TiledTasks<'a> {
     tasks: &'a [TiledTask<'a>],
-    blocks: &'a mut Vec<SampleBlock>,
+    spares: &'a mut Spares,
 }
 
 impl Vectorised for TiledTasks<'_> {
@@ -72,9 +74,12 @@ impl Vectorised for TiledTasks<'_> {
                 _ => return None,
             }
         }
-        let visitor = &mut Visitor::<V::Wide>::new();
-        let mut products = cross_products::compute(visitor, &products, self.blocks)?.into_iter();
-        let mut evaluations = newton::evaluate::<V>(visitor, &points, self.blocks)?.into_iter();
+        let (mut singles, mut doubles) =
+            (self.spares.take::<Visitor<V>>(), self.spares.take::<Visitor<V::Wide>>());
+        let mut products = cross_products::compute(&mut doubles, &products)?.into_iter();
+        let mut evaluations = newton::evaluate((&mut singles, &mut doubles), &points)?.into_iter();
+        self.spares.put(singles);
+        self.spares.put(doubles);
         let reply = |TiledTask { task, .. }: &TiledTask| match (task.work(), task.variants().len())
         {
             (Work::Evaluate(_), rows) => {

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, Weak};
 
 use cofit_core::Digest;
 use cofit_regression::linalg::lanes::Lanes;
-use cofit_regression::linalg::{PackedTriangle, add_combinations, add_scaled, dot};
+use cofit_regression::linalg::{PackedTriangle, ShortVector, add_combinations, add_scaled, dot};
 use cofit_regression::{Ancestry, Design, SiteBasis};
 
 use super::row_matrix::RowMatrix;
@@ -103,7 +103,7 @@ impl Sources {
         if 1 + sources.own < sources.count {
             sources.shared = Some(AncestryRows::shared(&design.ancestry));
         }
-        sources.design = basis.design_columns.iter().map(|it| sources.coefficients(it)).collect();
+        sources.design = basis.design_columns.iter().map(|it| sources.basis.times(it)).collect();
         let mut values = vec![vec![0.0; basis.weights.len()]; own.len()];
         add_combinations(&mut values, &own, &basis.columns);
         (sources, values)
@@ -173,8 +173,8 @@ impl Sources {
     }
 
     /// Turns coefficients of the basis into those of the sources.
-    pub(super) fn coefficients(&self, of_basis: &[f64]) -> Vec<f64> {
-        self.basis.times(of_basis)
+    pub(super) fn coefficients(&self, of_basis: &[f64]) -> ShortVector {
+        self.basis.short_product(of_basis)
     }
 
     /// Does the same in place.

@@ -23,10 +23,6 @@ use super::products::{TILE_VECTORS, TileColumn};
 use super::tile::{Samples, Tile};
 use crate::simd::{Doubles, SimdVector, reals_mut};
 
-/// The number of tiles after which the accumulators are added to float64 totals, so that rounding
-/// error does not grow with the site.
-const TILES_BETWEEN_TOTALS: usize = 32;
-
 /// One variant's dosages in one scan, as a column that is zero for most samples if the variant is rare.
 ///
 /// A missing dosage is replaced by `mean`. A male's is then halved if the scan asks for that, and
@@ -240,47 +236,15 @@ pub(super) trait Sums<V> {
     fn add(&mut self, tile: &mut Tile<V>, work: &mut Workspace<V>);
 }
 
-/// Running sums in each lane, and their totals in float64.
-pub(super) struct Accumulators<V> {
-    lanes: Vec<V>,
-    totals: Vec<f64>,
-    tiles: usize,
-}
+impl<V, S: Sums<V>> Sums<V> for &mut S {
+    const NEEDS_DESIGN: bool = S::NEEDS_DESIGN;
 
-impl<V: SimdVector> Accumulators<V> {
-    pub(super) fn new(count: usize) -> Self {
-        Self { lanes: vec![V::zeroed(); count], totals: vec![0.0; count], tiles: 0 }
+    fn needs_whole_store(&self) -> bool {
+        S::needs_whole_store(self)
     }
 
-    /// Starts again from `count` zeros, after [`Self::totals`] has emptied the lanes.
-    pub(super) fn restart(&mut self, count: usize) {
-        self.lanes.resize(count, V::zeroed());
-        self.totals.clear();
-        self.totals.resize(count, 0.0);
-    }
-
-    /// Returns the running sums to which one more tile is to be added.
-    #[inline(always)]
-    pub(super) fn for_next_tile(&mut self) -> &mut [V] {
-        if self.tiles == TILES_BETWEEN_TOTALS {
-            self.totals();
-        }
-        self.tiles += 1;
-        &mut self.lanes
-    }
-
-    /// Returns the totals of all tiles so far.
-    pub(super) fn totals(&mut self) -> &[f64] {
-        self.tiles = 0;
-        V::enabled(
-            #[inline(always)]
-            || {
-                for (total, sum) in self.totals.iter_mut().zip(&mut self.lanes) {
-                    *total += std::mem::replace(sum, V::zeroed()).total();
-                }
-            },
-        );
-        &self.totals
+    fn add(&mut self, tile: &mut Tile<V>, work: &mut Workspace<V>) {
+        S::add(self, tile, work);
     }
 }
 
@@ -301,16 +265,16 @@ impl<'a, S> Visit<'a, S> {
         (std::ptr::from_ref(self.genotype.rows), self.sums.needs_whole_store())
     }
 
-    /// Returns one block's tiles of a visit to everybody.
-    fn tiles_of<V: SimdVector>(&self, block: Range<usize>) -> Vec<Samples<'a>>
+    /// Calls `take` with one block's tiles of a visit to everybody.
+    fn for_each_tile<V: SimdVector>(&self, block: Range<usize>, take: impl FnMut(Samples<'a>))
     where
         S: Sums<V>,
     {
         match self.genotype.rows.analysed.as_ref().filter(|_| !self.sums.needs_whole_store()) {
             Some(analysed) => {
-                analysed.among(block).chunks(Tile::<V>::SAMPLES).map(Samples::Listed).collect()
+                analysed.among(block).chunks(Tile::<V>::SAMPLES).map(Samples::Listed).for_each(take)
             }
-            None => block.step_by(Tile::<V>::SAMPLES).map(Samples::From).collect(),
+            None => block.step_by(Tile::<V>::SAMPLES).map(Samples::From).for_each(take),
         }
     }
 }
@@ -319,22 +283,27 @@ impl<'a, S> Visit<'a, S> {
 pub(super) struct Visitor<V> {
     pub tile: Tile<V>,
     pub work: Box<Workspace<V>>,
+    blocks: Vec<SampleBlock>,
+    selected: Box<SelectedDosages>,
 }
 
-impl<V: SimdVector> Visitor<V> {
-    pub(super) fn new() -> Self {
+impl<V: SimdVector> Default for Visitor<V> {
+    fn default() -> Self {
         let zeros = [V::zeroed(); TILE_VECTORS];
         let work =
             Workspace { genotype: zeros, spare: [zeros; 5], prefetches: Prefetches::default() };
-        Self { tile: Tile::new(), work: Box::new(work) }
+        Self {
+            tile: Tile::new(),
+            work: Box::new(work),
+            blocks: Vec::new(),
+            selected: SelectedDosages::new(),
+        }
     }
+}
 
+impl<V: SimdVector> Visitor<V> {
     /// Completes the visits. Returns `None` if a record does not decode.
-    pub(super) fn run<S: Sums<V>>(
-        &mut self,
-        visits: &mut [Visit<S>],
-        blocks: &mut Vec<SampleBlock>,
-    ) -> Option<()> {
+    pub(super) fn run<S: Sums<V>>(&mut self, visits: &mut [Visit<S>]) -> Option<()> {
         let mut visits = Vec::from_iter(visits);
         visits.sort_by_key(|visit| visit.tiles());
         let (mut listed, whole): (Vec<_>, Vec<_>) =
@@ -342,18 +311,19 @@ impl<V: SimdVector> Visitor<V> {
         for scan in listed.chunk_by_mut(|a, b| std::ptr::eq(a.genotype.rows, b.genotype.rows)) {
             self.visit_carriers(scan);
         }
-        if whole.is_empty() { Some(()) } else { self.visit_everybody(whole, blocks) }
+        if whole.is_empty() { Some(()) } else { self.visit_everybody(whole) }
     }
 
     /// Completes visits of one scan.
     fn visit_carriers<S: Sums<V>>(&mut self, visits: &mut [&mut Visit<S>]) {
-        let lists = Vec::from_iter(visits.iter().filter_map(|visit| {
+        let mut lists = Vec::with_capacity(visits.len());
+        lists.extend(visits.iter().filter_map(|visit| {
             let (genotype, list) = (visit.genotype, visit.carriers.clone()?);
-            let analysed = genotype.rows.analysed.as_ref().map(|it| Rc::new(list.among(it)));
-            Some((genotype, analysed.unwrap_or(list)))
+            let analysed = genotype.rows.analysed.as_ref().filter(|_| !list.indices.is_empty());
+            Some((genotype, analysed.map(|it| Rc::new(list.among(it))).unwrap_or(list)))
         }));
         // The tiles are taken in the order of their last samples, so that their rows are still cached.
-        let mut tiles = Vec::new();
+        let mut tiles = Vec::with_capacity(lists.len());
         for (number, (_, list)) in lists.iter().enumerate() {
             let starts =
                 (0..).step_by(Tile::<V>::SAMPLES).zip(list.indices.chunks(Tile::<V>::SAMPLES));
@@ -367,23 +337,24 @@ impl<V: SimdVector> Visitor<V> {
             visits.iter_mut().map(|visit| (Centre::at(visit.genotype.level), visit)),
         );
         for (place, tile @ &(_, number, start)) in tiles.iter().enumerate() {
-            self.load::<S>(rows_of(tile), tiles.get(place + 1).map(rows_of));
+            load::<V, S>(
+                (&mut self.tile, &mut self.work),
+                rows_of(tile),
+                tiles.get(place + 1).map(rows_of),
+            );
             let ((genotype, list), (centre, visit)) = (&lists[number], &mut visits[number]);
             let lanes = start..start + self.tile.steps * V::COUNT;
             V::enabled(
                 #[inline(always)]
-                || self.write(genotype, centre, list.slice(lanes)),
+                || write((&self.tile, &mut self.work), genotype, centre, list.slice(lanes)),
             );
             visit.sums.add(&mut self.tile, &mut self.work);
         }
     }
 
-    fn visit_everybody<S: Sums<V>>(
-        &mut self,
-        visits: Vec<&mut Visit<S>>,
-        blocks: &mut Vec<SampleBlock>,
-    ) -> Option<()> {
+    fn visit_everybody<S: Sums<V>>(&mut self, visits: Vec<&mut Visit<S>>) -> Option<()> {
         let samples = visits[0].genotype.rows.samples;
+        let Self { tile: loaded, work, blocks, selected } = self;
         let mut decoder = SharedDecoder::new(samples, blocks);
         let mut started = Vec::with_capacity(visits.len());
         for visit in visits {
@@ -391,18 +362,18 @@ impl<V: SimdVector> Visitor<V> {
             started.push((decoder.slot(chunk, variant)?, Centre::at(level), visit));
         }
         let mut scans = Vec::from_iter(started.chunk_by_mut(|a, b| a.2.tiles() == b.2.tiles()));
-        let (mut tiles, selected) = (Vec::new(), &mut *SelectedDosages::new());
+        let mut tiles = Vec::new();
         for block in (0..samples).step_by(BLOCK_SAMPLES) {
             for (number, scan) in scans.iter().enumerate() {
                 let (visit, block) = (&scan[0].2, block..samples.min(block + BLOCK_SAMPLES));
                 let rows = visit.genotype.rows;
-                tiles.extend(visit.tiles_of(block).into_iter().map(|tile| (number, (rows, tile))));
+                visit.for_each_tile(block, |tile| tiles.push((number, (rows, tile))));
             }
         }
         for (place, &(number, (rows, tile))) in tiles.iter().enumerate() {
-            self.load::<S>((rows, tile), tiles.get(place + 1).map(|next| next.1));
+            load::<V, S>((loaded, work), (rows, tile), tiles.get(place + 1).map(|next| next.1));
             let (span, listed) = match tile {
-                Samples::From(first) => (first..first + self.tile.steps * V::COUNT, None),
+                Samples::From(first) => (first..first + loaded.steps * V::COUNT, None),
                 Samples::Listed(list) => (AnalysedSamples::span(list), Some(list)),
             };
             for (slot, centre, visit) in &mut *scans[number] {
@@ -413,33 +384,38 @@ impl<V: SimdVector> Visitor<V> {
                         if let Some((analysed, list)) = rows.analysed.as_ref().zip(listed) {
                             dosages = analysed.select::<V>(list, dosages, selected);
                         }
-                        self.write(&visit.genotype, centre, dosages);
+                        write((loaded, work), &visit.genotype, centre, dosages);
                         Some(())
                     },
                 )?;
-                visit.sums.add(&mut self.tile, &mut self.work);
+                visit.sums.add(loaded, work);
             }
         }
         Some(())
     }
+}
 
-    /// Loads a tile, and lists the rows of the `next` to be prefetched.
-    fn load<S: Sums<V>>(
-        &mut self,
-        (rows, samples): (&DesignRows, Samples),
-        next: Option<(&DesignRows, Samples)>,
-    ) {
-        self.work.prefetches.list::<V>(next);
-        self.tile.load(rows, samples);
-        if S::NEEDS_DESIGN {
-            self.tile.mix_design(rows);
-        }
+/// Loads a tile, and lists the rows of the `next` to be prefetched.
+fn load<V: SimdVector, S: Sums<V>>(
+    (tile, work): (&mut Tile<V>, &mut Workspace<V>),
+    (rows, samples): (&DesignRows, Samples),
+    next: Option<(&DesignRows, Samples)>,
+) {
+    work.prefetches.list::<V>(next);
+    tile.load(rows, samples);
+    if S::NEEDS_DESIGN {
+        tile.mix_design(rows);
     }
+}
 
-    /// Writes the tile's genotype column.
-    #[inline(always)]
-    fn write(&mut self, genotype: &Genotype, level: &mut Centre<V::Real>, dosages: DosageSlice) {
-        let factors = &self.tile.derived().dosage_factors[..self.tile.steps.min(TILE_VECTORS)];
-        dosages.write((level, genotype.value(f64::NAN)), factors, &mut self.work.genotype);
-    }
+/// Writes the tile's genotype column.
+#[inline(always)]
+fn write<V: SimdVector>(
+    (tile, work): (&Tile<V>, &mut Workspace<V>),
+    genotype: &Genotype,
+    level: &mut Centre<V::Real>,
+    dosages: DosageSlice,
+) {
+    let factors = &tile.derived().dosage_factors[..tile.steps.min(TILE_VECTORS)];
+    dosages.write((level, genotype.value(f64::NAN)), factors, &mut work.genotype);
 }

@@ -16,6 +16,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::design::raw;
+use crate::linalg::lanes::{Each, LANES, Lanes, from_fn};
 
 /// The number of coefficients of φ.
 pub const PHI_TERMS: usize = 6;
@@ -131,6 +132,50 @@ impl Expansions {
         let [gamma @ .., base, tangent]: [_; VECTORS] =
             std::array::from_fn(|_| rest.split_off_mut(..k).expect("the row exists"));
         (&mut self.scalars[row], ExpansionVectors { gamma, base, tangent })
+    }
+
+    /// Returns the scalars of these `rows` with one in each lane, and writes their `vectors` likewise.
+    #[inline(always)]
+    pub(super) fn gather(
+        &self,
+        rows: [usize; LANES],
+        vectors: &mut [Lanes],
+    ) -> Expansion<Lanes, [u8; LANES]> {
+        let all = rows.each(|row| &self.vectors[row * vectors.len()..][..vectors.len()]);
+        for (place, to) in vectors.iter_mut().enumerate() {
+            *to = Lanes::of(&all, |row| row[place]);
+        }
+        let rows = rows.each(|row| &self.scalars[row]);
+        macro_rules! of {
+            ($($path:tt)*) => {
+                Lanes::of(&rows, |row| row.$($path)*)
+            };
+        }
+        macro_rules! each {
+            ($($path:tt)*) => {
+                from_fn(#[inline(always)] |entry| of!($($path)*[entry]))
+            };
+        }
+        Expansion {
+            beta: of!(beta),
+            score: of!(score),
+            phi: each!(phi),
+            phi_sd: each!(phi_sd),
+            phi_slack: each!(phi_slack),
+            gamma_sd: [each!(gamma_sd[0]), each!(gamma_sd[1])],
+            gamma_slack: each!(gamma_slack),
+            estimate_slack: each!(estimate_slack),
+            tangent_slack: of!(tangent_slack),
+            phi_degree: rows.each(|row| row.phi_degree),
+            gamma_degree: from_fn(|part| rows.each(|row| row.gamma_degree[part])),
+            phi_tail: of!(phi_tail),
+            gamma_tail: each!(gamma_tail),
+            weight_slope: each!(weight_slope),
+            weighted_h: each!(weighted_h),
+            weight_change: each!(weight_change),
+            drift: of!(drift),
+            largest: of!(largest),
+        }
     }
 
     /// Replaces one expansion by row `from` of `other`.

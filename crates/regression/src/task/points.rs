@@ -112,9 +112,14 @@ impl SeriesPoints {
     /// Panics if there is no such row.
     #[inline]
     pub fn row(&self, row: usize) -> (&SeriesPoint, &[f64], &[f64]) {
-        let k = self.columns;
-        let (base, tangent) = self.vectors[2 * row * k..][..2 * k].split_at(k);
+        let (base, tangent) = self.line(row).split_at(self.columns);
         (&self.scalars[row], base, tangent)
+    }
+
+    /// Returns one point's base, followed by its tangent.
+    #[inline]
+    pub(super) fn line(&self, row: usize) -> &[f64] {
+        &self.vectors[2 * row * self.columns..][..2 * self.columns]
     }
 
     pub(crate) fn has_shape(&self, rows: usize, columns: usize) -> bool {

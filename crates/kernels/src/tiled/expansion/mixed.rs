@@ -9,12 +9,12 @@ use std::rc::Rc;
 use cofit_regression::linalg::add_scaled;
 
 use super::non_carriers::Slack;
-use super::point::{PointSums, max_drift};
+use super::point::max_drift;
 use super::row::Row;
-use super::{Expander, FLOAT32_ALLOWANCE, Planned};
+use super::{Expander, FLOAT32_ALLOWANCE, Reader, Rows};
 use crate::simd::SimdVector;
 use crate::tiled::decoder::CarrierList;
-use crate::tiled::visits::{Visit, Visitor};
+use crate::tiled::visits::Visit;
 
 /// There may be at most one carrier in this many samples. Tuned for speed.
 const MIN_SAMPLES_PER_CARRIER: usize = 6;
@@ -27,47 +27,44 @@ const MIN_SCORE_SIGMAS: f64 = 12.0;
 
 impl<'a> Expander<'a, '_> {
     /// Completes some rows that would otherwise read everybody in float64, and returns the others.
-    pub(super) fn read_mixed<V: SimdVector<Real = f32>>(
+    pub(super) fn read_mixed<'r, V: SimdVector<Real = f32>>(
         &mut self,
-        (singles, doubles): (&mut Visitor<V>, &mut Visitor<V::Wide>),
-        rows: Vec<Planned<'a>>,
-    ) -> Option<Vec<Planned<'a>>> {
+        (singles, doubles): (&mut Reader<V>, &mut Reader<V::Wide>),
+        rows: Rows<'r, 'a>,
+    ) -> Option<Rows<'r, 'a>> {
         let (mut others, mut chosen) = (Vec::new(), Vec::new());
         let (mut of_residues, mut of_carriers) = (Vec::new(), Vec::new());
-        for (row, degree) in rows {
-            let carriers = if degree.is_none() { self.few_carriers(&row)? } else { None };
+        singles.reserve(rows.len());
+        doubles.reserve(rows.len());
+        let mut spare = singles.sums.iter_mut().zip(doubles.sums.iter_mut());
+        for row in rows {
+            let carriers = if row.degree.is_none() { self.few_carriers(row)? } else { None };
             if carriers.is_none() {
-                others.push((row, degree));
+                others.push(row);
                 continue;
             }
-            let (genotype, sums) = (row.genotype.for_residues(), PointSums::of_residues(&row));
-            of_residues.push(Visit { genotype, carriers: None, sums });
-            of_carriers.push(Visit {
-                genotype: row.genotype,
-                carriers,
-                sums: PointSums::new(&row, None),
-            });
+            let (genotype, (single, double)) = (row.genotype, spare.next()?);
+            let sums = single.start(row).of_residues();
+            of_residues.push(Visit { genotype: genotype.for_residues(), carriers: None, sums });
+            of_carriers.push(Visit { genotype, carriers, sums: double.start(row) });
             chosen.push(row);
         }
-        singles.run(&mut of_residues, self.blocks)?;
-        doubles.run(&mut of_carriers, self.blocks)?;
+        singles.visitor.run(&mut of_residues)?;
+        doubles.visitor.run(&mut of_carriers)?;
 
+        let (taylor, rest) = (&mut *doubles.taylor, &mut *singles.taylor);
         for ((row, residues), carriers) in
             chosen.into_iter().zip(&mut of_residues).zip(&mut of_carriers)
         {
-            let (mut taylor, mut sizes, _) = carriers.sums.finish();
-            let (rest, rest_sizes, loss_slack) = residues.sums.finish();
-            let mut slack = rounding(
-                &row,
-                residues.sums.residue_length(),
-                rest_sizes.drift,
-                rest_sizes.largest,
-            );
+            let (mut sizes, _) = carriers.sums.finish(taylor);
+            let (rest_sizes, loss_slack) = residues.sums.finish(rest);
+            let mut slack =
+                rounding(row, residues.sums.residue_length(), rest_sizes.drift, rest_sizes.largest);
             slack.phi[0] += loss_slack;
             let is_in_range =
                 rest_sizes.drift <= max_drift::<V>() && sizes.drift <= max_drift::<V::Wide>();
             if !(is_in_range && row.permits(&slack, 1.0)) {
-                others.push((row, None));
+                others.push(row);
                 continue;
             }
             add_scaled(&mut taylor.loss, 1.0, &rest.loss);
@@ -76,10 +73,10 @@ impl<'a> Expander<'a, '_> {
                 row.genotype.rows.to_basis_products(term);
             }
             sizes.add(&rest_sizes);
-            row.take_estimate(&mut taylor);
+            row.take_estimate(taylor);
             let reply = &mut self.tasks[row.place.0].reply;
-            row.write(&taylor, &slack, reply.row_mut(row.place.1));
-            row.write_bounds(&taylor, sizes, None, reply.row_mut(row.place.1).0);
+            row.write(taylor, &slack, reply.row_mut(row.place.1));
+            row.write_bounds(taylor, sizes, None, reply.row_mut(row.place.1).0);
         }
         Some(others)
     }

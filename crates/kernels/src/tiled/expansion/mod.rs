@@ -13,7 +13,6 @@ mod projection;
 mod row;
 mod sparse;
 
-use cofit_core::VariantIndex;
 use cofit_genotypes::{Chunk, SimdLevel};
 use cofit_regression::linalg::dot;
 use cofit_regression::{Expansions, GAMMA_TERMS, NullPoint, PHI_TERMS, Task, Work};
@@ -22,10 +21,10 @@ use self::moments::{HigherTerms, MAX_DEGREE, MIN_DEGREE, add_quadratic};
 pub(super) use self::moments::{Moments, null_derivatives};
 use self::non_carriers::{NonCarriers, Slack, affordable_degrees};
 use self::point::{PointSums, max_drift};
-use self::projection::{Projection, ProjectionSums};
+use self::projection::ProjectionSums;
 use self::row::Row;
 pub(crate) use self::sparse::{SparseTask, expand_sparse};
-use super::decoder::SampleBlock;
+use super::Spares;
 use super::design_rows::DesignRows;
 use super::visits::{CarrierLists, Genotype, Visit, Visitor};
 use crate::simd::{Doubles, Real, SimdVector, Vectorised, dispatch};
@@ -45,8 +44,11 @@ const MAX_VISITS: usize = 1024;
 /// then stay in the L2 cache, which matters more there than sharing the decoding.
 const SAMPLES_PER_VISIT: usize = 32;
 const MIN_VISITS: usize = 128;
+/// The accumulators of this many rows are kept for the next call, which covers a small site's batch.
+const MAX_SPARE_SUMS: usize = 256;
 
 /// The loss and its gradient in the coefficients of z, as polynomials in the step along h.
+#[derive(Default)]
 struct Taylor {
     loss: [f64; PHI_TERMS],
     gradient: [Vec<f64>; GAMMA_TERMS],
@@ -67,64 +69,94 @@ pub(crate) struct ExpansionTask<'a> {
 pub(crate) fn complete_expansions(
     level: SimdLevel,
     tasks: &mut [ExpansionTask],
-    blocks: &mut Vec<SampleBlock>,
+    spares: &mut Spares,
 ) -> Option<()> {
-    dispatch(level, Expander { tasks, blocks, lists: CarrierLists::default() })
+    dispatch(level, (Expander { tasks, lists: CarrierLists::default() }, spares))
 }
 
-/// A logistic row, and the degree of the non-carriers' series if only the carriers are visited.
-type Planned<'a> = (Row<'a>, Option<usize>);
+/// Some rows, which stay where they are.
+type Rows<'r, 'a> = Vec<&'r mut Row<'a>>;
 
 struct Expander<'a, 'b> {
     tasks: &'b mut [ExpansionTask<'a>],
-    blocks: &'b mut Vec<SampleBlock>,
     lists: CarrierLists,
 }
 
-impl<'a> Vectorised for Expander<'a, '_> {
+/// The memory for reads in the precision of `R`.
+struct Reader<R: SimdVector> {
+    visitor: Box<Visitor<R>>,
+    sums: Vec<PointSums<R>>,
+    taylor: Box<Taylor>,
+}
+
+impl<R: SimdVector> Reader<R> {
+    fn take(spares: &mut Spares) -> Self {
+        Self { visitor: spares.take(), sums: *spares.take(), taylor: spares.take() }
+    }
+
+    fn put(mut self, spares: &mut Spares) {
+        self.sums.truncate(MAX_SPARE_SUMS);
+        spares.put(self.visitor);
+        spares.put(Box::new(self.sums));
+        spares.put(self.taylor);
+    }
+
+    /// Makes sure of this many `sums`.
+    fn reserve(&mut self, rows: usize) {
+        self.sums.resize_with(self.sums.len().max(rows), PointSums::default);
+    }
+}
+
+impl Vectorised for (Expander<'_, '_>, &mut Spares) {
     type Output = Option<()>;
 
-    fn run<V: SimdVector<Real = f32>>(mut self) -> Option<()> {
-        let (mut singles, mut doubles) = (Visitor::<V>::new(), Visitor::<V::Wide>::new());
-        let higher = &mut HigherTerms::<V>::new();
-        let (mut to_project, mut in_singles, mut in_doubles) = (Vec::new(), Vec::new(), Vec::new());
-        for (_, task, place) in self.places() {
-            let row = self.row(task as usize, place as usize)?;
-            if row.max_slack.is_some() && row.genotype.rows.family.is_binary() {
-                let degree = choose_degree(&row);
-                if suits_singles(&row, degree) { &mut in_singles } else { &mut in_doubles }
-                    .push((row, degree));
-            } else {
-                to_project.push(row);
-            }
-        }
-        for rows in batches(to_project, |row| (false, row.genotype)) {
-            for (row, degree) in self.project(&mut doubles, rows)? {
-                if suits_singles(&row, degree) { &mut in_singles } else { &mut in_doubles }
-                    .push((row, degree));
-            }
-        }
-        for rows in batches(in_singles, plan_of) {
-            in_doubles.extend(self.read(&mut singles, higher, rows)?);
-        }
-        for rows in batches(in_doubles, plan_of) {
-            let rows = self.read_mixed((&mut singles, &mut doubles), rows)?;
-            self.read(&mut doubles, higher, rows)?;
-        }
+    fn run<V: SimdVector<Real = f32>>(self) -> Option<()> {
+        let (mut expander, spares) = self;
+        let (mut singles, mut doubles) = (Reader::<V>::take(spares), Reader::take(spares));
+        let mut higher = spares.take::<HigherTerms<V>>();
+        expander.expand((&mut singles, &mut doubles), &mut higher)?;
+        singles.put(spares);
+        doubles.put(spares);
+        spares.put(higher);
         Some(())
     }
 }
 
 impl<'a> Expander<'a, '_> {
-    /// Returns the variant, the task and the place of each row to compute. Those of a variant are adjacent,
-    /// because they read the same shared rows.
-    fn places(&self) -> Vec<(VariantIndex, u32, u32)> {
+    fn expand<V: SimdVector<Real = f32>>(
+        &mut self,
+        (singles, doubles): (&mut Reader<V>, &mut Reader<V::Wide>),
+        higher: &mut HigherTerms<V>,
+    ) -> Option<()> {
         let mut all = Vec::with_capacity(self.tasks.iter().map(|task| task.wanted.len()).sum());
-        for (index, ExpansionTask { task, wanted, .. }) in (0..).zip(&*self.tasks) {
-            all.extend((0..).zip(wanted).map(|(place, &row)| (task.variants()[row], index, place)));
+        for (index, task) in self.tasks.iter().enumerate() {
+            for place in 0..task.wanted.len() {
+                all.push(self.row(index, place)?);
+            }
         }
-        all.sort_by_key(|place| place.0);
-        all
+        let (mut to_project, mut in_doubles) = (Vec::new(), Vec::new());
+        let mut in_singles = Vec::with_capacity(all.len());
+        for row in &mut all {
+            if row.max_slack.is_some() && row.genotype.rows.family.is_binary() {
+                row.degree = choose_degree(row);
+                if suits_singles(row) { &mut in_singles } else { &mut in_doubles }.push(row);
+            } else {
+                to_project.push(row);
+            }
+        }
+        for rows in batches(to_project) {
+            for row in self.project(&mut doubles.visitor, rows)? {
+                if suits_singles(row) { &mut in_singles } else { &mut in_doubles }.push(row);
+            }
+        }
+        for rows in batches(in_singles) {
+            in_doubles.extend(self.read(singles, higher, rows)?);
+        }
+        for rows in batches(in_doubles) {
+            let rows = self.read_mixed((singles, doubles), rows)?;
+            self.read(doubles, higher, rows)?;
+        }
+        Some(())
     }
 
     /// Returns one row of a task that asks for expansions.
@@ -144,75 +176,76 @@ impl<'a> Expander<'a, '_> {
         }
     }
 
-    /// Projects the rows in float64, and returns the logistic ones.
-    fn project<W: Doubles>(
+    /// Projects the rows in float64. It completes the linear ones, and plans and returns the logistic ones.
+    fn project<'r, W: Doubles>(
         &mut self,
         visitor: &mut Visitor<W>,
-        rows: Vec<Row<'a>>,
-    ) -> Option<Vec<Planned<'a>>> {
+        mut rows: Rows<'r, 'a>,
+    ) -> Option<Rows<'r, 'a>> {
         let mut visits = Vec::with_capacity(rows.len());
-        for &Row { genotype, .. } in &rows {
+        for genotype in rows.iter().map(|row| row.genotype) {
             let is_few = |count| count * MIN_SAMPLES_PER_LINEAR_CARRIER <= genotype.rows.samples;
             let only_carriers = genotype.carrier_count.is_some_and(is_few);
             let carriers = if only_carriers { Some(self.lists.of(&genotype)?) } else { None };
             visits.push(Visit { genotype, carriers, sums: ProjectionSums::new(genotype.rows) });
         }
-        visitor.run(&mut visits, self.blocks)?;
-        let accept = |(row, mut visit): (Row<'a>, Visit<ProjectionSums<W>>)| {
-            self.accept(row, &visit.sums.finish(visit.genotype.rows))
-        };
-        Some(rows.into_iter().zip(visits).filter_map(accept).collect())
-    }
-
-    /// Completes a linear row from its projection, or plans a logistic row's first expansion.
-    fn accept(&mut self, mut row: Row<'a>, sums: &Projection) -> Option<Planned<'a>> {
-        row.project(sums);
-        if row.genotype.rows.family.is_quantitative() {
-            let (taylor, slack) = (row.linear_loss(sums), Slack::default());
-            row.write(&taylor, &slack, self.tasks[row.place.0].reply.row_mut(row.place.1));
-            return None;
+        visitor.run(&mut visits)?;
+        for (row, visit) in rows.iter_mut().zip(&mut visits) {
+            let sums = visit.sums.finish(row.genotype.rows);
+            row.project(&sums);
+            if row.genotype.rows.family.is_quantitative() {
+                let reply = self.tasks[row.place.0].reply.row_mut(row.place.1);
+                row.write(&row.linear_loss(&sums), &Slack::default(), reply);
+                continue;
+            }
+            let degrees = affordable_degrees(&row.genotype, false);
+            row.degree = degrees.take_while(|&degree| degree <= MIN_DEGREE + 1).last();
         }
-        let degrees = affordable_degrees(&row.genotype, false);
-        let degree = degrees.take_while(|&degree| degree <= MIN_DEGREE + 1).last();
-        Some((row, degree))
+        rows.retain(|row| row.genotype.rows.family.is_binary());
+        Some(rows)
     }
 
     /// Reads logistic rows in the precision of `R`. Returns those for which float32 turned out too coarse.
-    fn read<V: SimdVector<Real = f32>, R: SimdVector>(
+    fn read<'r, V: SimdVector<Real = f32>, R: SimdVector>(
         &mut self,
-        visitor: &mut Visitor<R>,
+        reader: &mut Reader<R>,
         higher: &mut HigherTerms<V>,
-        rows: Vec<Planned<'a>>,
-    ) -> Option<Vec<Planned<'a>>> {
-        let mut visits = Vec::with_capacity(rows.len());
-        for &(ref row @ Row { genotype, .. }, degree) in &rows {
-            let carriers = if degree.is_some() { Some(self.lists.of(&genotype)?) } else { None };
-            let sums = PointSums::<R>::new(row, degree);
-            visits.push(Visit { genotype, carriers, sums });
+        rows: Rows<'r, 'a>,
+    ) -> Option<Rows<'r, 'a>> {
+        reader.reserve(rows.len());
+        let (mut visits, taylor) = (Vec::with_capacity(rows.len()), &mut *reader.taylor);
+        for (row, sums) in rows.iter().zip(reader.sums.iter_mut()) {
+            let genotype = row.genotype;
+            let carriers =
+                if row.degree.is_some() { Some(self.lists.of(&genotype)?) } else { None };
+            visits.push(Visit { genotype, carriers, sums: sums.start(row) });
         }
-        visitor.run(&mut visits, self.blocks)?;
+        reader.visitor.run(&mut visits)?;
 
         let mut too_coarse = Vec::new();
-        for ((mut row, degree), visit) in rows.into_iter().zip(&mut visits) {
-            let basis = row.genotype.rows;
-            let (mut taylor, sizes, score_or_slack) = visit.sums.finish();
-            if let Some(degree) = degree {
-                higher.add(basis, degree, &row.source_line, &mut taylor);
+        for (row, visit) in rows.into_iter().zip(&mut visits) {
+            let (basis, (sizes, score_or_slack)) = (row.genotype.rows, visit.sums.finish(taylor));
+            if let Some(degree) = row.degree {
+                higher.add(basis, degree, &row.source_line, taylor);
             }
-            taylor.gradient[..3].iter_mut().for_each(|term| basis.to_basis_products(term));
+            // An estimate leaves only the constant's entry, which needs no other.
+            match row.estimate {
+                Some(_) => taylor.gradient[..3].iter_mut().for_each(|it| it[0] *= basis.constant),
+                None => taylor.gradient[..3].iter_mut().for_each(|it| basis.to_basis_products(it)),
+            }
             let (mut slack, mut others) = (Slack::default(), None);
-            if let Some(degree) = degree {
-                add_quadratic(row.line(), &mut taylor);
+            if let Some(degree) = row.degree {
+                add_quadratic(row.line(), taylor);
                 slack = others.insert(NonCarriers::new(basis, row.line())).slack(degree);
             }
-            row.take_estimate(&mut taylor);
+            row.take_estimate(taylor);
             let is_in_range = sizes.drift <= max_drift::<R>();
             if R::Real::IS_SINGLE {
                 let sums = [sizes.second, dot(&taylor.gradient[1], &taylor.gradient[1])];
-                row.allow_for_singles(degree.is_some(), sums, &mut slack);
+                row.allow_for_singles(sums, &mut slack);
                 slack.phi[0] += score_or_slack;
                 if !(is_in_range && row.permits(&slack, 1.0)) {
-                    too_coarse.push((row, degree));
+                    too_coarse.push(row);
                     continue;
                 }
             } else {
@@ -222,8 +255,8 @@ impl<'a> Expander<'a, '_> {
                 }
             }
             let reply = &mut self.tasks[row.place.0].reply;
-            row.write(&taylor, &slack, reply.row_mut(row.place.1));
-            row.write_bounds(&taylor, sizes, others.as_ref(), reply.row_mut(row.place.1).0);
+            row.write(taylor, &slack, reply.row_mut(row.place.1));
+            row.write_bounds(taylor, sizes, others.as_ref(), reply.row_mut(row.place.1).0);
         }
         Some(too_coarse)
     }
@@ -231,37 +264,28 @@ impl<'a> Expander<'a, '_> {
 
 /// Returns the lowest degree at which the non-carriers' series serves a second read, if there is one.
 fn choose_degree(row: &Row) -> Option<usize> {
-    let others = NonCarriers::new(row.genotype.rows, row.line());
+    let mut others = None;
     affordable_degrees(&row.genotype, row.estimate.is_some()).find(|&degree| {
+        let others = others.get_or_insert_with(|| NonCarriers::new(row.genotype.rows, row.line()));
         let share = if degree < MAX_DEGREE { LOW_DEGREE_SHARE_OF_SLACK } else { 0.75 };
         row.permits(&others.slack(degree), share)
     })
 }
 
 /// Returns whether float32 may serve the row, as far as is known before its sums.
-fn suits_singles(row: &Row, degree: Option<usize>) -> bool {
+fn suits_singles(row: &Row) -> bool {
     let mut slack = Slack::default();
-    row.allow_for_singles(degree.is_some(), [0.0; 2], &mut slack);
+    row.allow_for_singles([0.0; 2], &mut slack);
     !row.is_exact && row.genotype.rows.suits_singles() && row.permits(&slack, 1.0)
 }
 
 /// Divides rows into batches of up to [`MAX_VISITS`]. Each batch streams its scans' rows from memory, so
 /// it has few scans, and those that visit everybody are together.
-fn batches<T>(
-    mut rows: Vec<T>,
-    plan: impl Fn(&T) -> (bool, Genotype),
-) -> impl Iterator<Item = Vec<T>> {
-    rows.sort_by_key(|row| {
-        let (only_carriers, genotype) = plan(row);
-        (only_carriers, std::ptr::from_ref(genotype.rows))
-    });
-    let samples = rows.first().map_or(0, |row| plan(row).1.rows.samples);
+fn batches<'r, 'a>(mut rows: Rows<'r, 'a>) -> impl Iterator<Item = Rows<'r, 'a>> {
+    rows.sort_by_key(|row| (row.degree.is_some(), std::ptr::from_ref(row.genotype.rows)));
+    let samples = rows.first().map_or(0, |row| row.genotype.rows.samples);
     let (mut rows, size) =
         (rows.into_iter(), (samples / SAMPLES_PER_VISIT).clamp(MIN_VISITS, MAX_VISITS));
     std::iter::from_fn(move || Some(Vec::from_iter(rows.by_ref().take(size))))
         .take_while(|batch| !batch.is_empty())
-}
-
-fn plan_of<'a>((row, degree): &'a Planned) -> (bool, Genotype<'a>) {
-    (degree.is_some(), row.genotype)
 }

@@ -12,14 +12,14 @@ use std::sync::OnceLock;
 
 use bytemuck::{Pod, Zeroable, cast, cast_slice};
 use cofit_regression::linalg::lanes::{LANES, Lanes};
-use cofit_regression::linalg::{add_scaled, dot};
+use cofit_regression::linalg::{ShortVector, add_scaled, dot};
 
 use super::Taylor;
 use crate::simd::{MAX_LANES, SimdVector, reals};
+use crate::tiled::accumulators::Accumulators;
 use crate::tiled::design_rows::DesignRows;
 use crate::tiled::products::{TILE_VECTORS, add_products, multiply};
 use crate::tiled::tile::{Samples, Tile};
-use crate::tiled::visits::Accumulators;
 
 /// The lowest degree that needs moments. Those of degree two are the identity.
 pub(super) const MIN_DEGREE: usize = 3;
@@ -66,17 +66,19 @@ pub(super) struct HigherTerms<V> {
     levels: [Vec<V>; 2],
 }
 
-impl<V: SimdVector<Real = f32>> HigherTerms<V> {
-    pub(super) fn new() -> Self {
+impl<V> Default for HigherTerms<V> {
+    fn default() -> Self {
         Self { line: Vec::new(), levels: Default::default() }
     }
+}
 
+impl<V: SimdVector<Real = f32>> HigherTerms<V> {
     /// Adds the parts up to `degree`. The line and the gradient are in terms of the sources.
     pub(super) fn add(
         &mut self,
         rows: &DesignRows,
         degree: usize,
-        [shift, slope]: &[Vec<f64>; 2],
+        [shift, slope]: &[ShortVector; 2],
         to: &mut Taylor,
     ) {
         self.line.clear();

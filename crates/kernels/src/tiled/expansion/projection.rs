@@ -4,10 +4,11 @@
 use cofit_core::Family;
 
 use crate::simd::Doubles;
+use crate::tiled::accumulators::Accumulators;
 use crate::tiled::design_rows::DesignRows;
 use crate::tiled::products::{TILE_VECTORS, add_each, add_products};
 use crate::tiled::tile::Tile;
-use crate::tiled::visits::{Accumulators, Sums, Workspace};
+use crate::tiled::visits::{Sums, Workspace};
 
 /// The products of a [`Genotype`] g, for the null fit's weights w and residuals r.
 pub(super) struct Projection {

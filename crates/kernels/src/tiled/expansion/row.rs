@@ -4,7 +4,7 @@
 //! constant. So their coefficients of z, `shift` and `slope`, differ from `base` and `tangent` in the
 //! first entry.
 
-use cofit_regression::linalg::{add_scaled, dot};
+use cofit_regression::linalg::{ShortVector, add_scaled, dot};
 use cofit_regression::{Expansion, ExpansionVectors, GammaEstimate, SeriesPoint};
 
 use super::non_carriers::{NonCarriers, Slack};
@@ -19,12 +19,12 @@ pub(super) struct Row<'a> {
     /// The index of the row's task, and its place there.
     pub place: (usize, usize),
     pub beta: f64,
-    pub shift: Vec<f64>,
-    pub slope: Vec<f64>,
+    pub shift: ShortVector,
+    pub slope: ShortVector,
     /// The first entries of the base and the tangent that a later read was asked for.
     asked: Option<[f64; 2]>,
     /// `shift` and `slope` as coefficients of the sources. Only a logistic row needs them.
-    pub source_line: [Vec<f64>; 2],
+    pub source_line: [ShortVector; 2],
     /// The kernels' Σ r g, and the standard deviation of its error.
     pub score: (f64, f64),
     /// Whether the sums must be in float64.
@@ -33,13 +33,15 @@ pub(super) struct Row<'a> {
     pub max_slack: Option<[f64; 3]>,
     /// Γ, if a logistic row need not sum it.
     pub estimate: Option<GammaEstimate<'a>>,
+    /// The degree of the non-carriers' series, if a logistic row visits only the carriers.
+    pub degree: Option<usize>,
 }
 
 impl<'a> Row<'a> {
     /// Returns a row at the null fit, which still needs [`Self::project`].
     pub(super) fn at_null(genotype: Genotype<'a>, place: (usize, usize), is_exact: bool) -> Self {
-        let shift = vec![0.0; genotype.rows.columns()];
-        let (slope, score) = (Vec::new(), (0.0, 0.0));
+        let shift = ShortVector::from_elem(0.0, genotype.rows.columns());
+        let (slope, score) = (ShortVector::new(), (0.0, 0.0));
         let source_line = Default::default();
         Self {
             genotype,
@@ -53,6 +55,7 @@ impl<'a> Row<'a> {
             is_exact,
             max_slack: None,
             estimate: None,
+            degree: None,
         }
     }
 
@@ -63,12 +66,13 @@ impl<'a> Row<'a> {
         estimate: Option<GammaEstimate<'a>>,
     ) -> Self {
         let (mut shift, mut slope, centring) =
-            (base.to_vec(), tangent.to_vec(), centring(&genotype));
+            (ShortVector::from_slice(base), ShortVector::from_slice(tangent), centring(&genotype));
         shift[0] += point.beta * centring;
         slope[0] += centring;
         let score = (point.score - centring * genotype.rows.summary.null_score[0], point.score_sd);
         let (beta, is_exact, max_slack) = (point.beta, point.exact, Some(point.max_slack));
-        let source_line = [&shift, &slope].map(|it| genotype.rows.sources.coefficients(it));
+        let sources = &genotype.rows.sources;
+        let source_line = [sources.coefficients(&shift), sources.coefficients(&slope)];
         Self {
             genotype,
             place,
@@ -81,6 +85,7 @@ impl<'a> Row<'a> {
             is_exact,
             max_slack,
             estimate,
+            degree: None,
         }
     }
 
@@ -102,7 +107,7 @@ impl<'a> Row<'a> {
 
     /// Returns a linear model's loss, which is exactly quadratic.
     pub(super) fn linear_loss(&self, sums: &Projection) -> Taylor {
-        let mut gradient = [self.shift.clone(), self.slope.clone(), Vec::new(), Vec::new()];
+        let mut gradient = [self.shift.to_vec(), self.slope.to_vec(), Vec::new(), Vec::new()];
         add_scaled(&mut gradient[0], self.beta, &sums.coordinates);
         add_scaled(&mut gradient[1], 1.0, &sums.coordinates);
         let ([here, slope, ..], beta) = (&gradient, self.beta);
@@ -130,15 +135,11 @@ impl<'a> Row<'a> {
 
     /// Adds an allowance for what cancels in sums of float32. `second` is Σ w h², and `gradient` the
     /// squared length of Σ w h z.
-    pub(super) fn allow_for_singles(
-        &self,
-        only_carriers: bool,
-        [second, gradient]: [f64; 2],
-        slack: &mut Slack,
-    ) {
+    pub(super) fn allow_for_singles(&self, [second, gradient]: [f64; 2], slack: &mut Slack) {
         let explained = self.genotype.rows.sources.squared_terms(&self.slope, &self.source_line[1]);
-        let cancelled =
-            0.5 * (explained * second).sqrt() + f64::from(only_carriers) * explained + gradient;
+        let cancelled = 0.5 * (explained * second).sqrt()
+            + f64::from(self.degree.is_some()) * explained
+            + gradient;
         slack.phi[1] += FLOAT32_ALLOWANCE * cancelled * self.beta.abs();
         slack.phi[2] += FLOAT32_ALLOWANCE * cancelled * 0.5;
     }

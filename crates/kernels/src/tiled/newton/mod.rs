@@ -12,13 +12,12 @@ use cofit_regression::{Evaluation, NewtonPoint, Residues};
 
 pub(super) use self::non_carriers::NonCarrierExpansion;
 use self::residues::ResidueSums;
-use super::decoder::{SampleBlock, is_residue};
+use super::accumulators::Accumulators;
+use super::decoder::is_residue;
 use super::prefetches::Prefetches;
 use super::products::{TILE_VECTORS, TileColumn, WeightedGram, add_products, write_combination};
 use super::tile::Tile;
-use super::visits::{
-    Accumulators, CarrierLists, Genotype, Sums, TileCoding, Visit, Visitor, Workspace,
-};
+use super::visits::{CarrierLists, Genotype, Sums, TileCoding, Visit, Visitor, Workspace};
 use crate::simd::{Doubles, MAX_EXPONENT, SimdVector, reals, reals_mut};
 
 /// Only the carriers are visited if there is at most one in this many samples. Tuned, not derived:
@@ -36,34 +35,36 @@ const SCORE: usize = 1;
 /// For a rare variant, it takes the sums as if every sample were a major homozygote from the
 /// [`NonCarrierExpansion`], and corrects them for the carriers.
 pub(super) fn evaluate<V: SimdVector<Real = f32>>(
-    visitor: &mut Visitor<V::Wide>,
+    (singles, doubles): (&mut Visitor<V>, &mut Visitor<V::Wide>),
     requests: &[(Genotype, &NewtonPoint)],
-    blocks: &mut Vec<SampleBlock>,
 ) -> Option<Vec<Evaluation>> {
-    let (mut all, mut lists) = (Vec::with_capacity(requests.len()), CarrierLists::default());
+    let (mut all, mut lists) =
+        (Vec::<Evaluation>::with_capacity(requests.len()), CarrierLists::default());
     let most = requests.iter().map(|(_, point)| sum_count(point)).max().unwrap_or(1);
     for requests in requests.chunks(MAX_ACCUMULATOR_BYTES.div_ceil(2 * most * size_of::<V>())) {
-        let (mut visits, mut places) = (Vec::new(), Vec::with_capacity(requests.len()));
+        let (mut visits, mut repeats) = (Vec::new(), Vec::with_capacity(requests.len()));
         let (mut of_residues, mut estimated) = (Vec::new(), Vec::new());
         for &(genotype, point) in requests {
             let visit = plan::<V::Wide>(genotype, point, &mut lists)?;
             if visit.sums.drops_residues && point.residues == Residues::Estimated {
                 let sums = ResidueSums::new(genotype, point);
                 of_residues.push(Visit { genotype, carriers: None, sums });
-                estimated.push(all.len() + places.len());
+                estimated.push(all.len() + repeats.len());
             }
             // A measured remainder asks for one point twice, and often gets the same method.
-            if !visits.last().is_some_and(|last| is_same(last, &visit)) {
+            let is_repeat = visits.last().is_some_and(|last| is_same(last, &visit));
+            if !is_repeat {
                 visits.push(visit);
             }
-            places.push(visits.len() - 1);
+            repeats.push(is_repeat);
         }
-        visitor.run(&mut visits, blocks)?;
-        let sums = Vec::from_iter(visits.into_iter().map(|visit| visit.sums.finish()));
-        all.extend(places.into_iter().map(|place| sums[place].clone()));
-        if !of_residues.is_empty() {
-            Visitor::<V>::new().run(&mut of_residues, blocks)?;
+        doubles.run(&mut visits)?;
+        let mut visits = visits.into_iter();
+        for is_repeat in repeats {
+            let repeated = all.last().filter(|_| is_repeat).cloned();
+            all.push(repeated.or_else(|| Some(visits.next()?.sums.finish()))?);
         }
+        singles.run(&mut of_residues)?;
         for (place, visit) in estimated.into_iter().zip(of_residues) {
             all[place].add_scaled(1.0, &visit.sums.finish());
         }
@@ -149,6 +150,9 @@ struct PointSums<'a, V> {
 
 impl<V: Doubles> PointSums<'_, V> {
     fn finish(mut self) -> Evaluation {
+        if let Some(series) = self.series.take_if(|_| self.sums.is_untouched()) {
+            return series;
+        }
         let (own, as_non_carriers) = self.sums.totals().split_at(sum_count(self.point));
         let (mut sums, order) = (own.to_vec(), self.point.coefficients.len());
         add_scaled(&mut sums, -1.0, as_non_carriers);

@@ -5,11 +5,11 @@ use cofit_regression::logistic::LogisticTerms;
 
 use super::non_carriers::NonCarrierExpansion;
 use crate::simd::{Doubles, reals};
+use crate::tiled::accumulators::Accumulators;
 use crate::tiled::design_rows::DesignRows;
 use crate::tiled::expansion::null_derivatives;
 use crate::tiled::products::{TILE_VECTORS, WeightedGram, add_products, multiply};
 use crate::tiled::tile::{Samples, Tile};
-use crate::tiled::visits::Accumulators;
 
 /// The largest number of column pairs for which moments are computed. The fourth moments take the
 /// square of this many numbers, which is 8 MB.

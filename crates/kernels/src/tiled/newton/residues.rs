@@ -9,12 +9,13 @@ use cofit_regression::linalg::{PackedTriangle, add_scaled, dot};
 use cofit_regression::{Evaluation, NewtonPoint};
 
 use crate::simd::{SimdVector, reals_mut};
+use crate::tiled::accumulators::Accumulators;
 use crate::tiled::decoder::is_residue;
 use crate::tiled::design_rows::DesignRows;
 use crate::tiled::expansion::null_derivatives;
 use crate::tiled::products::{TILE_VECTORS, add_each, add_products, write_combination};
 use crate::tiled::tile::Tile;
-use crate::tiled::visits::{Accumulators, Genotype, Sums, Workspace};
+use crate::tiled::visits::{Genotype, Sums, Workspace};
 
 /// The number of sums before the products with the sources.
 const SCALARS: usize = 3;

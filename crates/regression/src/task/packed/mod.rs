@@ -13,6 +13,8 @@ mod section;
 mod units;
 mod words;
 
+use std::cell::RefCell;
+
 use serde::{Deserialize, Serialize};
 
 pub use self::packer::Packer;
@@ -131,7 +133,8 @@ impl PackedExpansions {
     /// Panics if they have more rows than the task has points for a later read.
     pub fn new(expansions: &Expansions, task: &Task) -> Self {
         let rows = Vec::from_iter(0..expansions.rows());
-        let part = Packer::default().pack(expansions, task, &rows);
+        thread_local!(static PACKER: RefCell<Packer> = RefCell::default());
+        let part = PACKER.with_borrow_mut(|packer| packer.pack(expansions, task, &rows));
         Self::join(expansions.columns(), Centring::default(), [part])
     }
 

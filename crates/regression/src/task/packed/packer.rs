@@ -1,13 +1,28 @@
 //! Packs expansions as a kernel computes them, a block of rows at a time.
 
+use super::PackedPart;
 use super::section::{Section, Words};
 use super::units::Precision;
-use super::words::{SCALARS, numbers_per_row, write_words};
-use super::{PackedPart, xor_repeats};
-use crate::linalg::lanes::{LANES, Lanes, from_fn};
+use super::words::{numbers_per_row, write_words};
+use crate::linalg::lanes::{Each, LANES, Lanes, from_fn};
 use crate::linalg::vectorised;
 use crate::task::expansion::VECTORS;
-use crate::{Expansion, Expansions, Task, Work};
+use crate::{Expansion, Expansions, GAMMA_TERMS, SeriesPoints, Task, Work};
+
+/// Replaces the β and the `line` of some `rows` of a later read by their exclusive or with those of their `points`.
+#[inline(always)]
+fn xor_repeats(
+    points: &SeriesPoints,
+    rows: [usize; LANES],
+    (beta, line): (&mut Lanes, &mut [Lanes]),
+) {
+    let xor = |a: f64, b: f64| f64::from_bits(a.to_bits() ^ b.to_bits());
+    *beta = beta.zip(Lanes::of(&rows, |&row| points.row(row).0.beta), xor);
+    let asked = rows.each(|row| &points.line(row)[..line.len()]);
+    for (place, numbers) in line.iter_mut().enumerate() {
+        *numbers = numbers.zip(Lanes::of(&asked, |line| line[place]), xor);
+    }
+}
 
 /// Collects rows of one task that are alike, and makes a [`PackedPart`] of them. It keeps its memory.
 #[derive(Default)]
@@ -17,6 +32,8 @@ pub struct Packer {
     words: Vec<Words>,
     is_kept: Vec<[bool; LANES]>,
     rows: Vec<usize>,
+    /// The working memory of [`Self::pack`].
+    vectors: Vec<Lanes>,
 }
 
 impl Packer {
@@ -66,42 +83,26 @@ impl Packer {
         let columns = expansions.columns();
         let words = rows.len().div_ceil(LANES) * numbers_per_row(columns);
         self.words.resize(self.words.len().max(words), [0; LANES]);
-        let mut numbers = vec![Lanes::ZERO; SCALARS + VECTORS * columns];
-        let mut block = Expansion::<Lanes, [u8; LANES]>::default();
-        let mut precision = Precision::default();
+        let (mut vectors, mut precision) =
+            (std::mem::take(&mut self.vectors), Precision::default());
+        vectors.resize(VECTORS * columns, Lanes::ZERO);
         for (first, rows) in (0..).step_by(LANES).zip(rows.chunks(LANES)) {
-            for (lane, &row) in rows.iter().enumerate() {
-                let ((&(mut scalars), vectors), mut places) =
-                    (expansions.row(first + lane), &mut numbers[..]);
-                let mut put = |run: &[f64]| {
-                    let places = places.split_off_mut(..run.len()).expect("each has a place");
-                    places.iter_mut().zip(run).for_each(|(place, &number)| place.0[lane] = number);
-                };
-                scalars.runs().into_iter().for_each(|run| put(run));
-                vectors.gamma.into_iter().chain([vectors.base, vectors.tangent]).for_each(put);
-                if let Work::ExpandAt(points) = task.work() {
-                    precision.set(lane, points.row(row).0);
-                    xor_repeats(task, row, |place, bits| {
-                        let number = &mut numbers[place].0[lane];
-                        *number = f64::from_bits(number.to_bits() ^ bits);
-                    });
-                }
-                block.phi_degree[lane] = scalars.phi_degree;
-                [block.gamma_degree[0][lane], block.gamma_degree[1][lane]] = scalars.gamma_degree;
-            }
             vectorised(
                 #[inline(always)]
                 || {
-                    block.fill(&numbers, |lanes| lanes);
+                    let lanes: [usize; LANES] = from_fn(|lane| lane.min(rows.len() - 1));
+                    let mut scalars = expansions.gather(lanes.each(|it| first + it), &mut vectors);
+                    if let Work::ExpandAt(points) = task.work() {
+                        (0..LANES).for_each(|it| precision.set(it, points.row(rows[lanes[it]]).0));
+                        let line = &mut vectors[GAMMA_TERMS * columns..];
+                        xor_repeats(points, lanes.each(|it| rows[it]), (&mut scalars.beta, line));
+                    }
                     let rows = from_fn(|lane| rows.get(lane).copied());
-                    self.push(
-                        rows,
-                        (&mut block, &numbers[SCALARS..]),
-                        (&precision, task.own_columns),
-                    );
+                    self.push(rows, (&mut scalars, &vectors), (&precision, task.own_columns));
                 },
             );
         }
+        self.vectors = vectors;
         self.finish()
     }
 }

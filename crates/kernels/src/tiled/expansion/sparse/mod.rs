@@ -16,6 +16,7 @@ use super::MIN_SAMPLES_PER_LINEAR_CARRIER;
 use super::moments::MIN_DEGREE;
 use super::non_carriers::affordable_degrees;
 use crate::simd::{SimdVector, Vectorised, dispatch};
+use crate::tiled::Spares;
 use crate::tiled::decoder::CarrierList;
 use crate::tiled::design_rows::DesignRows;
 use crate::tiled::visits::Genotype;
@@ -34,14 +35,15 @@ pub(crate) struct SparseTask<'a> {
 pub(crate) fn expand_sparse(
     level: SimdLevel,
     tasks: &mut [SparseTask],
-    packer: &mut Packer,
+    (packer, spares): (&mut Packer, &mut Spares),
 ) -> Option<Vec<Option<PackedPart>>> {
-    dispatch(level, SparseReads { tasks, packer })
+    dispatch(level, SparseReads { tasks, packer, spares })
 }
 
 struct SparseReads<'a, 'b> {
     tasks: &'b mut [SparseTask<'a>],
     packer: &'b mut Packer,
+    spares: &'b mut Spares,
 }
 
 /// One row whose carriers are visited.
@@ -84,7 +86,8 @@ impl Vectorised for SparseReads<'_, '_> {
         }
         let mut order = Vec::from_iter(all.iter());
         order.sort_by_key(|row| row.genotype.variant);
-        let (mut columns, mut powers) = (CarrierColumns::<V>::new(), Powers::new());
+        let (mut columns, mut powers) =
+            (self.spares.take::<CarrierColumns<V>>(), self.spares.take::<Powers<V>>());
         let mut logistic = Vec::new();
         for alike in order.chunk_by(|a, b| a.genotype.is_like(&b.genotype)) {
             let first = &alike[0].genotype;
@@ -101,6 +104,8 @@ impl Vectorised for SparseReads<'_, '_> {
             }
             add_logistic((&mut columns, &mut powers), &logistic, &list, &mut sums);
         }
+        self.spares.put(columns);
+        self.spares.put(powers);
         let finish = |(sums, task): (RowSums, &SparseTask)| {
             sums.expand::<V>(task.task.own_columns(), self.packer)
         };

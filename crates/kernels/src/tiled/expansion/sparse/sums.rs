@@ -12,6 +12,7 @@ use cofit_genotypes::MISSING;
 use cofit_regression::linalg::lanes::inlined;
 
 use crate::simd::{Gather, HALF_LINE_WORDS, MAX_LANES, SimdVector, reals};
+use crate::tiled::accumulators::Accumulators;
 use crate::tiled::decoder::CarrierList;
 use crate::tiled::design_rows::{DesignRows, LEVERAGE, NULL_FIT, OWN_SOURCES, sign_of};
 use crate::tiled::dosage_slice::DosageValues;
@@ -20,7 +21,7 @@ use crate::tiled::products::{
     MAX_TILE_SAMPLES, TILE_VECTORS, TileColumn, add_each, add_products, combine,
 };
 use crate::tiled::row_matrix::RowMatrix;
-use crate::tiled::visits::{Accumulators, Genotype};
+use crate::tiled::visits::Genotype;
 
 /// The number of lanes in a vector of float64.
 const HALF: usize = MAX_LANES / 2;
@@ -76,8 +77,8 @@ impl<'a> RowsAhead<'a> {
     }
 }
 
-impl<V: SimdVector<Real = f32>> CarrierColumns<V> {
-    pub(super) fn new() -> Self {
+impl<V: SimdVector<Real = f32>> Default for CarrierColumns<V> {
+    fn default() -> Self {
         let spare = Box::new([[V::zeroed(); TILE_VECTORS]; 2]);
         let (shared, own, values, products, genotypes) = Default::default();
         Self {
@@ -91,7 +92,9 @@ impl<V: SimdVector<Real = f32>> CarrierColumns<V> {
             genotypes,
         }
     }
+}
 
+impl<V: SimdVector<Real = f32>> CarrierColumns<V> {
     /// Gathers what the scans have in common with the one that has these `rows`.
     pub(super) fn gather_shared(&mut self, rows: &DesignRows, carriers: &[u32]) {
         let (tiles, width) = (carriers.len().div_ceil(MAX_TILE_SAMPLES), rows.shared_sources());
@@ -240,11 +243,13 @@ pub(super) struct Powers<V> {
     largest: V,
 }
 
-impl<V: SimdVector<Real = f32>> Powers<V> {
-    pub(super) fn new() -> Self {
+impl<V: SimdVector<Real = f32>> Default for Powers<V> {
+    fn default() -> Self {
         Self { slope: Vec::new(), sums: Accumulators::new(0), largest: V::zeroed() }
     }
+}
 
+impl<V: SimdVector<Real = f32>> Powers<V> {
     /// Starts a row, in whose h the sources have these coefficients.
     pub(super) fn start(&mut self, slope: &[f64]) {
         self.slope.clear();
