@@ -43,6 +43,7 @@ nav:
       - From a study's file to a paper's tables: studies.md
       - Models: models.md
       - Strata, interactions and outside cohorts: strata.md
+      - Gene tests: genes.md
       - Exports and reports: results.md
       - When a scan is held: held-scans.md
       - Signals, credible sets and colocalisation: fine-mapping.md

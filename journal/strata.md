@@ -52,6 +52,16 @@ About 18 are expected at 1e-4, and neighbours are linked, so that column is unce
 
 `compare` is calibrated, or conservative for a rare trait. **`meta` is not calibrated with 200 cases:** weighting by inverse variances is a Wald test, here as in METAL. The manual says so, and to prefer the pooled scan, which tests by likelihood ratio.
 
+## Time and memory
+
+`bench/strata.py size` ran each command three times on nine million variants, with compressed output, on a machine that was busy with other work.
+
+| command | seconds | CPU seconds | MiB |
+|---|---|---|---|
+| `compare` of two strata | 24–32 | 51 | 430 |
+| `meta` of two scans and a gzipped REGENIE file | 25–44 | 44 | 660 |
+| the same with a shuffled file that has only IDs, and a report | 58–68 | 80 | 750 |
+
 ## Users' files
 
 The headers of REGENIE and METAL were read from their sources, and SAIGE's from published outputs. plink2's own output is in the tests. Neither Debian nor conda-forge has REGENIE.

@@ -241,7 +241,7 @@ impl ImputationConfig {
     /// Returns the declarations about the array.
     pub fn declarations(&self) -> Declarations {
         let Self { reference, strand, sex, accept, .. } = self.clone();
-        Declarations { reference, strand, sex, accept, haploid_ds: None }
+        Declarations { reference, strand, sex, accept, ..Declarations::default() }
     }
 
     /// Replaces the declarations about the array.

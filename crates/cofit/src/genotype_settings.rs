@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 
 use cofit_genotypes::{
-    Declarations, HaploidScale, ImportTest, RefAllele, SexSource, Strand, matches_pattern,
+    Absent, Declarations, HaploidScale, ImportTest, RefAllele, SexSource, Strand, matches_pattern,
 };
 use serde::de::{self, value::MapAccessDeserializer};
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,13 @@ pub struct GenotypesConfig {
     /// The range of a haploid person's `DS`: `0-1` or `0-2`. The default is `0-1` if each has a
     /// haploid call.
     haploid_ds: Option<HaploidScale>,
+    /// `ref` if the files are from sequencing, so that everybody is homozygous REF at a listed
+    /// variant that they lack. The default is `missing`.
+    absent: Option<Absent>,
+    /// The classes of the site's own variants, in REGENIE's format, from which it fills the list's pools.
+    annotations: Option<PathBuf>,
+    /// REGENIE's list of sets, if annotations are to count only for the variants that it has.
+    sets: Option<PathBuf>,
     /// The import's tests that the site waives.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     accept: Vec<ImportTest>,
@@ -78,6 +85,9 @@ impl GenotypesConfig {
             strand: self.strand,
             sex: self.sex,
             haploid_ds: self.haploid_ds,
+            absent: self.absent,
+            annotations: self.annotations,
+            sets: self.sets,
             accept: self.accept,
         } = declarations;
     }
@@ -85,9 +95,11 @@ impl GenotypesConfig {
     /// Returns each pattern with all the declarations that apply to it. Relative paths are resolved
     /// against `folder`.
     pub(crate) fn declared_patterns(&self, folder: &Path) -> Vec<(PathBuf, Declarations)> {
-        let Self { reference, strand, haploid_ds, .. } = *self;
+        let Self { reference, strand, haploid_ds, absent, .. } = *self;
+        let (annotations, sets) = (self.annotations.clone(), self.sets.clone());
         let (sex, accept) = (self.sex.clone(), self.accept.clone());
-        let shared = Declarations { reference, strand, sex, haploid_ds, accept };
+        let shared =
+            Declarations { reference, strand, sex, haploid_ds, absent, annotations, sets, accept };
         let declared = |FilePattern { path, declarations }: FilePattern| {
             (folder.join(path), declarations.or(&shared).relative_to(folder))
         };

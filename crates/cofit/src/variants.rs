@@ -7,10 +7,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use cofit_core::durable::{require_earlier_output, require_not_input};
-use cofit_genotypes::{AnchorReport, Declarations, RefAllele, VariantList, expand_pattern};
+use cofit_genotypes::{
+    AnchorReport, Declarations, GeneFiles, PoolReport, RefAllele, VariantList, expand_pattern,
+};
 use serde_json::{Value, json};
 
-use crate::output::Printer;
+use crate::output::{Printer, print_notice};
 
 /// The subcommands of `cofit variants`.
 #[derive(Subcommand)]
@@ -21,6 +23,8 @@ pub(crate) enum VariantsCommand {
     Union(UnionArgs),
     /// Make a list's REF the reference genome's allele, and left-align its indels
     Anchor(AnchorArgs),
+    /// Add genes and their pools of rare variants to a finished list, from REGENIE's files
+    Pools(PoolsArgs),
 }
 
 /// The options of `cofit variants list`.
@@ -79,6 +83,31 @@ pub(crate) struct AnchorArgs {
     out: PathBuf,
 }
 
+/// The options of `cofit variants pools`.
+#[derive(clap::Args)]
+pub(crate) struct PoolsArgs {
+    /// The consortium's variant list
+    list: PathBuf,
+    /// Lines of a variant as CHR:POS:REF:ALT, its gene and its class
+    #[arg(long, value_name = "FILE")]
+    anno_file: PathBuf,
+    /// Lines of a gene, its chromosome, its position and its variants
+    #[arg(long, value_name = "FILE")]
+    set_list: PathBuf,
+    /// Lines of a variant and its frequency in a public database
+    #[arg(long, value_name = "FILE")]
+    aaf_file: PathBuf,
+    /// Lines of a mask and its classes. A class is more severe the earlier it is first named
+    #[arg(long, value_name = "FILE")]
+    mask_def: PathBuf,
+    /// The number of people at all sites, from which a frequency predicts a variant's alleles
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    people: u32,
+    /// Where to write the list with its pools
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
 /// Runs a subcommand of `cofit variants`.
 pub(crate) fn run(command: VariantsCommand, output: &Printer) -> Result<()> {
     match command {
@@ -112,6 +141,37 @@ pub(crate) fn run(command: VariantsCommand, output: &Printer) -> Result<()> {
             write(&union.list, &out, "", json!({}), output)
         }
         VariantsCommand::Anchor(args) => anchor(&args, output),
+        VariantsCommand::Pools(args) => pools(args, output),
+    }
+}
+
+fn pools(args: PoolsArgs, output: &Printer) -> Result<()> {
+    let PoolsArgs { list, anno_file, set_list, aaf_file, mask_def, people, out } = args;
+    let paths = [anno_file, set_list, mask_def, aaf_file];
+    protect(&paths, &out)?;
+    let [annotations, sets, masks, frequencies] = paths;
+    let files = GeneFiles { annotations, sets, masks, frequencies };
+    let (list, report) = read_any_list(&list, &out)?.with_pools(&files, people.into())?;
+    print_pool_notices(&report, &files);
+    let PoolReport { genes, pools, added, pooled, .. } = &report;
+    let details = format!(
+        ", with {pools} pools of {genes} genes\n{added} variants were added for their frequency, and {pooled} \
+         annotations are left to the pools"
+    );
+    write(&list, &out, &details, serde_json::to_value(&report)?, output)
+}
+
+/// Says where the genes' files do not fit each other.
+pub(crate) fn print_pool_notices(report: &PoolReport, files: &GeneFiles) {
+    let (annotations, sets) = (files.annotations.display(), files.sets.display());
+    if let count @ 1.. = report.outside_sets {
+        print_notice(&format!(
+            "{count} lines of {annotations} are left out, since {sets} lacks their variant in that gene"
+        ));
+    }
+    if !report.unused_classes.is_empty() {
+        let (masks, classes) = (files.masks.display(), report.unused_classes.join(", "));
+        print_notice(&format!("{masks} names classes that {annotations} does not use: {classes}"));
     }
 }
 
@@ -164,11 +224,22 @@ fn anchor(args: &AnchorArgs, output: &Printer) -> Result<()> {
 
 /// Reads a list that is an input for `out`. A list may be replaced in place, but a VCF or a `.pvar`
 /// that serves as one may not.
-fn read_list(path: &PathBuf, out: &Path) -> Result<VariantList> {
+fn read_any_list(path: &PathBuf, out: &Path) -> Result<VariantList> {
     if out.extension().is_none_or(|extension| extension != "tsv" && extension != "txt") {
         protect(std::slice::from_ref(path), out)?;
     }
     Ok(VariantList::read_tsv(path)?)
+}
+
+/// Does what [`read_any_list`] does, for a step that would lose a list's genes.
+fn read_list(path: &PathBuf, out: &Path) -> Result<VariantList> {
+    let list = read_any_list(path, out)?;
+    ensure!(
+        list.genes().is_none(),
+        "{} has pools; give the list from before `cofit variants pools`, and run that last",
+        path.display()
+    );
+    Ok(list)
 }
 
 fn protect(inputs: &[PathBuf], out: &Path) -> Result<()> {

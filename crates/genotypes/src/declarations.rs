@@ -25,6 +25,15 @@ pub struct Declarations {
     /// The range of a haploid person's `DS` in a VCF or BCF.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub haploid_ds: Option<HaploidScale>,
+    /// What a listed variant is in a file that has no record of it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub absent: Option<Absent>,
+    /// The site's own file of annotations, which says which pool each of its unlisted variants is in.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub annotations: Option<PathBuf>,
+    /// A list of sets. An annotation then counts only if the set of its gene has its variant.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sets: Option<PathBuf>,
     /// The tests that the site waives.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub accept: Vec<ImportTest>,
@@ -32,8 +41,16 @@ pub struct Declarations {
 
 impl Declarations {
     /// No declarations.
-    pub const NONE: &'static Self =
-        &Self { reference: None, strand: None, sex: None, haploid_ds: None, accept: Vec::new() };
+    pub const NONE: &'static Self = &Self {
+        reference: None,
+        strand: None,
+        sex: None,
+        haploid_ds: None,
+        absent: None,
+        annotations: None,
+        sets: None,
+        accept: Vec::new(),
+    };
 
     /// Takes what is not declared from `defaults`. The waivers of both apply.
     pub fn or(self, defaults: &Self) -> Self {
@@ -45,16 +62,28 @@ impl Declarations {
             strand: self.strand.or(defaults.strand),
             sex: self.sex.or_else(|| defaults.sex.clone()),
             haploid_ds: self.haploid_ds.or(defaults.haploid_ds),
+            absent: self.absent.or(defaults.absent),
+            annotations: self.annotations.or_else(|| defaults.annotations.clone()),
+            sets: self.sets.or_else(|| defaults.sets.clone()),
             accept,
         }
     }
 
-    /// Resolves the path of a file of sexes against `folder`.
+    /// Resolves the paths of the declared files against `folder`.
     pub fn relative_to(mut self, folder: &Path) -> Self {
         if let Some(SexSource::File(path)) = &mut self.sex {
             *path = folder.join(&*path);
         }
+        self.annotations
+            .iter_mut()
+            .chain(&mut self.sets)
+            .for_each(|path| *path = folder.join(&*path));
         self
+    }
+
+    /// Returns the declared files of annotations and of sets.
+    pub fn gene_files(&self) -> impl Iterator<Item = &PathBuf> {
+        self.annotations.iter().chain(&self.sets)
     }
 
     /// Returns the file of sexes, if one is declared.
@@ -105,6 +134,16 @@ impl RefAllele {
             Self::Unknown | Self::Listed => self,
         }
     }
+}
+
+/// What a listed variant is in a file that has no record of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Absent {
+    /// Its dosages are missing, as in a file from an array or from imputation.
+    Missing,
+    /// Everybody is homozygous REF, as in a file from sequencing.
+    Ref,
 }
 
 /// The strand that a file's alleles are on.

@@ -43,7 +43,9 @@ mod text_table;
 mod variants;
 
 pub use alleles::{AlleleKind, AlleleMatch, AlleleMatcher, FileRecord, ListIndex, RefEvidence};
-pub use declarations::{Declarations, HaploidScale, ImportTest, RefAllele, SexSource, Strand};
+pub use declarations::{
+    Absent, Declarations, HaploidScale, ImportTest, RefAllele, SexSource, Strand,
+};
 pub use dosages::{Dosages, MISSING};
 pub use error::{ImportError, InputError, StoreError};
 pub use formats::{
@@ -67,9 +69,9 @@ pub use store::{
 };
 pub use text_table::{Header, TextLines, TextTable};
 pub use variants::{
-    Anchor, AnchorReport, ChromosomeKey, Excerpt, ExcerptSource, GENOME_WIDE_LOG10P,
-    GenomePosition, HAPLOID_X, IdentityProof, ListUnion, Locus, MAX_EXCERPT_VARIANTS,
-    MAX_LOCUS_GAP_BASES, OfferedExcerpt, Variant, VariantList, VariantListBuilder, VariantNames,
-    VariantQuery, chromosome_covers, chromosome_key, is_pseudoautosomal, symbolic,
-    usual_build_name,
+    Anchor, AnchorReport, ChromosomeKey, Excerpt, ExcerptSource, FREQUENCY_BINS,
+    GENOME_WIDE_LOG10P, GeneFiles, GeneTable, GeneUnits, GenomePosition, HAPLOID_X, IdentityProof,
+    ListUnion, Locus, MAX_EXCERPT_VARIANTS, MAX_LOCUS_GAP_BASES, Mask, OfferedExcerpt, PoolReport,
+    Unit, Variant, VariantList, VariantListBuilder, VariantNames, VariantQuery, chromosome_covers,
+    chromosome_key, is_pseudoautosomal, symbolic, usual_build_name,
 };

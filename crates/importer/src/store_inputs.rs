@@ -92,11 +92,19 @@ impl StoreSettings {
     }
 }
 
-/// Returns declarations without the path of a table of sexes, which is an input of its own and may
+/// Returns declarations without the paths of their files, each of which is an input of its own and may
 /// have another path on each worker.
 fn portable(declared: &Declarations) -> impl serde::Serialize + use<> {
+    /// What a site declares for gene tests. Without it, the digests are those of earlier releases.
+    #[derive(serde::Serialize)]
+    struct Later {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        genes: Option<(Option<cofit_genotypes::Absent>, [bool; 2])>,
+    }
     let sex = declared.sex_file().is_none().then(|| declared.sex.clone());
-    (declared.reference, declared.strand, sex, declared.haploid_ds, declared.accept.clone())
+    let genes = (declared.absent, [&declared.annotations, &declared.sets].map(Option::is_some));
+    let later = Later { genes: Some(genes).filter(|it| *it != (None, [false; 2])) };
+    (declared.reference, declared.strand, sex, declared.haploid_ds, declared.accept.clone(), later)
 }
 
 /// Returns what the table of sexes at `path` says of a store's samples.
@@ -152,16 +160,24 @@ impl StoreInputs<'_> {
         self.declarations.iter().map(complete).collect()
     }
 
-    /// Returns the variant list, the exclusions and the tables of sexes.
+    /// Returns the variant list, the exclusions, the tables of sexes and the annotations.
     fn other_paths(&self) -> impl Iterator<Item = &PathBuf> {
         [&self.settings.variant_list]
             .into_iter()
             .chain(&self.settings.exclude)
             .chain(self.sex_files())
+            .chain(self.gene_files())
     }
 
     fn sex_files(&self) -> impl Iterator<Item = &PathBuf> {
         self.declarations.iter().filter_map(Declarations::sex_file)
+    }
+
+    /// Returns the declared files of annotations and of sets, each once.
+    fn gene_files(&self) -> impl Iterator<Item = &PathBuf> {
+        let all = Vec::from_iter(self.declarations.iter().flat_map(Declarations::gene_files));
+        let is_first = |&place: &usize| !all[..place].contains(&all[place]);
+        Vec::from_iter((0..all.len()).filter(is_first).map(|place| all[place])).into_iter()
     }
 
     fn paths(&self) -> Vec<PathBuf> {

@@ -30,6 +30,7 @@
 
 pub mod combine;
 mod export;
+pub mod gene_tests;
 mod genes;
 mod page;
 mod paged;

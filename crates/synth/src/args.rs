@@ -25,6 +25,9 @@ pub struct SynthArgs {
     /// Add the trait `biomarker`, which shares half of the causal variants of `disease`
     #[arg(long, conflicts_with = "arrays")]
     pub biomarker: bool,
+    /// Make half of the variants rare ones of sequenced genes, with REGENIE's files for those, and add a trait apob
+    #[arg(long, conflicts_with_all = ["arrays", "store", "hard_traits"])]
+    pub genes: bool,
     /// How many sites [default: 14]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000))]
     pub sites: Option<u32>,

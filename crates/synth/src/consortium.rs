@@ -58,6 +58,12 @@ impl SyntheticConsortium {
         Self { seed, genome, sizes, traits, errors: vec![], has_strata: false }
     }
 
+    /// Turns every second block into a [gene](crate::genes), and chooses the traits' loci among the others.
+    pub(crate) fn sequence_genes(&mut self) {
+        self.genome.has_genes = true;
+        self.traits = traits::choose(self.seed, &self.genome, &self.sizes);
+    }
+
     /// Makes every trait [hard](TraitModel::harden).
     pub(crate) fn harden_traits(&mut self) {
         self.traits.iter_mut().for_each(|model| model.harden(self.seed, &self.genome));
@@ -104,6 +110,9 @@ impl SyntheticSite<'_> {
         let trait_count = columns.len();
         columns.extend(self.samples.covariates.iter().cloned());
         self.plant_in_phenotypes(&mut columns, trait_count);
+        if genome.has_genes {
+            columns.push(crate::genes::column(self.consortium, self.number, &self.samples));
+        }
         if self.consortium.has_strata {
             columns.extend(crate::strata::columns(self.consortium, self.number, &self.samples));
         }
@@ -112,6 +121,14 @@ impl SyntheticSite<'_> {
 
     /// Returns how this site's files list the variant at `index`.
     pub(crate) fn listing(&self, index: u32) -> VariantListing {
+        if self.consortium.genome.has_genes {
+            // A sequenced file has the variants that somebody in it carries.
+            let mut codes = Vec::new();
+            self.dosages(&self.consortium.genome.variant(index), &mut codes);
+            let is_carried =
+                index == 0 || codes.iter().any(|code| (1..=dosages::TWO).contains(code));
+            return if is_carried { VariantListing::Unchanged } else { VariantListing::Absent };
+        }
         let address = [self.number, index];
         let mut random =
             RandomStream::new(self.consortium.seed, StreamPurpose::VariantAtSite, &address);

@@ -86,6 +86,8 @@ pub(crate) struct Genome {
     /// The index of each autosome's first variant, followed by the number of variants.
     starts: [u32; 23],
     pub preset: Option<Preset>,
+    /// Whether every second block is a [gene](crate::genes).
+    pub has_genes: bool,
 }
 
 impl Genome {
@@ -98,7 +100,7 @@ impl Genome {
             so_far += length;
             *end = (u64::from(variants) * u64::from(so_far) / u64::from(total)) as u32;
         }
-        Self { seed, starts, preset }
+        Self { seed, starts, preset, has_genes: false }
     }
 
     pub(crate) fn is_diverse(&self) -> bool {
@@ -109,8 +111,27 @@ impl Genome {
         self.starts[22]
     }
 
+    /// Returns the first variant of the gene that has the one at `index`, if any does.
+    pub(crate) fn gene_of(&self, index: u32) -> Option<u32> {
+        let offset =
+            || index - self.starts[self.starts.partition_point(|&start| start <= index) - 1];
+        (self.has_genes && offset() / BLOCK_VARIANTS % 2 == 1)
+            .then(|| index - offset() % BLOCK_VARIANTS)
+    }
+
     /// Draws the variant at `index`, which must be below the number of variants.
     pub(crate) fn variant(&self, index: u32) -> SyntheticVariant {
+        let variant = self.common_variant(index);
+        match self.gene_of(index) {
+            Some(_) => crate::genes::make_rare(
+                variant,
+                &mut RandomStream::new(self.seed, StreamPurpose::Variant, &[index, 1]),
+            ),
+            None => variant,
+        }
+    }
+
+    fn common_variant(&self, index: u32) -> SyntheticVariant {
         let mut random = RandomStream::new(self.seed, StreamPurpose::Variant, &[index]);
         let autosome = self.starts.partition_point(|&start| start <= index) - 1;
         let offset = index - self.starts[autosome];

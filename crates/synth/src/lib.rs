@@ -26,6 +26,7 @@
 mod args;
 mod consortium;
 mod dosages;
+mod genes;
 mod genome;
 mod random;
 mod samples;
@@ -165,6 +166,9 @@ pub fn run(args: SynthArgs) -> Result<SynthSummary, SynthError> {
     }
     let mut consortium = SyntheticConsortium::new(args.seed, sites, people, variants, args.preset);
     consortium.errors = args.site_error;
+    if args.genes {
+        consortium.sequence_genes();
+    }
     consortium.has_strata = args.strata;
     if args.biomarker {
         consortium.traits.push(traits::biomarker(&consortium.traits, &consortium.genome));
@@ -210,6 +214,7 @@ pub fn run(args: SynthArgs) -> Result<SynthSummary, SynthError> {
         sites,
         traits: (consortium.traits.iter().map(|t| t.name.clone()))
             .chain(args.strata.then(|| strata::TRAIT.into()))
+            .chain(args.genes.then(|| genes::TRAIT.into()))
             .collect(),
         covariates: COVARIATES.map(String::from).to_vec(),
     })
@@ -270,7 +275,14 @@ fn write_folder(
         make_dir(&out.join("outside"))?;
         strata::write_outside_cohort(consortium, variants, &out.join("outside"))?;
     }
-    write::tables::variants(&consortium.genome, variants, &out.join("variants.tsv"))?;
+    if consortium.genome.has_genes {
+        make_dir(&out.join("genes"))?;
+        genes::write_files(&consortium.genome, &out.join("genes"))?;
+    }
+    let listed = Vec::from_iter(
+        variants.iter().copied().filter(|&it| consortium.genome.gene_of(it).is_none()),
+    );
+    write::tables::variants(&consortium.genome, &listed, &out.join("variants.tsv"))?;
     write::tables::genes(&consortium.genome, variants, &out.join("genes.gtf"))?;
     write::tables::true_loci(consortium, &out.join("true_loci.tsv"))
 }

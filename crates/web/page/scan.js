@@ -3,7 +3,7 @@
 import * as api from "./api.js";
 import { bottleneck, isOpen } from "./consortium.js";
 import { showGenes, whyNoGenes } from "./genes.js";
-import { acrossLink, fragment, fragmentOf, geneLinks, placeOf, whyNotFound } from "./links.js";
+import { acrossLink, fragment, fragmentOf, geneLinks, placeOf, variantName, whyNotFound } from "./links.js";
 import { Plot } from "./plot.js";
 import { hideSignals, showSignals } from "./signals.js";
 import { byId, count, duration, element, fill, pValue, real, stateBadge, table } from "./text.js";
@@ -167,6 +167,22 @@ function showResults(status, results) {
   });
   const columns = leads.some((lead) => "heterogeneity_log10p" in lead) ? [...VARIANT, HETEROGENEITY] : VARIANT;
   fill("loci", leads.length ? table(withGenes(withCases(columns, leads), leads), leads, opens) : element("p", { className: "muted" }, "None."));
+  showGeneTests(results.gene_tests ?? [], opens);
+}
+
+/** Lists the strongest genes. `opens` gives the properties of a row that leads to a variant. */
+function showGeneTests(genes, opens) {
+  const effect = (name, { beta, se }) => `${name}: ${real(beta)} (${real(se)})`;
+  const columns = [
+    ["Gene", ({ test }) => test.gene],
+    ["Units", ({ test }) => count(test.units), "number"],
+    ["Withheld", ({ test }) => count(test.withheld), "number"],
+    ["Best unit: effect (SE)", ({ unit }) => effect(variantName(unit), unit.estimate)],
+    ...(genes.some(({ test }) => test.best_mask) ? [["Best mask: effect (SE)", ({ test }) => (test.best_mask ? effect(...test.best_mask) : "NA")]] : []),
+    ["p", ({ test }) => pValue(test.log10p), "number"],
+  ];
+  const rows = element("div", { className: "scroll" }, table(columns, genes, ({ unit }) => opens(unit)));
+  fill("gene-tests", genes.length ? [element("h2", {}, "Strongest genes"), rows] : []);
 }
 
 /** Puts a query in the address, so that a reload or a copied link returns to it. */

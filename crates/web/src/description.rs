@@ -3,6 +3,7 @@
 use cofit_core::{ExtraColumn, VariantIndex};
 use cofit_genotypes::VariantList;
 use cofit_report::VariantStatus;
+use cofit_report::gene_tests::{GeneTest, gene_tests, strongest_genes};
 use cofit_report::signals::region_spans;
 use cofit_report::summary::Locus;
 use serde_json::{Value, json};
@@ -11,6 +12,8 @@ use crate::replica::ReplicaContents;
 
 /// The number of loci that the page lists.
 const MAX_LOCI: usize = 100;
+/// The number of genes that it lists.
+const MAX_GENES: usize = 50;
 
 impl ReplicaContents {
     /// Returns all that the scan's own page needs, except the dots.
@@ -23,7 +26,10 @@ impl ReplicaContents {
             }
             json!({ "lead": lead, "significant": locus.significant })
         };
+        let genes = if *is_complete { gene_tests(results, |_, _| None) } else { Vec::new() };
+        let gene = |test: GeneTest| json!({ "unit": test.best_unit.map(|it| self.row(it.0)), "test": test });
         json!({
+            "gene_tests": Vec::from_iter(strongest_genes(genes, MAX_GENES).into_iter().map(gene)),
             "loaded": results.published(),
             "is_whole": is_complete,
             "provenance": results.provenance.fields,

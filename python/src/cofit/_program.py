@@ -95,7 +95,7 @@ class Program:
         texts = ["SCAN", "NAME", "TRAIT", "CHROM", "ID", "REF", "ALT", "SITES", "GENE"]
         texts += ["CREDIBLE_SET", "PIP", "FLAGS", "LACKING", "CONDITIONED_ON", "SCAN_COND"]
         texts += ["LEAD_1", "LEAD_2", "FLAGS_1", "FLAGS_2"]
-        texts += ["DIRECTION", "EFFECT_ALLELE"]
+        texts += ["DIRECTION", "EFFECT_ALLELE", "BEST_MASK", "BEST_UNIT"]
         with tempfile.TemporaryDirectory(prefix="cofit-") as folder:
             path = Path(folder, "table.tsv")
             self.run(*words, f"--out={path}")

@@ -141,6 +141,12 @@ class Scan:
         ids = self.id, other if isinstance(other, str) else other.id
         return self._program.table("scan", "coloc", *ids, *numeric_options(settings))
 
+    def genes(self) -> pandas.DataFrame:
+        """Returns each gene's test. The consortium's variant list must have pools."""
+        if (status := self.status()).state != "complete":
+            raise ScanNotComplete(status)
+        return self._program.table("scan", "genes", self.id)
+
     def to_arrow(self, *, partial: bool = False) -> pyarrow.Table:
         """Returns a row for each variant, in genome order. `partial` is as in `export`."""
         require("pyarrow")

@@ -115,9 +115,10 @@ impl LocalCluster {
         if self.last_freeze().is_some_and(|last| !last.has_stores(&self.store_digests())) {
             self.stop()?;
         }
-        let (data, read) = (&self.node_list.data, VariantList::read_tsv);
-        let (given, used) = (data.join("variants.tsv"), self.variants_path());
-        if !is_stale && (!given.exists() || read(&given)?.is_identical_to(&read(&used)?)) {
+        let data = &self.node_list.data;
+        if !is_stale
+            && super::genes::is_current(data, VariantList::read_tsv(&self.variants_path())?)?
+        {
             return Ok(());
         }
         self.stop()?;
@@ -273,8 +274,9 @@ impl LocalCluster {
             (&self.node_list.data, VariantList::read_tsv(&self.variants_path())?);
         let mut list = variant_list(data, sites, model)?;
         if !data.join("variants.tsv").exists() {
-            list = VariantList::union(&[old_list.clone(), list]);
+            list = VariantList::union(&[old_list.clone().without_pools(), list]);
         }
+        let list = super::genes::with_genes(data, list, (sites, Some(&old_list)))?;
         Ok((!list.is_identical_to(&old_list)).then_some(list))
     }
 }

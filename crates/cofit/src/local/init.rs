@@ -37,7 +37,8 @@ pub(crate) fn init(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<L
     cluster.close_folders()?;
     let mut ports = PortAllocator::within(args.ports.clone());
     let (custodian, model) = cluster.add_custodian(ports.address()?)?.unzip();
-    variant_list(&cluster.node_list.data, &sites, model.as_ref())?
+    let list = variant_list(&cluster.node_list.data, &sites, model.as_ref())?;
+    super::genes::with_genes(&cluster.node_list.data, list, (&sites, None))?
         .write_tsv(&cluster.variants_path())?;
     let sample_counts: Vec<u64> =
         sites.par_iter().map(|site| cluster.import(site, model.as_ref())).collect::<Result<_>>()?;

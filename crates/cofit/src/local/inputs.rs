@@ -74,11 +74,13 @@ pub(super) fn find_site_genotypes(folder: &Path) -> Result<Option<Vec<PathBuf>>>
     Ok(has_genotype_files(folder).then(|| find_genotype_files(folder)).transpose()?)
 }
 
-/// Reads the `declarations.toml` in a site's folder, if there is one.
+/// Reads the `declarations.toml` in a site's folder, if there is one, and adds the consortium's annotations.
 pub(super) fn find_declarations(folder: &Path) -> Result<Option<Declarations>> {
     let path = Some(folder.join("declarations.toml")).filter(|path| path.exists());
-    path.map(|path| Ok(Loaded::<Declarations>::read(&path)?.settings.relative_to(folder)))
-        .transpose()
+    let read = |path: PathBuf| {
+        anyhow::Ok(Loaded::<Declarations>::read(&path)?.settings.relative_to(folder))
+    };
+    Ok(super::genes::with_annotations(folder, path.map(read).transpose()?))
 }
 
 /// Finds the input files in each folder of `data/sites`, in the order of the folders' names.

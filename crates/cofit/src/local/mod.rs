@@ -12,6 +12,7 @@
 //! ```
 
 mod changes;
+mod genes;
 mod init;
 mod inputs;
 pub(crate) mod ledger_place;

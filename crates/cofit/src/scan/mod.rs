@@ -3,6 +3,7 @@
 pub(crate) mod coloc;
 pub(crate) mod export;
 mod follow;
+mod genes;
 mod list_file;
 pub(crate) mod loci;
 mod model;
@@ -62,6 +63,8 @@ pub(crate) enum ScanCommand {
     Loci(loci::LociArgs),
     /// Test whether two scans' signals have the same causal variants, by conditional scans
     Coloc(coloc::ColocArgs),
+    /// Test each gene, from the rows of its rare variants and its pools
+    Genes(genes::GenesArgs),
     /// Write each withheld row with the disclosure rule that withheld it
     Withheld(withheld::WithheldArgs),
     /// Run the refused batches again, continue a cancelled scan, or check a held one again
@@ -114,6 +117,7 @@ pub(crate) async fn run(
         ScanCommand::Report(args) => return export::report(analyst, args, output).await,
         ScanCommand::Loci(args) => return loci::run(analyst, args, output).await,
         ScanCommand::Coloc(args) => return coloc::run(analyst, args, output).await,
+        ScanCommand::Genes(args) => return genes::run(analyst, args, output).await,
         ScanCommand::Withheld(args) => return withheld::run(analyst, args, output).await,
         ScanCommand::Approve { scan, reason } => {
             approve(analyst, &scan.id, &reason).await?;

@@ -156,7 +156,9 @@ pub(super) fn check_gaps(
     for (key, all) in list.chromosomes_by_key() {
         let range = judged_for_gaps(list, &key, &all);
         let sources = within(all_sources, &range);
-        let is_wanted = |&v: &u32| exclusions.is_empty() || !exclusions.contains(list.get(v));
+        let is_pool = |v: u32| list.genes().is_some() && list.get(v).is_pool();
+        let is_wanted =
+            |&v: &u32| !is_pool(v) && (exclusions.is_empty() || !exclusions.contains(list.get(v)));
         let wanted: Vec<u32> = range.clone().filter(is_wanted).collect();
         let mut held: Vec<u32> = sources.iter().map(|s| s.variant).filter(is_wanted).collect();
         held.dedup();

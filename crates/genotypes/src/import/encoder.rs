@@ -9,6 +9,7 @@ use super::failures::RecordFaults;
 use super::matching::SourceRecord;
 use super::record_reader::RecordReader;
 use super::report::OmittedRecords;
+use super::sequenced::{pool_dosages, with_reference};
 use super::site_files::SiteFiles;
 use super::warnings::within;
 use crate::store::EncodedChunk;
@@ -73,26 +74,34 @@ impl<'a> ChunkEncoder<'a> {
         let sources = within(&self.site.sources, &variants);
         let mut reader = RecordReader::new(self.site);
         for variant in variants {
-            let records = within(sources, &(variant..variant + u32::from(is_wanted(variant))));
-            let merged;
-            let dosages = match records {
-                [] => {
-                    encoded.push_absent();
-                    continue;
+            if !is_wanted(variant) {
+                encoded.push_absent();
+                continue;
+            }
+            let (site, records) = (self.site, within(sources, &(variant..variant + 1)));
+            let (complete, merged) = (site.sequenced.files_without(site, variant), &mut None);
+            let is_pool = self.list.genes().is_some() && self.list.get(variant).is_pool();
+            let read = match records {
+                _ if is_pool => {
+                    *merged = pool_dosages(site, &mut reader, variant, &complete)?;
+                    merged.as_ref().map(Ok)
                 }
-                [record] => reader.read(record)?,
-                _ => {
-                    merged = reader.merge(records, |_, _, _| {})?;
-                    merged.as_ref().map_err(|&reason| reason)
-                }
+                [] => None,
+                [record] => Some(reader.read(record)?),
+                _ => Some(reader.merge(records, |_, _, _| {})?.map(|it| &*merged.insert(it))),
             };
-            let lost = dosages.err();
-            match dosages {
-                Ok(dosages) => encoded.push(dosages).map_err(|why| {
-                    let SourceRecord { file, at, .. } = records[0];
-                    self.site.files[file as usize].error_at(at, why)
+            let (dosages, lost) = (read.and_then(Result::ok), read.and_then(Result::err));
+            let filled = (!is_pool && !complete.is_empty())
+                .then(|| with_reference(site, variant, &complete, dosages));
+            match filled.as_ref().or(dosages) {
+                Some(dosages) => encoded.push(dosages).map_err(|why| {
+                    let pooled = within(&site.sequenced.pooled, &(variant..variant + 1));
+                    // Zeros alone are always stored.
+                    let &SourceRecord { file, at, .. } =
+                        records.iter().chain(pooled).next().expect("it has a record");
+                    site.files[file as usize].error_at(at, why)
                 })?,
-                Err(_) => encoded.push_absent(),
+                None => encoded.push_absent(),
             }
             for reason in std::mem::take(&mut reader.partial_losses).into_iter().chain(lost) {
                 let mut findings = self.findings.lock().expect("no thread panicked");

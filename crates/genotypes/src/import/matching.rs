@@ -71,6 +71,11 @@ pub(super) struct FileMatches {
     /// The records that have a listed variant, in the list's order.
     pub sources: Vec<SourceRecord>,
     pub left_out: OmittedRecords,
+    /// Each listed variant that a record may be, in ascending order, even if that record is set aside. It is empty
+    /// unless the site has sequenced files.
+    named: Vec<u32>,
+    /// The number and the allele of each such record, in ascending order. It is empty unless the list has pools.
+    pub listed_records: Vec<(u32, u16)>,
     pub evidence: RefEvidence,
     /// Why the file fails the test `ref`, if it does.
     pub ref_failure: Option<String>,
@@ -114,6 +119,11 @@ pub(super) fn match_files(
     let resolve = |((mut matches, matcher), file): ((FileMatches, AlleleMatcher<_>), u32)| {
         for (tag, variant, outcome) in matcher.matches_beside(&neighbours) {
             let RecordTag { at, sole_dosage, is_excluded } = tag;
+            // An indel's mirror is known to be another variant.
+            if outcome != Err(Omission::MirrorListed) {
+                matches.named.extend(import.has_sequenced_files().then_some(variant));
+                matches.listed_records.extend(import.list.genes().map(|_| (at.number, at.allele)));
+            }
             if let Err(
                 reason @ (Omission::OtherStrand | Omission::MirrorListed | Omission::Monomorphic),
             ) = outcome
@@ -137,6 +147,8 @@ pub(super) fn match_files(
             });
         }
         matches.sources.sort_by_key(|source| source.variant);
+        matches.named.sort_unstable();
+        matches.listed_records.sort_unstable();
         if import.declared(file as usize).reference.is_none() {
             matches.doubt_lone_indels(import.list);
         }
@@ -207,6 +219,11 @@ fn list_file<'a>(
 }
 
 impl FileMatches {
+    /// Returns whether a record may be this listed variant, at a site that has sequenced files.
+    pub(super) fn has_record_of(&self, variant: u32) -> bool {
+        self.named.binary_search(&variant).is_ok()
+    }
+
     /// Puts each indel in doubt whose mirror the list has and the file lacks.
     ///
     /// PLINK 1 turns an indel into its mirror if ALT is the major allele. The genome fits both, so

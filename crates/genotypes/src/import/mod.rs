@@ -21,6 +21,7 @@ mod on_request;
 mod record_reader;
 mod report;
 mod samples;
+mod sequenced;
 mod site_files;
 mod warnings;
 
@@ -111,7 +112,10 @@ impl<'a> Import<'a> {
     pub fn run(&self) -> Result<ImportReport, ImportError> {
         self.on_threads(|| {
             let site = SiteFiles::open(self)?;
-            if site.sources.is_empty() && site.failures.is_empty() {
+            if site.sources.is_empty()
+                && site.sequenced.pooled.is_empty()
+                && site.failures.is_empty()
+            {
                 return Err(self.nothing_to_import(&site).into());
             }
             let (writer, findings) = self.write_chunks(&site)?;
@@ -194,6 +198,11 @@ impl<'a> Import<'a> {
 
     fn declared(&self, file: usize) -> &'a Declarations {
         self.declarations.get(file).unwrap_or(Declarations::NONE)
+    }
+
+    /// Returns whether any file is declared to lack only the variants that nobody in it carries.
+    fn has_sequenced_files(&self) -> bool {
+        self.declarations.iter().any(|declared| declared.absent == Some(crate::Absent::Ref))
     }
 
     fn excludes(&self, variant: u32) -> bool {

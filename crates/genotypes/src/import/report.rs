@@ -71,6 +71,8 @@ pub struct ImportReport {
     pub swapped: u64,
     /// The number of the list's variants that no record supplies.
     pub absent: u64,
+    /// The number of unlisted variants that are in a pool.
+    pub pooled: u64,
     /// The number of the files' variants that are not on the list.
     #[serde(rename = "unplaced")]
     pub unmatched: u64,
@@ -118,6 +120,9 @@ impl fmt::Display for ImportReport {
         }
         for (reason, VariantCount { count, examples, .. }) in &self.left_out.0 {
             write!(f, ", {count} {} (such as {})", reason.description(), examples[0])?;
+        }
+        if self.pooled > 0 {
+            write!(f, "; {} unlisted variants are in pools", self.pooled)?;
         }
         if self.samples_in_some_files > 0 {
             write!(f, "; {} samples are in only some of the files", self.samples_in_some_files)?;

@@ -15,6 +15,7 @@ use super::matching::{FileMatches, SourceRecord, match_files};
 use super::record_reader::RecordReader;
 use super::report::OmittedRecords;
 use super::samples::SampleUnion;
+use super::sequenced::Sequenced;
 use super::warnings::{ImportWarnings, within};
 use super::{Import, ImportReport, TestFailure, coverage, indels};
 use crate::{
@@ -33,6 +34,7 @@ pub(super) struct SiteFiles<'a> {
     pub samples: SampleUnion,
     /// The records that supply the variants, in the order of the list and then of the files.
     pub sources: Vec<SourceRecord>,
+    pub sequenced: Sequenced,
     /// What else matching found in each file.
     pub matches: Vec<FileMatches>,
     pub surveys: Vec<HaploidSurvey>,
@@ -85,6 +87,7 @@ impl<'a> SiteFiles<'a> {
             fingerprint,
             samples,
             sources,
+            sequenced: Sequenced::default(),
             matches,
             surveys,
             batch_differences: BatchDifferences::default(),
@@ -96,6 +99,11 @@ impl<'a> SiteFiles<'a> {
         site.compare_people()?;
         site.compare_strands(&mut warnings)?;
         site.batch_differences = BatchDifferences::of(&site)?;
+        site.sequenced = Sequenced::find(&site, &index)?;
+        let Sequenced { pooled, left_out, .. } = &site.sequenced;
+        warnings.check_left_out(left_out.iter(), pooled.len() as u64, "of the pools' variants");
+        site.report.note_left_out(left_out);
+        site.report.pooled = pooled.len() as u64;
         site.count(list);
         Ok(Self { warnings: warnings.warnings, ..site })
     }
@@ -206,7 +214,9 @@ impl<'a> SiteFiles<'a> {
         let mut supplied = self.sources.chunk_by(|a, b| a.variant == b.variant).peekable();
         for index in 0..list.len() {
             let Some(records) = supplied.next_if(|records| records[0].variant == index) else {
-                self.report.note_absent(|| list.get(index));
+                if list.genes().is_none() || !list.get(index).is_pool() {
+                    self.report.note_absent(|| list.get(index));
+                }
                 continue;
             };
             let report = &mut self.report;
@@ -249,7 +259,7 @@ fn check_coverage(
     }
     let mut sources = Vec::from_iter(matches.iter().flat_map(|found| &found.sources).copied());
     sources.sort_by_key(|source| source.variant);
-    warnings.check_coverage(&sources, matches);
+    warnings.check_coverage(&sources, matches, import.has_sequenced_files());
     coverage::check_gaps(import, files, samples, matches, &sources, warnings)
 }
 
@@ -261,8 +271,13 @@ pub(super) fn fingerprint(import: &Import, files: &[GenotypeFile]) -> Result<Dig
         Ok(format!("{path:?} {} {:?} {inode:?}", metadata.len(), metadata.modified().ok()))
     };
     let sex_files = import.declarations.iter().filter_map(|declared| declared.sex_file());
-    let fingerprints =
-        files.iter().flat_map(|file| &file.paths).chain(sex_files).map(fingerprint_of);
+    let gene_files = BTreeSet::from_iter(import.declarations.iter().flat_map(|it| it.gene_files()));
+    let fingerprints = files
+        .iter()
+        .flat_map(|file| &file.paths)
+        .chain(sex_files)
+        .chain(gene_files)
+        .map(fingerprint_of);
     let fingerprints = fingerprints.collect::<Result<Vec<_>, InputError>>()?;
     Ok(Digest::of(
         "cofit genotype files",

@@ -104,13 +104,29 @@ impl<'a> ImportWarnings<'a> {
     }
 
     /// Warns if the site lacks much of a chromosome, or of the whole list. Where its files have as
-    /// many other variants there, the likely cause is the genome build.
-    pub(super) fn check_coverage(&mut self, sources: &[SourceRecord], files: &[FileMatches]) {
+    /// many other variants there, the likely cause is the genome build. A site that `is_sequenced` lacks each variant
+    /// that none of its people carry, so its coverage is judged without the genes' variants. Pools never count.
+    pub(super) fn check_coverage(
+        &mut self,
+        sources: &[SourceRecord],
+        files: &[FileMatches],
+        is_sequenced: bool,
+    ) {
+        let units = self
+            .list
+            .genes()
+            .into_iter()
+            .flat_map(|table| &table.genes)
+            .flat_map(|gene| &gene.units);
+        let rare = units.filter(|unit| unit.is_pool || is_sequenced).map(|unit| unit.variant);
+        let rare = std::collections::BTreeSet::from_iter(rare);
         let mut parts: Vec<_> = (self.chromosomes.iter())
             .map(|(key, range)| {
-                let held = within(sources, range).chunk_by(|a, b| a.variant == b.variant).count();
+                let held = within(sources, range).chunk_by(|a, b| a.variant == b.variant);
+                let held = held.filter(|records| !rare.contains(&records[0].variant)).count();
+                let listed = range.len() - rare.range(range.clone()).count();
                 let records = files.iter().filter_map(|file| file.records.get(key)).max();
-                (Some(key.clone()), [range.len() as u64, held as u64, *records.unwrap_or(&0)])
+                (Some(key.clone()), [listed as u64, held as u64, *records.unwrap_or(&0)])
             })
             .collect();
         // Chromosomes that are too small to be judged alone are judged together.

@@ -7,6 +7,7 @@ mod builder;
 mod builds;
 mod chromosome;
 mod excerpt;
+mod genes;
 mod identities;
 mod loci;
 mod names;
@@ -32,6 +33,8 @@ pub use chromosome::{
 pub use excerpt::{
     Excerpt, ExcerptSource, GenomePosition, MAX_EXCERPT_VARIANTS, OfferedExcerpt, VariantQuery,
 };
+pub(crate) use genes::PoolMembers;
+pub use genes::{FREQUENCY_BINS, GeneFiles, GeneTable, GeneUnits, Mask, PoolReport, Unit};
 pub use identities::IdentityProof;
 pub use loci::{GENOME_WIDE_LOG10P, Locus, MAX_LOCUS_GAP_BASES};
 pub use names::VariantNames;
@@ -72,6 +75,7 @@ pub struct VariantList {
     is_reference_aligned: bool,
     anchor: Option<Anchor>,
     annotations: Annotations,
+    genes: Option<std::sync::Arc<GeneTable>>,
     digest: OnceLock<Digest>,
 }
 

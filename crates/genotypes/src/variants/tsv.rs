@@ -10,6 +10,7 @@ use std::path::Path;
 use encoding_rs_io::DecodeReaderBytes;
 
 use super::annotation::{Anchor, Annotation};
+use super::genes::GeneLines;
 use super::symbolic::sized_by_info;
 use super::wire::MAX_DECODE_LIMIT_BYTES;
 use super::{Variant, VariantList, VariantListBuilder};
@@ -52,12 +53,15 @@ impl VariantList {
                 parser.read_line(line).map_err(located)?;
             }
         }
-        let ListParser { builder, layout, anchor, is_reference_aligned } = parser;
+        let ListParser { builder, layout, anchor, is_reference_aligned, genes } = parser;
         if builder.len() == 0 {
             return Err(InputError::new(path, "the list has no variants; is it the right file?"));
         }
         let anchor = layout.shift.map(|_| anchor);
-        Ok(Self { is_reference_aligned, anchor, ..builder.finish().with_each_snp_once() })
+        let mut list =
+            Self { is_reference_aligned, anchor, ..builder.finish().with_each_snp_once() };
+        genes.add_to(&mut list).map_err(|problem| InputError::new(path, problem))?;
+        Ok(list)
     }
 
     /// Writes the list, with a header line, atomically and durably.
@@ -74,6 +78,7 @@ impl VariantList {
         for region in pseudoautosomal {
             writeln!(text, "{PSEUDOAUTOSOMAL_LINE}{}-{}", region.start(), region.end())?;
         }
+        GeneLines::write(self, &mut text)?;
         let has_frequency = self.annotations.any(|it| it.alt_frequency.is_some());
         let has_provisional = self.annotations.any(|it| it.is_ref_provisional);
         let mut columns = COLUMNS.to_vec();
@@ -171,10 +176,14 @@ struct ListParser {
     layout: Layout,
     anchor: Anchor,
     is_reference_aligned: bool,
+    genes: GeneLines,
 }
 
 impl ListParser {
     fn read_line(&mut self, line: &str) -> Result<(), String> {
+        if self.genes.read(line)? {
+            return Ok(());
+        }
         let mut cells: Vec<&str> = line.split('\t').collect();
         if cells.len() < COLUMNS.len() {
             cells = line.split_ascii_whitespace().collect();

@@ -10,11 +10,11 @@ use cofit_core::format::{self, FormatError};
 use serde::Deserialize;
 
 use super::identities::overlapping;
-use super::{NameTable, VariantList, chromosome_key};
+use super::{GeneTable, NameTable, VariantList, chromosome_key};
 use crate::InputError;
 
-/// The version of the format in which a list is stored.
-const FORMAT: u8 = 1;
+/// The version of the format in which a list with genes is stored. Any other list keeps the first.
+const FORMAT: u8 = 2;
 /// The largest factor by which a list may grow when it is decompressed, which defends against
 /// decompression bombs. Real lists have a factor of about 5.
 const MAX_COMPRESSION_RATIO: usize = 256;
@@ -27,6 +27,8 @@ pub(super) const MAX_DECODE_LIMIT_BYTES: usize = 4 << 30;
 /// The byte that follows a reference-aligned list. Other lists have none, and so keep the digests
 /// that release 0.1.0 gave them.
 const REFERENCE_ALIGNED: u8 = 1;
+/// The byte that comes next if the list has genes, and is followed by their table.
+const HAS_GENES: u8 = 2;
 
 #[derive(Deserialize)]
 struct WireList<'a> {
@@ -55,9 +57,14 @@ impl VariantList {
         0..self.len()
     }
 
+    /// Returns the genes, if `runs` are the whole list. A part has other indices.
+    fn genes_within(&self, runs: &[Range<u32>]) -> Option<&GeneTable> {
+        self.genes().filter(|_| runs.iter().map(Range::len).sum::<usize>() == self.len() as usize)
+    }
+
     /// Returns the [bytes](Self::to_bytes) of the list that has only these ascending runs of variants.
     pub(super) fn encode_runs(&self, runs: &[Range<u32>]) -> Vec<u8> {
-        let header = format::header(FORMAT);
+        let header = format::header(if self.genes_within(runs).is_some() { FORMAT } else { 1 });
         let compress = || {
             let length = self.write_uncompressed(runs, io::sink())?;
             // The room is reserved so that the bytes never move. What is not used takes no memory.
@@ -124,6 +131,9 @@ impl VariantList {
         if self.is_reference_aligned {
             out.bytes(&[REFERENCE_ALIGNED])?;
         }
+        if let Some(genes) = self.genes_within(runs) {
+            out.bytes(&postcard::to_stdvec(&(HAS_GENES, genes)).map_err(io::Error::other)?)?;
+        }
         // A flush would make a compressor end its block early.
         out.out.into_inner().map_err(io::IntoInnerError::into_error)?;
         Ok(out.length)
@@ -137,7 +147,14 @@ impl VariantList {
         decoder.take(decode_limit(bytes) as u64).read_to_end(&mut uncompressed).ok()?;
         let limit_bytes = 2 * uncompressed.len() + MIN_DECODE_LIMIT_BYTES;
         let decoded = decode_first::<WireList>(&uncompressed, limit_bytes).ok()?;
-        let (wire, is_reference_aligned) = (decoded.value, decoded.rest == [REFERENCE_ALIGNED]);
+        let (wire, is_reference_aligned) =
+            (decoded.value, decoded.rest.starts_with(&[REFERENCE_ALIGNED]));
+        let genes = match &decoded.rest[usize::from(is_reference_aligned)..] {
+            [HAS_GENES, table @ ..] => {
+                Some(decode_first::<GeneTable>(table, limit_bytes).ok()?.value)
+            }
+            _ => None,
+        };
         let mut list = Self { is_reference_aligned, ..Self::default() };
         list.positions.reserve_exact(wire.chromosomes.iter().map(|(_, gaps)| gaps.len()).sum());
         for (name, gaps) in wire.chromosomes {
@@ -163,7 +180,9 @@ impl VariantList {
         uncompressed.truncate(end);
         uncompressed.drain(..start);
         list.names = NameTable::from_text(String::from_utf8(uncompressed).ok()?)?;
-        (list.names.lines == list.positions.len()).then_some(list)
+        let is_sound =
+            list.names.lines == list.positions.len() && genes.iter().all(|it| it.fits(&list));
+        is_sound.then(|| Self { genes: genes.map(Into::into), ..list })
     }
 }
 

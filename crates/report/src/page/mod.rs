@@ -1,6 +1,7 @@
 //! A scan's report, as one self-contained HTML file with no scripts.
 
 mod builder;
+mod genes;
 mod html;
 mod scope;
 mod sections;
@@ -54,6 +55,7 @@ impl<'a> Report<'a> {
             self.overview(),
             self.warnings(),
             self.associations(),
+            self.genes(),
             self.calibration(),
             self.outcomes(),
             self.site_sets(),

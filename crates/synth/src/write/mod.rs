@@ -56,6 +56,9 @@ pub(crate) fn genotypes(
         if swaps || matches!(format, OutputFormat::Bed | OutputFormat::Bgen) {
             writeln!(out, "ref = \"listed\"")?;
         }
+        if site.consortium.genome.has_genes {
+            writeln!(out, "absent = \"ref\"")?;
+        }
         writeln!(out, "strand = \"forward\"")
     })?;
     match format {

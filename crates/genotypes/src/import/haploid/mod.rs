@@ -73,8 +73,16 @@ impl<'a> Regions<'a> {
 
     /// Returns the region by whose rules a record is read.
     pub(super) fn of(&self, &SourceRecord { variant, is_diploid, .. }: &SourceRecord) -> Region {
+        if is_diploid { Region::Autosomes } else { self.at(variant) }
+    }
+
+    pub(super) fn is_on_x(&self, variant: u32) -> bool {
+        self.x.contains(&variant)
+    }
+
+    /// Returns the region of a listed variant.
+    pub(super) fn at(&self, variant: u32) -> Region {
         match variant {
-            _ if is_diploid => Region::Autosomes,
             _ if self.y.contains(&variant) => Region::Y,
             _ if self.mitochondrion.contains(&variant) => Region::Mitochondrion,
             _ if !self.x.contains(&variant) => Region::Autosomes,

@@ -1,0 +1,56 @@
+//! `cofit scan genes`, which tests each gene from the rows of its rare variants and pools.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use cofit_client::strata::complete_results;
+use cofit_client::{Analyst, frozen, snapshot};
+use cofit_protocol::analyst::ScanState;
+use cofit_report::gene_tests::{GENE_WIDE_LOG10P, gene_tests, write_gene_table};
+use serde_json::json;
+
+use super::export::{check_table_name, print_notices, require_rows};
+use super::{ScanIdArg, full_id};
+use crate::last_copy::require_replaceable;
+use crate::output::Printer;
+
+/// The options of `cofit scan genes`.
+#[derive(clap::Args)]
+pub(crate) struct GenesArgs {
+    #[command(flatten)]
+    scan: ScanIdArg,
+    /// The table to write, such as genes.tsv
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+/// Writes a row for each gene.
+pub(super) async fn run(analyst: &mut Analyst, args: GenesArgs, output: &Printer) -> Result<()> {
+    output.keep_out_of(&args.out);
+    check_table_name(&args.out, &[] as &[PathBuf])?;
+    let id = full_id(analyst, &args.scan.id).await?;
+    require_rows(analyst, &id).await?;
+    let scan = snapshot(analyst, &id).await?;
+    let (state, freeze) = (scan.status.state, scan.request.body.freeze);
+    ensure!(
+        state == ScanState::Complete,
+        "scan {id} is {state}, and a gene's test needs all its rows; see `cofit scan wait {id}`"
+    );
+    let list = frozen(analyst, freeze).await?;
+    ensure!(
+        list.list.genes().is_some(),
+        "the scan's variant list has no genes; add them with `cofit variants pools`, freeze, and scan again"
+    );
+    let results = complete_results(analyst, scan, &list).await?;
+    require_replaceable(analyst, &results, &args.out).await?;
+    print_notices(&results, &id);
+    let tests = gene_tests(&results, |_, _| None);
+    ensure!(!tests.is_empty(), "scan {id} has no variant or pool of any gene; scan other regions");
+    write_gene_table(&args.out, &results, &tests)?;
+    let tested = tests.iter().filter(|it| it.log10p.is_some()).count();
+    let significant = tests.iter().filter(|it| it.log10p >= Some(GENE_WIDE_LOG10P)).count();
+    output.print(
+        &format!("genes: {}; tested: {tested}; with p below 2.5e-6: {significant}; see {}", tests.len(), args.out.display()),
+        &json!({ "out": args.out.to_string_lossy(), "genes": tests.len(), "tested": tested, "significant": significant }),
+    )
+}

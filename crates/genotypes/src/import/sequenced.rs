@@ -1,0 +1,160 @@
+//! Gives the dosages that no single record has: a pool's, and those of a variant that a sequenced file lacks.
+//!
+//! A sequenced file has only the variants that somebody in it carries. If the others counted as missing, the
+//! freeze would show which sites carry each one.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use cofit_core::VariantIndex;
+
+use super::matching::{FileMatches, SourceRecord, match_files};
+use super::record_reader::RecordReader;
+use super::report::OmittedRecords;
+use super::site_files::SiteFiles;
+use super::warnings::within;
+use crate::variants::PoolMembers;
+use crate::{Absent, Dosages, Import, InputError, ListIndex, MISSING, Omission};
+
+/// What a site's files have beyond the records of listed variants.
+#[derive(Default)]
+pub(super) struct Sequenced {
+    /// The records of unlisted variants, each under the index of its pool, in that order.
+    pub pooled: Vec<SourceRecord>,
+    /// The records of such variants that were set aside.
+    pub left_out: OmittedRecords,
+    /// For each chromosome's variants, the files in which an absent one is homozygous REF. They have records there.
+    complete_files: Vec<(Range<VariantIndex>, Vec<u32>)>,
+}
+
+impl Sequenced {
+    /// Finds the pools' records among those that no listed variant has.
+    pub(super) fn find(site: &SiteFiles, index: &ListIndex) -> Result<Self, InputError> {
+        let (import, mut found) = (site.import, Self::default());
+        let declared = (0..site.files.len()).map(|file| import.declared(file));
+        let annotations =
+            declared.filter_map(|it| Some((it.annotations.as_deref()?, it.sets.as_deref())));
+        let annotations = BTreeSet::from_iter(annotations);
+        if let Some(table) = import.list.genes().filter(|_| !annotations.is_empty()) {
+            let members = PoolMembers::read((import.list, index), table, &annotations)?;
+            let of_members = Import { list: &members.list, ..*import };
+            let matches = match_files(&site.files, &of_members, &ListIndex::new(&members.list))?;
+            matches.into_iter().for_each(|matches| found.add(site, &members, matches));
+            found.pooled.sort_by_key(|record| record.variant);
+        } else if import.list.genes().is_some() && import.has_sequenced_files() {
+            let problem = "the variant list has pools, which a site that declares `absent = \"ref\"` must fill; \
+                           declare `annotations = \"FILE\"`, with the classes of its own variants";
+            return Err(InputError::new(&import.files[0], problem));
+        }
+        for (_, variants) in import.list.chromosomes() {
+            let records =
+                within(&site.sources, &variants).iter().chain(within(&found.pooled, &variants));
+            let is_complete =
+                |&file: &u32| import.declared(file as usize).absent == Some(Absent::Ref);
+            let files = BTreeSet::from_iter(records.map(|record| record.file).filter(is_complete));
+            found.complete_files.push((variants, files.into_iter().collect()));
+        }
+        Ok(found)
+    }
+
+    /// Adds one file's records of `members`. No record counts twice, whatever names the annotations give it.
+    fn add(&mut self, site: &SiteFiles, members: &PoolMembers, matches: FileMatches) {
+        let mut taken = BTreeSet::new();
+        for source in matches.sources {
+            let (file, at) = (source.file as usize, (source.at.number, source.at.allele));
+            let record = SourceRecord { variant: members.pools[source.variant as usize], ..source };
+            let is_listed = site.matches[file].listed_records.binary_search(&at).is_ok();
+            if is_listed || source.sole_dosage.is_some() || !taken.insert(at) {
+                continue;
+            }
+            let is_halved =
+                site.files[file].origin.has_halved_males() && site.regions.is_on_x(record.variant);
+            let omission = source.omission.or(is_halved.then_some(Omission::DoubtfulPloidy));
+            match omission.or(site.surveys[file].omission(site.regions.of(&record))) {
+                Some(reason) => self.left_out.add(reason, members.list.get(source.variant)),
+                None if site.import.excludes(record.variant) => {}
+                None => self.pooled.push(record),
+            }
+        }
+    }
+
+    /// Returns the files whose people are homozygous REF at `variant`, unless another of their files has it. A file
+    /// whose record of it was set aside is not among them.
+    pub(super) fn files_without(&self, site: &SiteFiles, variant: VariantIndex) -> Vec<u32> {
+        let chromosome = self.complete_files.partition_point(|it| it.0.end <= variant);
+        let files = self.complete_files[chromosome].1.iter().copied();
+        let lacks_it = |&file: &u32| !site.matches[file as usize].has_record_of(variant);
+        files.filter(lacks_it).filter(|_| !site.import.excludes(variant)).collect()
+    }
+}
+
+/// Returns zero for the people of these `files` who can have a dosage at `variant`, and NaN for everybody else.
+fn reference_dosages(
+    site: &SiteFiles,
+    variant: VariantIndex,
+    files: impl Iterator<Item = u32>,
+) -> Vec<f64> {
+    let mut values = vec![f64::NAN; site.samples.ids.len()];
+    for file in files.map(|file| file as usize) {
+        let codes = vec![0; site.files[file].sample_ids().len()];
+        let mut own = Dosages::Dense { codes, denominator: 1 };
+        let is_sound =
+            site.surveys[file].reading.apply(site.regions.at(variant), &mut own, &mut []).is_ok();
+        if let (true, Dosages::Dense { codes, .. }) = (is_sound, own) {
+            let called = site.samples.places_of(file).zip(codes).filter(|it| it.1 != MISSING);
+            called.for_each(|(place, _)| values[place] = 0.0);
+        }
+    }
+    values
+}
+
+fn stored_form(values: Vec<f64>) -> Dosages {
+    Dosages::quantise(&values).unwrap_or(Dosages::Float(values))
+}
+
+/// Returns a listed variant's dosages: any that its records gave, and zero for the people who are only in the `complete`
+/// files that lack it.
+pub(super) fn with_reference(
+    site: &SiteFiles,
+    variant: VariantIndex,
+    complete: &[u32],
+    read: Option<&Dosages>,
+) -> Dosages {
+    let mut values = reference_dosages(site, variant, complete.iter().copied());
+    let files =
+        (0..site.files.len() as u32).filter(|&it| site.matches[it as usize].has_record_of(variant));
+    for (person, _) in site.samples.held_by(files).into_iter().enumerate().filter(|it| it.1) {
+        values[person] = read.map_or(f64::NAN, |dosages| dosages.get(person));
+    }
+    stored_form(values)
+}
+
+/// Returns a pool's dosages, which are each person's largest among its records, with a missing call as zero. It
+/// is `None` if no file has such a record or is `complete`.
+pub(super) fn pool_dosages(
+    site: &SiteFiles,
+    reader: &mut RecordReader,
+    pool: VariantIndex,
+    complete: &[u32],
+) -> Result<Option<Dosages>, InputError> {
+    let records = within(&site.sequenced.pooled, &(pool..pool + 1));
+    let files = BTreeSet::from_iter(
+        records.iter().map(|record| record.file).chain(complete.iter().copied()),
+    );
+    if files.is_empty() {
+        return Ok(None);
+    }
+    let (mut largest, mut values) = (reference_dosages(site, pool, files.into_iter()), Vec::new());
+    for record in records {
+        match reader.read(record)? {
+            Ok(dosages) => dosages.to_f64(&mut values),
+            Err(reason) => {
+                reader.partial_losses.insert(reason);
+                continue;
+            }
+        }
+        // The maximum of a number and NaN is the number.
+        largest.iter_mut().zip(&values).for_each(|(largest, value)| *largest = largest.max(*value));
+    }
+    Ok(Some(stored_form(largest)))
+}
