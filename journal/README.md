@@ -53,6 +53,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [bounds-review](bounds-review.md) | Do the bounds and the word widths hold, for a reader who wrote none of them? |
 | [fresh-rows](fresh-rows.md) | Does the shared pass publish wrong rows for awkward cohorts and scans? |
 | [freeze-time](freeze-time.md) | Why did a freeze take 16 minutes, and what made it quicker? |
+| [timing-the-commands](timing-the-commands.md) | Which command beside the week is furthest from its limit? |
 | [testing-the-allowances](testing-the-allowances.md) | Does any row miss the bound, and do credible sets hold the causal variant? |
 | [first-read-kernel](first-read-kernel.md) | Where does the week's CPU go, after the shared pass? |
 | [lone-scans](lone-scans.md) | What limits a lone scan, and a small site's worker? |

@@ -52,3 +52,21 @@ PGEN, BED and uncompressed VCF have no checksums, so a changed bit in them can p
 uncompressed VCF or BCF that is cut between records looks whole. Every other cut is caught; the
 tests try each length of twelve files. A run of 1.5 million random mutations of those files found no
 panic and no dosage out of range.
+
+## Recurring bytes
+
+Of all the commands that were [timed](timing-the-commands.md), importing a VCF was furthest from its limit. Parsing took 70% of it, and inflating 13%. Imputation servers return that format, and at 212,000 people and 9 million
+variants each 10 ns a dosage is five core-hours.
+
+A specialised parser for `GT:DS` would have repeated the rules on ploidy, ranges and missing values. Instead a reader now remembers what each pair of a GT's and a DS's bytes has meant, in a table of 8,192 entries,
+and finds the fields' ends eight bytes at a time. Whatever it has not seen goes through the one parser. HDS and GP without a DS, multiallelic records and fields of over seven bytes are always parsed.
+
+The check for missing stretches had turned each sampled record into floats, and now compares masks. It reads at most 2,000 variants of a chromosome, so that gain is a fixed one.
+
+| user seconds of `bench/import_time.sh`, in three alternating runs on a very busy Xeon | `79573d56` | after |
+|---|---|---|
+| VCF, 20,000 people and 8,000 variants | 20.7, 19.4, 18.9 | 9.3, 9.2, 9.2 |
+| BCF, 15,000 variants | 22.1, 22.0, 22.0 | 13.9, 13.7, 13.7 |
+| PGEN, 100,000 variants, which only the masks help | 6.7, 6.7, 6.7 | 4.0, 4.3, 3.9 |
+
+The stores have the same bytes. Those short files are read twice, because the check samples all their variants.

@@ -78,8 +78,11 @@ impl Dosages {
     /// Sample `i` has bit `i % 64` of word `i / 64`.
     pub fn missing_mask(&self) -> Vec<u64> {
         fn words<T>(values: &[T], is_missing: impl Fn(&T) -> bool) -> Vec<u64> {
-            let word =
-                |of: &[T]| (0..).zip(of).fold(0, |w, (i, x)| w | u64::from(is_missing(x)) << i);
+            // The first test runs in vectors, and most words pass it.
+            let word = |of: &[T]| match of.iter().fold(false, |any, x| any | is_missing(x)) {
+                true => (0..).zip(of).fold(0, |w, (i, x)| w | u64::from(is_missing(x)) << i),
+                false => 0,
+            };
             values.chunks(64).map(word).collect()
         }
         match self {

@@ -65,17 +65,18 @@ fn missing_people(
     reader: &mut RecordReader,
     records: &[SourceRecord],
 ) -> Result<Option<Vec<u64>>, InputError> {
-    let (mut is_called, mut values) = (vec![false; site.samples.ids.len()], Vec::new());
+    let mut missing = vec![u64::MAX; site.samples.ids.len().div_ceil(WORD_BITS)];
     let mut files = BTreeSet::new();
     for record in records {
         let Ok(dosages) = reader.read(record)? else { continue };
-        dosages.to_f64(&mut values);
-        is_called.iter_mut().zip(&values).for_each(|(is, value)| *is |= !value.is_nan());
+        missing.iter_mut().zip(dosages.missing_mask()).for_each(|(all, word)| *all &= word);
         files.insert(record.file);
     }
-    let mut set = vec![0; is_called.len().div_ceil(WORD_BITS)];
-    for person in files.iter().flat_map(|&file| site.samples.places_of(file as usize)) {
-        set[person / WORD_BITS] |= u64::from(!is_called[person]) << (person % WORD_BITS);
+    let mut set = vec![0; missing.len()];
+    if missing.iter().any(|&word| word != 0) {
+        for person in files.iter().flat_map(|&file| site.samples.places_of(file as usize)) {
+            set[person / WORD_BITS] |= missing[person / WORD_BITS] & 1 << (person % WORD_BITS);
+        }
     }
     Ok((!files.is_empty()).then_some(set))
 }

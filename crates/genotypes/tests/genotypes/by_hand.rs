@@ -123,3 +123,40 @@ fn vcf_fields_in_their_rarer_forms() {
         "VCF",
     );
 }
+
+#[test]
+fn a_sample_reads_the_same_after_any_others() {
+    const FORMATS: [&str; 7] = ["GT", "DS", "GT:DS", "GT:DP", "GT:DS:DP", "GT:GP:DS", "GT:HDS"];
+    let mut random = fastrand::Rng::with_seed(3);
+    let mut column = |format: &str| {
+        let fields = format.split(':').map(|key| {
+            let values: &[&str] = match key {
+                "GT" => &["0/0", "0|1", "1|0", "1/1", "./.", ".", "1", "0/.", "|0|0"],
+                "DS" => &["0", "1", ".", "0.5", "0.50", "0.123456", "0.1234567", "1e-3"],
+                "GP" => &["0.1,0.2,0.7", "1,0,0", "."],
+                "HDS" => &["0,1", "1", "."],
+                _ => &["0", "12", "."],
+            };
+            (values[random.usize(..values.len())], random.u8(..12) > 0)
+        });
+        let kept = fields.enumerate().take_while(|&(place, (_, is_kept))| place == 0 || is_kept);
+        Vec::from_iter(kept.map(|(_, (value, _))| value)).join(":")
+    };
+    let records = FORMATS.repeat(3).into_iter();
+    let records = records.map(|it| (it, Vec::from_iter((0..300).map(|_| column(it)))));
+    let records = Vec::from_iter(records);
+    let rows_of = |records: &[(&str, Vec<String>)]| {
+        let names = String::from_iter((0..records[0].1.len()).map(|it| format!("\ts{it}")));
+        let mut file = format!(
+            "##fileformat=VCFv4.2\n#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT{names}\n"
+        );
+        for (position, (format, columns)) in (1..).zip(records) {
+            file += &format!("1\t{position}\t.\tA\tC\t.\t.\t.\t{format}\t{}\n", columns.join("\t"));
+        }
+        read(GenotypeFormat::Vcf, file.as_bytes(), "", "")
+    };
+    let alone = |(format, columns): &(&str, Vec<String>)| {
+        columns.iter().map(|it| rows_of(&[(format, vec![it.clone()])])[0][0]).collect()
+    };
+    assert_same(&rows_of(&records), &Vec::from_iter(records.iter().map(alone)), "together");
+}

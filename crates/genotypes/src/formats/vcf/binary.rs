@@ -7,6 +7,7 @@ use super::calls::{HaplotypeCalls, no_calls};
 use super::fields::{DsField, ExpectedCopies, FORMAT_KEYS, FieldLayout, GtField, SampleFields};
 use super::header::VcfHeader;
 use super::of_sample;
+use super::samples::{PairKey, SampleVisitor, has_keys};
 use super::typed::{self, BcfType, Element};
 use crate::error::ParseError;
 use crate::formats::{DosageField, Locator, SWAPPED_KEY, VariantVisitor, text};
@@ -212,6 +213,34 @@ impl FormatBlock<'_> {
     }
 }
 
+/// A record's GT and DS, if each is absent or has its usual form: two bytes, and one float.
+#[derive(Clone, Copy)]
+struct KeyedBlocks<'a> {
+    calls: &'a [[u8; 2]],
+    dosages: &'a [[u8; 4]],
+}
+
+impl<'a> KeyedBlocks<'a> {
+    fn of(layout: &FieldLayout<FormatBlock<'a>>, at: Locator) -> Option<Self> {
+        let bytes = |block: Option<FormatBlock<'a>>, kind, stride| match block {
+            Some(block) => ((block.kind, block.stride) == (kind, stride)).then_some(block.bytes),
+            None => Some(&[][..]),
+        };
+        let calls = bytes(layout.gt, BcfType::Integer(1), 2)?.as_chunks().0;
+        let dosages = bytes(layout.dosage.map(|it| it.1), BcfType::Float, 4)?.as_chunks().0;
+        has_keys(at, layout.field(), layout.depth.is_some()).then_some(Self { calls, dosages })
+    }
+
+    #[inline(always)]
+    fn key(self, sample: usize) -> PairKey {
+        const PRESENT: u64 = 1 << 32;
+        [
+            self.calls.get(sample).map_or(0, |&it| PRESENT | u64::from(u16::from_le_bytes(it))),
+            self.dosages.get(sample).map_or(0, |&it| PRESENT | u64::from(u32::from_le_bytes(it))),
+        ]
+    }
+}
+
 /// Finds the blocks that give the record's dosages.
 fn find_blocks<'a>(
     bytes: &'a [u8],
@@ -257,10 +286,11 @@ pub(super) fn read_fields(
     bytes: &[u8],
     header: &VcfHeader,
     at: Locator,
-    mut visit: impl FnMut(usize, &SampleFields) -> Result<(), ParseError>,
+    visitor: &mut impl SampleVisitor,
 ) -> Result<Option<DosageField>, ParseError> {
     let (layout, mut numbers) = (find_blocks(bytes, header)?, Vec::new());
-    let mut read = |sample| {
+    let keyed = KeyedBlocks::of(&layout, at);
+    let mut read = |sample, visitor: &mut _, key| {
         let mut fields = SampleFields {
             gt: layout.gt.map_or(Ok(GtField::default()), |block| block.call(sample, at))?,
             dosage: match layout.dosage {
@@ -279,8 +309,13 @@ pub(super) fn read_fields(
             }
             fields.has_no_reads = layout.depth.is_some_and(|block| block.is_zero(sample));
         }
-        visit(sample, &fields)
+        SampleVisitor::visit(visitor, sample, &fields, key)
     };
-    (0..header.sample_count).try_for_each(|sample| read(sample).map_err(of_sample(sample)))?;
+    for sample in 0..header.sample_count {
+        let key = keyed.map(|blocks| blocks.key(sample));
+        if !key.is_some_and(|key| visitor.recall(sample, key)) {
+            read(sample, visitor, key).map_err(of_sample(sample))?;
+        }
+    }
     Ok(layout.field())
 }

@@ -4,6 +4,7 @@ use super::calls::{HaplotypeCalls, no_calls};
 use super::fields::{DsField, ExpectedCopies, FORMAT_KEYS, FieldLayout, GtField, SampleFields};
 use super::header::VcfHeader;
 use super::of_sample;
+use super::samples::{PairKey, SampleVisitor, has_keys};
 use crate::Variant;
 use crate::error::ParseError;
 use crate::formats::{DosageField, Locator, VariantVisitor, parse_position, text, visit_alleles};
@@ -48,14 +49,20 @@ pub(super) fn read_fields(
     line: &[u8],
     header: &VcfHeader,
     at: Locator,
-    mut visit: impl FnMut(usize, &SampleFields) -> Result<(), ParseError>,
+    visitor: &mut impl SampleVisitor,
 ) -> Result<Option<DosageField>, ParseError> {
     let [.., format, sample_columns] = columns(line)?;
     let layout = FieldLayout::new(FORMAT_KEYS.map(|key| position_in(format, key)));
     let roles = FieldRoles::new(&layout);
     if layout.field().is_some() {
+        let has_keys = has_keys(at, layout.field(), layout.depth.is_some());
         for_each_sample(sample_columns, header.sample_count, |sample, scanner| {
-            visit(sample, &scanner.sample(&roles, at)?)
+            let keyed = if has_keys { scanner.key(&roles) } else { None };
+            match keyed {
+                Some((key, next)) if visitor.recall(sample, key) => scanner.next = next,
+                _ => visitor.visit(sample, &scanner.sample(&roles, at)?, keyed.map(|it| it.0))?,
+            }
+            Ok(())
         })?;
     }
     Ok(layout.field())
@@ -203,6 +210,49 @@ impl SampleScanner<'_> {
             self.next += 1;
         }
         self.next - start
+    }
+
+    /// Returns the eight bytes from `place` on, lowest first. There are none near the end of the line.
+    #[inline(always)]
+    fn word(&self, place: usize) -> Option<u64> {
+        Some(u64::from_le_bytes(*self.bytes.get(place..)?.first_chunk()?))
+    }
+
+    /// Returns the place of the first of these `stops` from `place` on, unless it is near the end of the line.
+    #[inline(always)]
+    fn find<const N: usize>(&self, mut place: usize, stops: [u8; N]) -> Option<usize> {
+        const ONES: u64 = u64::MAX / 255;
+        loop {
+            let (word, mut found) = (self.word(place)?, 0);
+            for stop in stops {
+                // The lowest byte that is zero gets its top bit set, and no lower one does (Mycroft's trick).
+                let differences = word ^ (ONES * u64::from(stop));
+                found |= differences.wrapping_sub(ONES) & !differences & ONES << 7;
+            }
+            if found != 0 {
+                return Some(place + found.trailing_zeros() as usize / 8);
+            }
+            place += 8;
+        }
+    }
+
+    /// Returns the key of the next sample, and the start of the one after. Each part of the key is a field with
+    /// the byte that ends it. There is no key if a field is long or left out.
+    #[inline(always)]
+    fn key(&self, roles: &FieldRoles) -> Option<(PairKey, usize)> {
+        let (mut key, mut start, mut has_ended) = ([0; 2], self.next, false);
+        for role in &roles.each[..roles.always_read] {
+            let end = self.find(start, *b":\t").filter(|_| !has_ended)?;
+            let part =
+                || Some(self.word(start)? & u64::MAX >> (8 * 7_usize.checked_sub(end - start)?));
+            match role {
+                FieldRole::Call => key[0] = part()?,
+                FieldRole::Dosage(_) => key[1] = part()?,
+                _ => {}
+            }
+            (start, has_ended) = (end + 1, self.bytes[end] == b'\t');
+        }
+        Some((key, if has_ended { start } else { self.find(start, *b"\t")? + 1 }))
     }
 
     /// Reads one sample's column and the tab after it. Trailing fields may be left out.

@@ -9,6 +9,7 @@ mod fields;
 mod haplotypes;
 mod header;
 mod lines;
+mod samples;
 mod twins;
 mod typed;
 
@@ -19,6 +20,7 @@ pub use calls::NO_CALL;
 use fields::SampleFields;
 pub use haplotypes::{HaplotypeFile, PhasedVariant};
 use header::VcfHeader;
+use samples::{SampleValues, SampleVisitor};
 
 use super::{
     Cell, DosageField, DosageReader, Locator, OddRecord, OpenedFile, SampleIds, VariantSource,
@@ -108,31 +110,24 @@ struct VcfReader<'a> {
     /// The last record, which is kept because a multiallelic one is read once for each allele.
     record: Vec<u8>,
     offset: Option<u64>,
-    cells: Vec<Cell>,
+    samples: SampleValues,
 }
 
 impl DosageReader for VcfReader<'_> {
     fn read(&mut self, at: Locator, into: &mut Dosages) -> Result<Option<OddRecord>, InputError> {
-        let (mut values, mut cells) = (into.take_values(), std::mem::take(&mut self.cells));
-        values.resize(self.file.header.sample_count, 0.0);
-        cells.resize(values.len(), Cell::default());
-        let mut is_polyploid = false;
-        let field = self.for_each_sample(at, |sample, fields| {
-            (values[sample], cells[sample]) = fields.read()?;
-            if cells[sample].ploidy > 2 {
-                (is_polyploid, values[sample], cells[sample]) = (true, f64::NAN, Cell::default());
-            }
-            Ok(())
-        })?;
-        (*into, self.cells) = (Dosages::Float(values), cells);
+        let mut samples = std::mem::take(&mut self.samples);
+        samples.start(into.take_values(), self.file.header.sample_count);
+        let field = self.visit_samples(at, &mut samples)?;
+        *into = Dosages::Float(std::mem::take(&mut samples.values));
+        self.samples = samples;
         Ok(match field {
-            Some(_) => is_polyploid.then_some(OddRecord::Polyploid),
+            Some(_) => self.samples.is_polyploid.then_some(OddRecord::Polyploid),
             None => Some(OddRecord::NoGenotypes),
         })
     }
 
     fn cells(&mut self) -> &mut [Cell] {
-        &mut self.cells
+        &mut self.samples.cells
     }
 
     fn twins(
@@ -147,14 +142,23 @@ impl DosageReader for VcfReader<'_> {
 impl<'a> VcfReader<'a> {
     fn new(file: &'a Vcf) -> Self {
         let stream = InputStream::random(&file.input, file.compression);
-        Self { file, stream, record: Vec::new(), offset: None, cells: Vec::new() }
+        Self { file, stream, record: Vec::new(), offset: None, samples: SampleValues::default() }
     }
 
     /// Visits each sample's fields in a record. Returns the field of its dosages, if it has one.
     fn for_each_sample(
         &mut self,
         at: Locator,
-        visit: impl FnMut(usize, &SampleFields) -> Result<(), ParseError>,
+        mut visit: impl FnMut(usize, &SampleFields) -> Result<(), ParseError>,
+    ) -> Result<Option<DosageField>, InputError> {
+        self.visit_samples(at, &mut visit)
+    }
+
+    /// Does the same with any visitor.
+    fn visit_samples(
+        &mut self,
+        at: Locator,
+        visit: &mut impl SampleVisitor,
     ) -> Result<Option<DosageField>, InputError> {
         let Vcf { header, .. } = self.file;
         let visited = self.load(at).and_then(|()| match header.is_binary {
