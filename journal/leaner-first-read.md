@@ -15,10 +15,47 @@ A *unit* is one byte product for each dense dosage. The week took about 1,650 of
 | the score comes from digits of words | 58.5 | 2.43 |
 | a panel prefetches the next one's sums | 57.1 | 2.37 |
 
-**The score** was a product in float64, which costs 8 units. The plane is now the code less its denominator, and the residuals have two digits of words for a common trait and three for a rare one, which cost 4 and 6.
+The next lines are from later pairs of runs.
+
+| counts and first reads, µs a row | week, 212,000 | week, 4,500 | lone scan, 212,000 | lone scan, 4,500 |
+|---|---|---|---|---|
+| the leaner recipe and lists over whole spans, against the line above | 56.5 to 53.5 | 2.30 to 2.17 | | |
+| all of the above, against the second line | | | 322 to 271 | 10.3 to 8.8 |
+
+Both had two digits for a common trait's score, and bytes for Σ w h z at the small site. We gave both up, which cost about 1% at the large site and 5% at the small one.
+
+**The score** was a product in float64, which costs 8 units. The plane is now the code less its denominator, and the residuals have three digits of words, which cost 6, and less with Winograd's product.
 An earlier page rejected this, because the plane would have to be centred for each variant. It need not be. The rounded digits' total is known, so the mean code times that total is subtracted afterwards, and the exact total takes its place.
 A sample that is set aside has the mean code in the plane. The rounding errors then meet only the codes less their mean, whose length the survey has already found.
-Two digits for rare traits would have sent 3% more of their rows to a second read.
+
+**A mistake: two digits.** They leave 3e-7 `SE` in `BETA`, which is harmless on `borealis`, and we landed them for common traits after timing only that. But later reads keep the score. On `diverse`, dense records with an `SE` near 1 then failed every verdict until they were read in float64, and 29% of rows were read again, for 18%.
+Leaving the carriers that are set aside out of the bound restored that count, but still barred reads that mix float32 and float64, which cost 6% of later reads. A third digit only for such variants would save 1% of the week, and was not worth a second product.
 
 Codes with a denominator over 16,384 would cost every digit a bit, and only BGEN files of 15 bits have them in practice. They are now treated as floats, which also removed two special cases.
 Our first version then no longer set their carriers aside, and a test of Σ w h² noticed.
+
+## A leaner recipe for common traits
+
+We first added each option's variance to the stated deviations, and counted the dense rows that the largest site of `borealis` read again, in percent. All lines but the first have the second's dither, and most have two digits of score, which alone give the rare traits 44, 28 and 11.
+
+| option | units saved | 5-7% cases | 8-10% | 12-16% | 18-50% | 0.2% | 0.4-0.5% | 0.7-1% | kept |
+|---|---|---|---|---|---|---|---|---|---|
+| none | | 1.0 | 0.3 | 0.2 | 0.05 | 40 | 26 | 11 | |
+| the plane's dither is subtracted afterwards | 0 | 0.8 | 0.2 | 0.1 | 0.05 | 40 | 26 | 10 | yes |
+| a byte for Σ w h | 1 | 1.1 | 0.4 | 0.2 | 0.05 | 50 | 38 | 16 | common traits at large sites |
+| a byte for Σ w''h⁴ | 1 | 1.0 | 0.3 | 0.2 | 0.05 | 44 | 28 | 11 | no, since it needs another plane |
+| Σ w h⁶ bounded by each block's greatest w | 1 | 1.0 | 0.3 | 0.2 | 0.05 | 46 | 29 | 12 | common traits |
+| Σ w''h³ and Σ w'''h⁵ from one person in eight | 1.75 | 1.1 | 0.5 | 0.2 | 0.05 | 49 | 34 | 15 | common traits |
+| no Σ w h² leverage | 1 | 1.7 | 0.6 | 0.2 | 0.05 | 44 | 28 | 11 | no |
+| seven bits in both factors, as Winograd's product needs | 4 on AMD | 2.1 | 1.0 | 0.3 | 0.15 | 44 | 28 | 11 | no |
+| Σ w'h²z from one in eight, bounded by its exact trace, with no subtracted dither | 9 | 17 | 8.3 | 4.5 | 0.9 | 92 | 86 | 74 | no |
+| the same from one in four | 7.6 | 8.7 | 4.3 | 2.1 | 0.4 | 86 | 78 | 60 | no |
+| Σ w''h³z from one in eight for rare traits too, bounded so | 9 | | | | | 43 | 28 | 12 | no |
+
+A lone common trait now cuts four full planes where it cut eight. A subtracted dither has a third of the variance that Hoeffding's lemma allows a plain one, and costs only a product with each column when that is prepared.
+It gains little, so the columns' rounding is the larger part. A draw's variance had been bounded by its range. Its exact constant is 2.3 times smaller.
+
+With shared PCs, traits of about 10% cases or more now take bytes for Σ w h z at large sites. That sent 0.1% more of the largest site's rows to a second read on `borealis` and on the hard week.
+At 4,500 people those bytes saved 0.1 µs a row on `borealis` and cost 0.2 on `diverse`, so small sites keep their words.
+
+**Lists over whole spans.** A scan of `borealis` leaves out nine people of a block, so converting the list's eleven sums to float64 took as long as computing them. The members' columns now have one step for four blocks, and a list sums as many blocks as an `i32` holds.

@@ -50,7 +50,7 @@ pub(super) struct SampleBlock {
     pub factors: [f32; BLOCK],
     /// Each rounded plane's dither, plus its offset.
     pub dithers: [[f32; BLOCK]; ROUNDED_PLANES.len()],
-    /// The sample that stands for each run in the sampled plane.
+    /// The sample that stands for each run in the sampled planes.
     pub drawn: [u8; RUNS],
 }
 

@@ -163,13 +163,9 @@ impl Columns {
         plane_top: f64,
         dither: &mut Dither,
     ) -> f64 {
-        let (largest, total) = sizes(values);
-        let precision = self.layout[place.1].0;
-        let step = match precision {
-            Precision::Byte => largest / MAX_BYTE_STEPS,
-            // The second limit keeps a block's sum of products within an `i32`.
-            Precision::Word => (largest / MAX_WORD_STEPS)
-                .max(total / (f64::from(i32::MAX) / plane_top - (BLOCK + 1) as f64)),
+        let step = match self.layout[place.1].0 {
+            Precision::Byte => sizes(values).0 / MAX_BYTE_STEPS,
+            Precision::Word => word_step(values, plane_top),
             // Each block has its own step, so that equal weights and dosages do not all round the same way.
             Precision::Single | Precision::Double => {
                 let (step, mut singles) = (1.5 + f64::from(dither.next_block()[0]), [0.0; BLOCK]);
@@ -181,8 +177,40 @@ impl Columns {
                 self.store(place, &singles, step);
                 return 0.0;
             }
+        };
+        self.round(place, values, step, dither)
+    }
+
+    /// Is like [`set`](Self::set) for the blocks of one span of a column of words, which all get the same step. A
+    /// [list](super::sample_list) can then sum them together.
+    #[inline(always)]
+    pub(super) fn set_span(
+        &mut self,
+        (first_block, column): (usize, usize),
+        blocks: &mut [[f64; BLOCK]],
+        plane_top: f64,
+        dither: &mut Dither,
+    ) -> f64 {
+        let mut step = f64::MIN_POSITIVE;
+        for values in &*blocks {
+            step = step.max(word_step(values, plane_top));
         }
-        .max(f64::MIN_POSITIVE);
+        for (block, values) in (first_block..).zip(blocks) {
+            self.round((block, column), values, step, dither);
+        }
+        step
+    }
+
+    /// Rounds one block of one column with about this `step`, and returns that.
+    #[inline(always)]
+    fn round(
+        &mut self,
+        place: (usize, usize),
+        values: &mut [f64; BLOCK],
+        step: f64,
+        dither: &mut Dither,
+    ) -> f64 {
+        let (precision, step) = (self.layout[place.1].0, step.max(f64::MIN_POSITIVE));
         let (scale, dither, mut integers) = (1.0 / step, dither.next_block(), [0i16; BLOCK]);
         for sample in 0..BLOCK {
             let rounded = (values[sample] * scale + f64::from(dither[sample])) + ROUNDER;
@@ -211,6 +239,13 @@ impl Columns {
         block[self.layout[column].1..][..size_of_val(values)].copy_from_slice(cast_slice(values));
         cast_slice_mut(block)[column] = step;
     }
+}
+
+/// Returns the least step with which `values` fit in words, and their sum of products with a plane in an `i32`.
+#[inline(always)]
+fn word_step(values: &[f64; BLOCK], plane_top: f64) -> f64 {
+    let (largest, total) = sizes(values);
+    (largest / MAX_WORD_STEPS).max(total / (f64::from(i32::MAX) / plane_top - (BLOCK + 1) as f64))
 }
 
 /// Maps zeroed memory. It asks for huge pages, which are quicker to fill and spare the TLB.

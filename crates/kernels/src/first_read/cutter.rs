@@ -3,6 +3,7 @@
 //! This is a few short loops, because one long one would not keep its numbers in registers.
 
 use std::array::from_fn;
+use std::convert::identity;
 
 use bytemuck::cast_slice_mut;
 use cofit_genotypes::MISSING;
@@ -10,7 +11,8 @@ use cofit_genotypes::MISSING;
 use super::ancestry::{DosageFit, PreparedAncestry, SampleBlock};
 use super::columns::{BLOCK, RUN, RUNS};
 use super::planes::{
-    EXCESS_PLANE, PLANE_REGISTERS, Plane, RANGED_PLANE, ROUNDED_PLANES, SAMPLED_PLANE,
+    EXCESS_PLANE, FINE_PLANES, PLANE_REGISTERS, Plane, RANGED_PLANE, ROUNDED_PLANES,
+    SAMPLED_PLANES, WORDS_PLANE,
 };
 use super::records::{DecodedSpan, DenseRecord};
 use super::sums::ENERGIES;
@@ -51,7 +53,7 @@ impl<V: Register> PlaneCutter<V> {
     pub(super) fn new(
         records: &[DenseRecord],
         fits: &[DosageFit],
-        wanted: impl Fn(Plane) -> bool,
+        wanted: [bool; ROUNDED_PLANES.len()],
     ) -> Self {
         let each = |value: &dyn Fn(usize) -> f32| {
             let mut register = [V::zeroed()];
@@ -67,7 +69,7 @@ impl<V: Register> PlaneCutter<V> {
             centre: each(&|lane| in_both_words(fits[lane].centre)),
             slopes: (0..fits[0].slopes.len()).map(slope).collect(),
             scales: from_fn(|plane| each(&|lane| fits[lane].range.scale(plane))),
-            wanted: from_fn(|plane| wanted(Plane::Rounded(plane))),
+            wanted,
             shifts: each(&|lane| fits[lane].range.shift),
             negated_one: each(&|lane| -(u32::from(records[lane].denominator).pow(2) as f32)),
             has_gaps: records.iter().zip(fits).any(|(record, fit)| fit.sets_aside(record)),
@@ -76,7 +78,7 @@ impl<V: Register> PlaneCutter<V> {
         }
     }
 
-    /// Writes one block's planes to `buffer`, and its part of the `sampled` one. The variants are register number `register` of `span`.
+    /// Writes one block's planes to `buffer`, and its part of the `sampled` ones. The variants are register number `register` of `span`.
     pub(super) fn cut(
         &mut self,
         ancestry: &PreparedAncestry,
@@ -89,7 +91,7 @@ impl<V: Register> PlaneCutter<V> {
         V::enabled(
             #[inline(always)]
             || {
-                span.code_pairs(register, block, &mut buffer[CODES..]);
+                span.code_pairs((register, block), &mut buffer[CODES..], identity);
                 if has_fractions {
                     span.fractions(register, block, &mut buffer[Plane::Fractions.slot().offset..]);
                 }
@@ -102,7 +104,10 @@ impl<V: Register> PlaneCutter<V> {
         };
         regress(self, (ancestry, block), buffer);
         self.cut_optional((&ancestry.blocks[block], block), buffer, sampled);
-        self.cut_powers(&ancestry.blocks[block], buffer);
+        match FINE_PLANES.iter().any(|&plane| self.wanted[plane]) {
+            true => self.cut_powers::<true>(&ancestry.blocks[block], buffer),
+            false => self.cut_powers::<false>(&ancestry.blocks[block], buffer),
+        }
     }
 
     /// Computes the [`RESIDUALS`], and the plane of codes. Without `GAPS`, no sample may be set aside.
@@ -123,6 +128,9 @@ impl<V: Register> PlaneCutter<V> {
                     let mut h = [V::zeroed(); RUN];
                     for sample in first + RUN..first + 2 * RUN {
                         prefetch_near(buffer, (RESIDUALS + sample) * size_of::<V>());
+                    }
+                    for values in [&samples.factors, &samples.members] {
+                        prefetch_line(&values[first], size_of::<SampleBlock>());
                     }
                     let columns = rest.split_off(..slopes.len()).unwrap_or_default();
                     for (slope, values) in slopes.iter().zip(columns) {
@@ -159,8 +167,8 @@ impl<V: Register> PlaneCutter<V> {
         );
     }
 
-    /// Cuts the planes that nearly every recipe has, and sums the energies.
-    fn cut_powers(&mut self, samples: &SampleBlock, buffer: &mut Buffer<V>) {
+    /// Cuts the planes that every recipe has, with or without the [`FINE_PLANES`], and sums the energies.
+    fn cut_powers<const FINE: bool>(&mut self, samples: &SampleBlock, buffer: &mut Buffer<V>) {
         V::enabled(
             #[inline(always)]
             || {
@@ -168,11 +176,6 @@ impl<V: Register> PlaneCutter<V> {
                 let mut energies = [V::zeroed(); ENERGIES];
                 for number in 0..BLOCK / 4 {
                     let h = residuals(buffer, number);
-
-                    let lines = size_of::<SampleBlock>().div_ceil(64 * BLOCK / 4);
-                    for line in number * lines..(number + 1) * lines {
-                        prefetch_line(samples, size_of::<SampleBlock>() + 64 * line);
-                    }
                     macro_rules! round {
                         ($values:expr, $($plane:literal)*) => {$(
                             prepare_to_write(buffer, $plane, number + 2);
@@ -180,7 +183,6 @@ impl<V: Register> PlaneCutter<V> {
                             round::<V, $plane>($values, scales[$plane], own, number, buffer);
                         )*};
                     }
-                    round!(h, 0);
                     let squares = times(h, h);
                     buffer[Plane::Squares.slot().offset + 4 * number..][..4]
                         .copy_from_slice(&squares);
@@ -192,11 +194,15 @@ impl<V: Register> PlaneCutter<V> {
                     energies[1] = energies[1].add_f32(total(fourths));
                     round!(fourths, 6);
                     let cubes = times(squares, h);
-                    round!(cubes, 4 5);
-                    round!(times(cubes, squares), 7);
-                    let sixths = times(cubes, cubes);
-                    energies[2] = energies[2].add_f32(total(sixths));
-                    round!(sixths, 8);
+                    round!(cubes, 4);
+                    for cube in cubes {
+                        energies[2] = cube.fma_f32(cube, energies[2]);
+                    }
+                    if FINE {
+                        round!(cubes, 5);
+                        round!(times(cubes, squares), 7);
+                        round!(times(cubes, cubes), 8);
+                    }
                 }
                 (self.largest_square, self.energies) = (largest, energies);
             },
@@ -214,6 +220,14 @@ impl<V: Register> PlaneCutter<V> {
             #[inline(always)]
             || {
                 let Self { scales, shifts, negated_one, wanted, .. } = self;
+                if wanted[WORDS_PLANE] {
+                    let scale = scales[WORDS_PLANE];
+                    for number in 0..BLOCK / 4 {
+                        let (h, own) =
+                            (residuals(buffer, number), dithers(samples, WORDS_PLANE, number));
+                        round::<V, WORDS_PLANE>(h, scale, own, number, buffer);
+                    }
+                }
                 if wanted[RANGED_PLANE] {
                     let (scale, shifts) = (scales[RANGED_PLANE], *shifts);
                     for number in 0..BLOCK / 4 {
@@ -236,22 +250,24 @@ impl<V: Register> PlaneCutter<V> {
                         round::<V, EXCESS_PLANE>(excess, scale, dithers, number, buffer);
                     }
                 }
-                for number in 0..if wanted[SAMPLED_PLANE] { RUNS / 4 } else { 0 } {
-                    let (mut drawn, dithers) =
-                        ([V::zeroed(); 4], dithers(samples, SAMPLED_PLANE, number));
+                let is_sampled = SAMPLED_PLANES.iter().any(|&plane| wanted[plane]);
+                prefetch_line(&samples.drawn, size_of::<SampleBlock>());
+                for number in 0..if is_sampled { RUNS / 4 } else { 0 } {
+                    let mut drawn = [V::zeroed(); 4];
                     for (run, drawn) in (4 * number..).zip(&mut drawn) {
                         *drawn =
                             buffer[RESIDUALS + run * RUN + usize::from(samples.drawn[run]) % RUN];
                     }
-                    let cubes = times(times(drawn, drawn), drawn);
-                    let place = block % RUN * (RUNS / 4) + number;
-                    round::<V, SAMPLED_PLANE>(
-                        cubes,
-                        scales[SAMPLED_PLANE],
-                        dithers,
-                        place,
-                        sampled,
-                    );
+                    let (squares, place) = (times(drawn, drawn), block % RUN * (RUNS / 4) + number);
+                    let cubes = times(squares, drawn);
+                    macro_rules! round {
+                        ($values:expr, $plane:expr) => {
+                            let own = dithers(samples, $plane, number);
+                            round::<V, { $plane }>($values, scales[$plane], own, place, sampled);
+                        };
+                    }
+                    round!(cubes, SAMPLED_PLANES[0]);
+                    round!(times(cubes, squares), SAMPLED_PLANES[1]);
                 }
             },
         );
@@ -286,10 +302,11 @@ fn total<V: Register>([a, b, c, d]: [V; 4]) -> V {
     a.add_f32(b).add_f32(c.add_f32(d))
 }
 
-/// Returns one plane's dithers for the four samples with this `number` in their block.
+/// Returns one plane's dithers for the four samples with this `number` in their block, and prefetches the next block's.
 #[inline(always)]
 fn dithers<V: Register>(samples: &SampleBlock, plane: usize, number: usize) -> [V; 4] {
-    let [a, b, c, d] = samples.dithers[plane].as_chunks().0[number];
+    let four @ &[a, b, c, d] = &samples.dithers[plane].as_chunks().0[number];
+    prefetch_line(four, size_of::<SampleBlock>());
     [V::splat_f32(a), V::splat_f32(b), V::splat_f32(c), V::splat_f32(d)]
 }
 

@@ -28,8 +28,8 @@ pub(super) struct VariantSizes {
     units: [f64; 7],
     /// What an integer of 1 stands for in each rounded plane, in dosages.
     steps: [f64; ROUNDED_PLANES.len()],
-    /// What was added to the integers of each rounded plane.
-    offsets: [f32; ROUNDED_PLANES.len()],
+    /// What was added to the integers of [`RANGED_PLANE`], beyond its offset.
+    shift: f32,
     /// The largest |h| of any member that is not set aside, in dosages.
     pub largest: f64,
     /// The mean code that stands in the plane of codes for a sample that is set aside.
@@ -41,14 +41,12 @@ impl VariantSizes {
     pub(super) fn new(denominator: u16, fit: &DosageFit, largest_square: f32) -> Self {
         let mut units = [1.0; 7];
         (1..7).for_each(|power| units[power] = units[power - 1] / f64::from(denominator));
-        let mut offsets = ROUNDED_PLANES.map(|plane| plane.offset());
-        offsets[RANGED_PLANE] += fit.range.shift;
         let step =
             |plane: usize| units[ROUNDED_PLANES[plane].power] / f64::from(fit.range.scale(plane));
         Self {
             units,
             steps: std::array::from_fn(step),
-            offsets,
+            shift: fit.range.shift,
             centre: f64::from(fit.centre) - f64::from(denominator),
             largest: f64::from(largest_square.next_up()).sqrt() * units[1],
         }
@@ -59,9 +57,9 @@ impl VariantSizes {
 pub(super) struct RecordLanes {
     units: [Lanes; ENERGIES + 1],
     steps: [Lanes; ROUNDED_PLANES.len()],
-    offsets: [Lanes; ROUNDED_PLANES.len()],
+    shift: Lanes,
     largest: Lanes,
-    /// The mean in the plane of codes, and [`DosageFit::spread`].
+    /// The mean in the plane of codes, and the spread about it.
     centre: Lanes,
     spread: Lanes,
     /// The negated intercept and slopes, in dosages.
@@ -79,7 +77,7 @@ impl RecordLanes {
         Self {
             units,
             steps: from_fn(|plane| Lanes::of(&sizes, |it| it.steps[plane])),
-            offsets: from_fn(|plane| Lanes::of(&sizes, |it| it.offsets[plane].into())),
+            shift: Lanes::of(&sizes, |it| it.shift.into()),
             largest: Lanes::of(&sizes, |it| it.largest),
             centre: Lanes::of(&sizes, |it| it.centre),
             spread: Lanes::of(&fits, |fit| fit.spread),
@@ -153,7 +151,7 @@ impl RowSums {
         let SumValues { phi, gamma, bounds, largest } = &mut self.values;
         *largest = sizes.largest;
         for (number, term) in scan.terms.iter().enumerate() {
-            let (step, offset, sd) = match term.term.plane {
+            let (step, shift, sd) = match term.term.plane {
                 Plane::Rounded(plane) => {
                     let (step, power) = (sizes.steps[plane], ROUNDED_PLANES[plane].power);
                     let mut unit = sizes.units[power.min(ENERGIES)];
@@ -162,13 +160,15 @@ impl RowSums {
                     }
                     // The plane's errors meet the rounded columns, and the columns' the exact plane.
                     let noise = load_lanes(read.noises, number * read.lanes + first);
-                    let variance = step.squared() * term.squares + unit.squared() * noise;
-                    (step, sizes.offsets[plane], 0.5 * variance.sqrt())
+                    let variance =
+                        step.squared() * (term.squares / 12.0) + 0.25 * unit.squared() * noise;
+                    let shift = if plane == RANGED_PLANE { sizes.shift } else { Lanes::ZERO };
+                    (step, shift, variance.sqrt())
                 }
                 _ => (sizes.units[2], Lanes::ZERO, Lanes::ZERO),
             };
             let (values, deviation) = match term.term.sum {
-                Sum::Score(_) => {
+                Sum::Score => {
                     // The digits' rounding errors meet only the codes less their mean.
                     let mut sum = Lanes::ZERO;
                     for (digit, &total) in term.totals.iter().enumerate().rev() {
@@ -186,13 +186,20 @@ impl RowSums {
                 Sum::Intercept(j) => (&mut gamma[j - 1][..], &mut self.gamma_sd[0][j]),
                 Sum::Covariates(j) => (&mut gamma[j - 1][1..], &mut self.gamma_sd[1][j]),
                 Sum::SixthMoment => (&mut bounds[..], &mut self.bound_sd[0]),
+                Sum::SixthMomentBound => {
+                    // The margin is for float32's rounding of each block's sum.
+                    let sum = load_lanes(read.noises, number * read.lanes + first);
+                    (bounds[0], self.bound_sd[0]) =
+                        (1.001 * sizes.units[3].squared() * sum, Lanes::ZERO);
+                    continue;
+                }
                 Sum::WeightedSquares => (&mut bounds[1..], &mut self.bound_sd[1]),
                 Sum::ExcessSquares => (&mut bounds[2..], &mut self.bound_sd[2]),
             };
             *deviation = sd;
             for (entry, (value, &total)) in values.iter_mut().zip(&term.totals).enumerate() {
                 let products = load_lanes(read.products[number], entry * read.lanes + first);
-                *value = step * (products - offset * total);
+                *value = step * (products - shift * total - term.with_dither[entry]);
             }
         }
         self.rounded_squares = phi[2];

@@ -12,6 +12,7 @@ use cofit_regression::Ancestry;
 use cofit_regression::linalg::total;
 
 use super::columns::{BLOCK, Columns, Dither, Precision};
+use super::records::{MAX_DENOMINATOR, SPAN};
 use super::sample_list::{LIST_COLUMNS, SampleList};
 
 /// The members of an ancestry.
@@ -46,13 +47,15 @@ impl Members {
             (Columns::zeros(precisions, samples), vec![[0.0; 2]; exact.len()]);
         let mut rows = vec![[0.0; LIST_COLUMNS]; if exact.is_empty() { 0 } else { samples }];
         let dither = &mut Dither::new(key, "regressors");
-        for (block, start) in (0..samples).step_by(BLOCK).enumerate() {
+        for start in (0..samples).step_by(SPAN) {
             for (number, (exact, totals)) in exact.iter().zip(&mut totals).enumerate() {
                 let factor = |at: usize| if is_halved(at) { 0.5 } else { 1.0 };
-                let mut values =
+                let mut values: [_; SPAN] =
                     from_fn(|i| factor(start + i) * exact.get(start + i).unwrap_or(&0.0));
                 totals[0] += total(&values);
-                columns.set((block, number), &mut values, i16::MAX.into(), dither);
+                let blocks =
+                    &mut values.as_chunks_mut().0[..SPAN.min(samples - start).div_ceil(BLOCK)];
+                columns.set_span((start / BLOCK, number), blocks, MAX_DENOMINATOR.into(), dither);
                 totals[1] += total(&values);
                 let rows = rows[start..].iter_mut().filter_map(|row| row.get_mut(number));
                 rows.zip(values).for_each(|(slot, value)| *slot = value as f32);

@@ -29,7 +29,8 @@ pub(super) enum Plane {
     Rounded(usize),
 }
 
-/// A power of h that is rounded to integers, with a dither of its own.
+/// A power of h that is rounded to integers, with a dither of its own. The dither's own product with a column is
+/// subtracted afterwards, which leaves each error uniform within half a step (Schuchman 1964).
 #[derive(Clone, Copy)]
 pub(super) struct RoundedPlane {
     pub power: usize,
@@ -38,7 +39,7 @@ pub(super) struct RoundedPlane {
 }
 
 /// The rounded planes.
-pub(super) const ROUNDED_PLANES: [RoundedPlane; 10] = [
+pub(super) const ROUNDED_PLANES: [RoundedPlane; 11] = [
     RoundedPlane { power: 1, is_signed: true, precision: Precision::Word },
     RoundedPlane { power: 1, is_signed: true, precision: Precision::Byte },
     RoundedPlane { power: 2, is_signed: false, precision: Precision::Byte },
@@ -49,14 +50,19 @@ pub(super) const ROUNDED_PLANES: [RoundedPlane; 10] = [
     RoundedPlane { power: 5, is_signed: true, precision: Precision::Byte },
     RoundedPlane { power: 6, is_signed: false, precision: Precision::Byte },
     RoundedPlane { power: 3, is_signed: true, precision: Precision::Byte },
+    RoundedPlane { power: 5, is_signed: true, precision: Precision::Byte },
 ];
+/// The plane of h in words.
+pub(super) const WORDS_PLANE: usize = 0;
 /// The plane of h in bytes, which has a shift for each variant.
 pub(super) const RANGED_PLANE: usize = 1;
 /// The plane that holds only what h² has beyond the square of one dosage.
 pub(super) const EXCESS_PLANE: usize = 2;
-/// The plane that has one sample of each run, which is drawn in secret and stands for the run. One of its blocks
-/// holds the draws of [`RUN`](super::columns::RUN) blocks, so it lies in a buffer of its own.
-pub(super) const SAMPLED_PLANE: usize = 9;
+/// The planes that only a fine recipe has.
+pub(super) const FINE_PLANES: [usize; 3] = [5, 7, 8];
+/// The planes that have one sample of each run, which is drawn in secret and stands for the run. One of their blocks
+/// holds the draws of [`RUN`](super::columns::RUN) blocks, so they lie in a buffer of their own.
+pub(super) const SAMPLED_PLANES: [usize; 2] = [9, 10];
 
 /// How one variant's h fits in the rounded planes.
 #[derive(Clone, Copy)]
@@ -129,8 +135,8 @@ impl Plane {
         }
     }
 
-    pub(super) fn is_sampled(self) -> bool {
-        self == Self::Rounded(SAMPLED_PLANE)
+    pub(super) const fn is_sampled(self) -> bool {
+        matches!(self, Self::Rounded(number) if number >= SAMPLED_PLANES[0])
     }
 
     /// Returns where the plane lies in the buffer of one register of variants.
@@ -142,17 +148,24 @@ impl Plane {
             Self::Codes => (0, Precision::Word),
             Self::Fractions => (word, Precision::Double),
             Self::Squares => (word + float, Precision::Single),
-            Self::Rounded(SAMPLED_PLANE) => (0, ROUNDED_PLANES[SAMPLED_PLANE].precision),
+            Self::Rounded(number) if self.is_sampled() => {
+                ((number - SAMPLED_PLANES[0]) * word, ROUNDED_PLANES[number].precision)
+            }
             Self::Rounded(number) => {
                 (2 * float + (1 + number) * word, ROUNDED_PLANES[number].precision)
             }
         };
-        PlaneSlot { offset, precision, has_short_words: matches!(precision, Precision::Word) }
+        PlaneSlot {
+            offset,
+            precision,
+            has_short_words: matches!(precision, Precision::Word),
+            holds_span: false,
+        }
     }
 }
 
-/// The number of registers that hold one register of variants' planes, but for the sampled one.
+/// The number of registers that hold one register of variants' planes, but for the sampled ones.
 pub(super) const PLANE_REGISTERS: usize =
-    Plane::Rounded(SAMPLED_PLANE - 1).slot().offset + SAMPLED_REGISTERS;
-/// The number that hold the sampled one.
-pub(super) const SAMPLED_REGISTERS: usize = BLOCK / 2 + 1;
+    Plane::Rounded(SAMPLED_PLANES[0] - 1).slot().offset + BLOCK / 2 + 1;
+/// The number that hold the sampled ones.
+pub(super) const SAMPLED_REGISTERS: usize = SAMPLED_PLANES.len() * (BLOCK / 2 + 1);

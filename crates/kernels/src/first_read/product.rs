@@ -15,7 +15,7 @@ use super::panel::{
     Bytes, Doubles, MAX_PANEL_COLUMNS, MAX_STRIP_REGISTERS, Operand, PREFETCH_STREAMS, Panel,
     Singles, Strip, Words, halves_product,
 };
-use super::records::DenseRecord;
+use super::records::{DenseRecord, SPAN};
 use crate::simd::register::{Aligned, Register, prefetch_line};
 
 /// A panel prefetches the columns and the sums of the one that comes this many later.
@@ -35,6 +35,16 @@ pub(super) struct PlaneSlot {
     pub precision: Precision,
     /// Whether it holds words of at most [`MAX_SHORT_WORD`] in size, up to the last sample.
     pub has_short_words: bool,
+    /// Whether it holds words for a whole span, one block after another.
+    pub holds_span: bool,
+}
+
+impl PlaneSlot {
+    /// Returns the number of registers before one block of the plane.
+    #[inline(always)]
+    pub(super) fn start(self, block: usize) -> usize {
+        self.offset + if self.holds_span { block * BLOCK % SPAN / 2 } else { 0 }
+    }
 }
 
 /// One block's planes, for some consecutive registers of variants.
@@ -214,7 +224,8 @@ impl<'a> Product<'a> {
             #[inline(always)]
             || {
                 for register in 0..planes.registers.len() {
-                    let words = &planes.buffers[register * planes.stride + slot.offset..];
+                    let words =
+                        &planes.buffers[register * planes.stride + slot.start(planes.block)..];
                     self.halves.view_mut()[register] = halves_product(&words[..BLOCK / 2]);
                 }
             },
@@ -262,7 +273,7 @@ impl<'a> Product<'a> {
         while done < count {
             let strip = Strip {
                 later_sums: sums.as_ptr().wrapping_add((first + C) * column_stride + 2 * C * done),
-                plane: &planes.buffers[done * planes.stride + slot.offset..],
+                plane: &planes.buffers[done * planes.stride + slot.start(planes.block)..],
                 stride: planes.stride,
                 sums: &mut sums[first * column_stride + 2 * (planes.registers.start + done)..],
                 column_stride,

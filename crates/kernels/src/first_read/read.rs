@@ -1,22 +1,22 @@
 //! Runs the first read of logistic scans: for a group of records, one loop over the samples for all scans.
 
 use bytemuck::cast_slice;
-use cofit_regression::linalg::lanes::{LANES, Lanes, from_fn};
-use cofit_regression::{GAMMA_TERMS, Precision};
+use cofit_regression::Precision;
+use cofit_regression::linalg::lanes::{LANES, from_fn};
 
 use super::ancestry::{DosageFit, PreparedAncestry};
 use super::aside_sums::AsideSums;
 use super::columns::BLOCK;
 use super::cutter::PlaneCutter;
 use super::expansion::{RecordLanes, RowSums, VariantSizes};
-use super::group::{Group, Row};
-use super::planes::PLANE_REGISTERS;
+use super::group::{Group, Row, RowBlocks};
+use super::planes::{PLANE_REGISTERS, Plane};
 use super::product::Planes;
 use super::records::{DenseRecord, SPAN};
 use super::scan::ScanColumns;
 use super::sums::GroupSums;
 use super::survey::{Purpose, Survey};
-use super::task::{FirstReadTask, FirstReply};
+use super::task::{FirstReadTask, FirstReply, start_vectors};
 use super::{Buffers, sweeps};
 use crate::simd::register::Register;
 
@@ -68,7 +68,8 @@ fn read<V: Register>(
     let scans = Vec::from_iter(group.readers.iter().map(|rows| tasks[rows[0].0.request].scan));
     let (ancestry, mut records) = (&*scans[0].ancestry, group.records.clone());
     let registers = records.chunks(V::LANES).zip(fits.chunks(V::LANES));
-    let wanted = |plane| scans.iter().flat_map(|it| &it.terms).any(|it| it.term.plane == plane);
+    let terms = || scans.iter().flat_map(|it| &it.terms).filter(|it| !it.columns.is_empty());
+    let wanted = from_fn(|plane| terms().any(|it| it.term.plane == Plane::Rounded(plane)));
     let mut cutters = Vec::from_iter(
         registers.map(|(records, fits)| PlaneCutter::<V>::new(records, fits, wanted)),
     );
@@ -91,7 +92,7 @@ fn read<V: Register>(
                         ancestry,
                         (span, register, block),
                         has_fractions,
-                        (buffer, sums.sampled_plane(sweep.start + register)),
+                        (buffer, sums.sampled_planes(sweep.start + register)),
                     );
                 }
                 let planes = Planes {
@@ -110,39 +111,33 @@ fn read<V: Register>(
     let sizes = Vec::from_iter(
         sizes.map(|((record, fit), &square)| VariantSizes::new(record.denominator, fit, square)),
     );
-    let is_wild = |lane: usize| {
+    let is_wild = Vec::from_iter((0..records.len()).map(|lane| {
         let limit = fits[lane].range.limit / f64::from(records[lane].denominator);
         sizes[lane].largest > limit || sizes[lane].largest.is_nan()
-    };
+    }));
     let blocks = sizes.chunks(LANES).zip(fits.chunks(LANES));
     let blocks = Vec::from_iter(blocks.map(|(sizes, fits)| RecordLanes::new(sizes, fits)));
-    let (mut row_sums, mut vectors, mut places) = (RowSums::default(), Vec::new(), Vec::new());
+    let (mut row_sums, mut vectors) = (RowSums::default(), Vec::new());
+    let mut row_blocks = RowBlocks::default();
     for (reader, rows) in group.readers.iter().enumerate() {
-        let (scan, scan_sums, mut first) = (scans[reader], sums.of::<V>(reader), 0);
-        vectors.clear();
-        vectors.extend(scan.summary.null_score.iter().map(|&score| Lanes::splat(score)));
-        vectors.resize((GAMMA_TERMS + 2) * vectors.len(), Lanes::ZERO);
+        let (scan, scan_sums, mut done) = (scans[reader], sums.of::<V>(reader), 0);
+        start_vectors(&scan.summary, &mut vectors);
         for own in rows.chunk_by(|a, b| a.0.request == b.0.request) {
             let (task, reply) = (&tasks[own[0].0.request], &mut replies[own[0].0.request]);
-            // A task that names a record twice has a block of its own for the second row.
-            places.clear();
-            places.extend((0..blocks.len()).map(|block| (block, [None; LANES])));
-            for (place, &(Row { row, .. }, lane)) in
-                (first..).zip(own).filter(|it| !is_wild(it.1.1))
-            {
-                let is_taken = places[lane / LANES].1[lane % LANES].is_some();
-                let block = if is_taken { places.len() } else { lane / LANES };
-                places.extend(is_taken.then_some((lane / LANES, [None; LANES])));
-                (places[block].1[lane % LANES], reply.is_read[row]) = (Some(place), true);
-            }
-            first += own.len();
-            for &(block, places) in places.iter().filter(|it| it.1 != [None; LANES]) {
+            let tame = (done..).zip(own).filter(|(_, (_, lane))| !is_wild[*lane]);
+            let tame = tame.map(|(place, &(Row { row, .. }, lane))| {
+                reply.is_read[row] = true;
+                (place, lane)
+            });
+            done += own.len();
+            for (first, places) in row_blocks.of(records.len(), tame) {
                 V::enabled(
                     #[inline(always)]
                     || {
-                        row_sums.set(scan, &blocks[block], &scan_sums, block * LANES);
+                        let block = &blocks[first / LANES];
+                        row_sums.set(scan, block, &scan_sums, first);
                         aside.complete(reader, &places, &mut row_sums);
-                        let mut scalars = row_sums.expand(scan, &blocks[block], &mut vectors);
+                        let mut scalars = row_sums.expand(scan, block, &mut vectors);
                         let rows = from_fn(|lane| places[lane].map(|place| rows[place].0.row));
                         let precision = Precision::at_null(scalars.phi[2], scan.rows.sample_share);
                         packer.push(rows, (&mut scalars, &vectors), (&precision, task.own_columns));
@@ -153,5 +148,5 @@ fn read<V: Register>(
         }
     }
     sums.finish(spare);
-    Some((0..records.len()).filter(|&lane| is_wild(lane)).collect())
+    Some((0..records.len()).filter(|&lane| is_wild[lane]).collect())
 }

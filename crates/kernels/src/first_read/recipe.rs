@@ -1,17 +1,17 @@
 //! Lists the sums that a logistic scan's first read computes, and the precision of each.
 //!
-//! Each is Σ plane × weight × multiplier over the samples. `journal/first-read-kernel.md` says how the
-//! precisions were chosen.
+//! Each is Σ plane × weight × multiplier over the samples. `journal/recipes.md` and
+//! `journal/leaner-first-read.md` say how the precisions were chosen.
 
 use std::ops::{Mul, Sub};
 
 use cofit_regression::Design;
 
 use super::planes::Plane::{self, Codes, Rounded, Squares};
-use super::planes::{EXCESS_PLANE, RANGED_PLANE, SAMPLED_PLANE};
+use super::planes::{EXCESS_PLANE, RANGED_PLANE, SAMPLED_PLANES, WORDS_PLANE};
 
 // These name the entries of [`ROUNDED_PLANES`](super::planes::ROUNDED_PLANES).
-const H_WORDS: Plane = Rounded(0);
+const H_WORDS: Plane = Rounded(WORDS_PLANE);
 const H_BYTES: Plane = Rounded(RANGED_PLANE);
 const EXCESS_BYTES: Plane = Rounded(EXCESS_PLANE);
 const H2_BYTES: Plane = Rounded(3);
@@ -20,14 +20,15 @@ const H3_BYTES: Plane = Rounded(5);
 const H4_WORDS: Plane = Rounded(6);
 const H5_BYTES: Plane = Rounded(7);
 const H6_BYTES: Plane = Rounded(8);
-const H3_SAMPLED: Plane = Rounded(SAMPLED_PLANE);
+const H3_SAMPLED: Plane = Rounded(SAMPLED_PLANES[0]);
+const H5_SAMPLED: Plane = Rounded(SAMPLED_PLANES[1]);
 
 /// One sum of the first read. Below, cⱼ is derivative j of the mean in the linear predictor, so that c₁
 /// is the weight w.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Sum {
-    /// Σ r g, where r is cut into this many digits.
-    Score(usize),
+    /// Σ r g, where r is cut into [`SCORE_DIGITS`] digits.
+    Score,
     /// Σ cⱼ₋₁ hʲ, for j from 2.
     Phi(usize),
     /// Σ cⱼ hʲ z₀.
@@ -36,6 +37,8 @@ pub(super) enum Sum {
     Covariates(usize),
     /// Σ w h⁶.
     SixthMoment,
+    /// A bound on that, from each block's greatest w and its Σ h⁶. It has no column.
+    SixthMomentBound,
     /// Σ w h² leverage.
     WeightedSquares,
     /// Σ w max(h² - 1, 0) leverage.
@@ -53,13 +56,18 @@ const fn term(sum: Sum, plane: Plane) -> Term {
     Term { sum, plane }
 }
 
+/// The digits of words in a residual. Derived: they leave a deviation of about 2e-10 SE in β. Two would leave
+/// 3e-7 SE, and later reads keep the score even where SE is large.
+pub(super) const SCORE_DIGITS: usize = 3;
 /// The most terms in a recipe.
 pub(super) const TERMS: usize = 14;
 /// Up to this SE, for dosages with a variance of 1, few rows' β is large enough to need fine sums. Tuned for
-/// speed, as is the next limit; they decide only how many rows are read again.
+/// speed, as are the next limits; they decide only how many rows are read again.
 const MAX_COARSE_UNIT_SE: f64 = 0.0065;
-/// Bytes add as much error at a small site as at a large one, which has more of the tolerance. So they also
-/// need that SE to be at most this for each of the site's samples.
+/// The same for the first power of h, if the slopes on the components are shared.
+const MAX_SHARED_UNIT_SE: f64 = 0.0045;
+/// Bytes add as much error at a small site as at a large one, which has more of the tolerance. A site is large if
+/// that SE is at most this for each of its samples.
 const MAX_UNIT_SE_PER_SAMPLE: f64 = 1.5e-7;
 
 /// Returns the sums of a logistic scan at this site. They depend on no other scan.
@@ -70,31 +78,30 @@ pub(super) fn recipe(design: &Design) -> impl Iterator<Item = Term> {
     // ones, and its last coefficient is not even sent.
     let has_own_slopes =
         design.site_intercepts && design.ancestry.columns.len() <= design.site_covariate_count;
-    let is_coarsest = se <= MAX_COARSE_UNIT_SE && is_large && has_own_slopes;
+    let is_coarse = se <= MAX_COARSE_UNIT_SE;
+    let is_coarsest = is_coarse && is_large && (has_own_slopes || se <= MAX_SHARED_UNIT_SE);
+    let first_plane = if is_coarsest { H_BYTES } else { H_WORDS };
+    let either = |coarse: Plane, fine: Plane| if is_coarse { coarse } else { fine };
     let all: [Term; TERMS] = [
-        // Two digits leave a deviation of about 3e-7 SE in β, and three about 2e-10 SE.
-        term(Sum::Score(if se <= MAX_COARSE_UNIT_SE { 2 } else { 3 }), Codes),
+        term(Sum::Score, Codes),
         term(Sum::Phi(2), Squares),
-        term(Sum::Intercept(1), H_WORDS),
-        match is_coarsest {
-            true => term(Sum::Covariates(1), H_BYTES),
-            false => term(Sum::Covariates(1), H_WORDS),
-        },
+        term(Sum::Intercept(1), first_plane),
+        term(Sum::Covariates(1), first_plane),
         term(Sum::Intercept(2), H2_BYTES),
         term(Sum::Covariates(2), H2_BYTES),
         term(Sum::WeightedSquares, H2_BYTES),
         term(Sum::ExcessSquares, EXCESS_BYTES),
         term(Sum::Phi(3), H3_WORDS),
-        term(Sum::Intercept(3), H3_BYTES),
+        term(Sum::Intercept(3), either(H3_SAMPLED, H3_BYTES)),
         match se <= MAX_COARSE_UNIT_SE || is_large && !has_own_slopes {
             true => term(Sum::Covariates(3), H3_SAMPLED),
             false => term(Sum::Covariates(3), H3_BYTES),
         },
         term(Sum::Phi(4), H4_WORDS),
-        term(Sum::Phi(5), H5_BYTES),
-        term(Sum::SixthMoment, H6_BYTES),
+        term(Sum::Phi(5), either(H5_SAMPLED, H5_BYTES)),
+        term(if is_coarse { Sum::SixthMomentBound } else { Sum::SixthMoment }, H6_BYTES),
     ];
-    all.into_iter().filter(move |term| !(is_coarsest && term.sum == Sum::ExcessSquares))
+    all.into_iter().filter(move |term| !(is_coarse && term.sum == Sum::ExcessSquares))
 }
 
 /// Returns c₁ to c₄ for samples with the weight `w`, whose two probabilities differ by `q_less_p`.

@@ -4,6 +4,8 @@
 //! A dosage that is stored as a float becomes a 16-bit code and a *fraction* of a code. So all records
 //! take the same path, and only the fractions need more. Codes that are too long are treated as floats.
 
+use std::convert::identity;
+
 use cofit_core::VariantIndex;
 use cofit_genotypes::{Chunk, Dosages, FloatDecoder, MISSING, QuantisedDecoder};
 
@@ -196,27 +198,38 @@ impl DecodedSpan {
         (code != MISSING).then_some(f64::from(code) + fraction)
     }
 
-    /// Transposes one block's codes, for one register of variants. Each lane gets two samples.
+    /// Transposes one block's codes, for one register of variants. Each lane gets two samples, which go through
+    /// `map`.
     #[inline(always)]
-    pub(super) fn code_pairs<V: Register>(&self, register: usize, block: usize, to: &mut [V]) {
-        transpose::<V, u16>(&self.codes, register, block, to);
+    pub(super) fn code_pairs<V: Register>(
+        &self,
+        place: (usize, usize),
+        to: &mut [V],
+        map: impl Fn(V) -> V,
+    ) {
+        transpose::<V, u16>(&self.codes, place, to, map);
     }
 
     /// Transposes one block's fractions, for one register of variants.
     #[inline(always)]
     pub(super) fn fractions<V: Register>(&self, register: usize, block: usize, to: &mut [V]) {
-        transpose::<V, f32>(&self.fractions, register, block, to);
+        transpose::<V, f32>(&self.fractions, (register, block), to, identity);
     }
 
     /// Does the same for the remainders.
     #[inline(always)]
     pub(super) fn remainders<V: Register>(&self, register: usize, block: usize, to: &mut [V]) {
-        transpose::<V, f32>(&self.remainders, register, block, to);
+        transpose::<V, f32>(&self.remainders, (register, block), to, identity);
     }
 }
 
 #[inline(always)]
-fn transpose<V: Register, T>(rows: &Aligned, register: usize, block: usize, to: &mut [V]) {
+fn transpose<V: Register, T>(
+    rows: &Aligned,
+    (register, block): (usize, usize),
+    to: &mut [V],
+    map: impl Fn(V) -> V,
+) {
     let [stride, squares] = [ROW, BLOCK].map(|items| items * size_of::<T>() / size_of::<V>());
     let start = register * V::LANES * stride + block % (SPAN / BLOCK) * squares;
     let rows = &rows.view::<V>()[start..][..(V::LANES - 1) * stride + squares];
@@ -227,7 +240,9 @@ fn transpose<V: Register, T>(rows: &Aligned, register: usize, block: usize, to: 
             square[lane] = rows[lane * stride + number];
         }
         V::transpose(&mut square);
-        to[number * V::LANES..][..V::LANES].copy_from_slice(&square[..V::LANES]);
+        for (lane, to) in to[number * V::LANES..][..V::LANES].iter_mut().enumerate() {
+            *to = map(square[lane]);
+        }
     }
 }
 

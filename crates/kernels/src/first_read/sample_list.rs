@@ -1,7 +1,8 @@
 //! Multiplies a plane of words by some columns, over a list of samples.
 //!
-//! A lane holds two samples of one variant: an even one and the next. A list pairs any even sample of a
-//! block with any odd one, so its cost follows its length, wherever its samples lie.
+//! A lane holds two samples of one variant: an even one and the next. A list pairs any even sample with any odd
+//! one nearby, so its cost follows its length, wherever its samples lie. Its sums stay in registers for a *segment*,
+//! which is as many blocks of one span as they can hold.
 
 use std::array::from_fn;
 use std::ops::Range;
@@ -10,20 +11,25 @@ use cofit_regression::linalg::lanes::Lanes;
 
 use super::columns::{BLOCK, Columns};
 use super::product::{PlaneSlot, Planes, load_lanes};
+use super::records::{MAX_DENOMINATOR, SPAN};
 use crate::simd::register::{Aligned, Register, prefetch_line};
 
 /// The number of columns whose sums stay in registers together.
 pub(super) const LIST_COLUMNS: usize = 8;
 /// The place after a plane's last register, which must hold zeros. It stands for nobody.
-pub(super) const NOBODY: usize = BLOCK / 2;
+pub(super) const NOBODY: usize = SPAN / 2;
 /// The number of sums that need no column: the words, and the two parts of their squares.
 const MOMENTS: usize = 3;
+/// The most steps whose squares fit in an `i32`.
+const MAX_SEGMENT_STEPS: usize = 256;
+/// The most that the sizes of a column's words may add up to in a segment.
+const MAX_SEGMENT_SIZE: i32 = i32::MAX / MAX_DENOMINATOR as i32;
 
 /// Some of the store's samples, with their values in some columns of words.
 pub(super) struct SampleList {
-    /// For each step, the places in its block's plane of its even and its odd sample.
-    places: Vec<[u8; 2]>,
-    /// Where each block's steps start, and where the last one's end.
+    /// For each step, the places in its span's plane of its even and its odd sample.
+    places: Vec<[u16; 2]>,
+    /// Where each block's steps start, and where the last one's end. A segment's last block has all its steps.
     starts: Vec<usize>,
     panels: Vec<ListedColumns>,
 }
@@ -43,14 +49,41 @@ impl SampleList {
         chosen: impl Fn(usize) -> bool,
         columns: impl IntoIterator<Item = &'a Columns>,
     ) -> Self {
+        let columns = Vec::from_iter(columns);
+        let each_column = Vec::from_iter(
+            columns.iter().flat_map(|&all| (0..all.count()).map(move |it| (all, it))),
+        );
         let (mut places, mut starts) = (Vec::new(), vec![0]);
-        for first in (0..samples).step_by(BLOCK) {
-            let (mut listed, mut counts) = ([[NOBODY as u8; 2]; BLOCK / 2], [0; 2]);
-            for place in (0..BLOCK.min(samples - first)).filter(|place| chosen(first + place)) {
-                listed[counts[place % 2]][place % 2] = (place / 2) as u8;
-                counts[place % 2] += 1;
+        // These are the segment's numbers of even and odd samples, and each column's size and step there.
+        let (mut counts, mut segment) = ([0; 2], vec![(0, 0.0); each_column.len()]);
+        let (mut listed, mut own) = (Vec::new(), Vec::new());
+        for (block, first) in (0..samples).step_by(BLOCK).enumerate() {
+            listed.clear();
+            listed.extend((first..samples.min(first + BLOCK)).filter(|&sample| chosen(sample)));
+            own.clear();
+            own.extend(each_column.iter().map(|&(all, column)| {
+                let (words, step) = all.words((block, column));
+                (listed.iter().map(|it| i32::from(words[it % BLOCK]).abs()).sum::<i32>(), step)
+            }));
+            let fits = |(old, new): (&(i32, f64), &(i32, f64))| {
+                old.1 == new.1 && old.0 + new.0 <= MAX_SEGMENT_SIZE
+            };
+            let joins = !first.is_multiple_of(SPAN)
+                && counts[0].max(counts[1]) + BLOCK / 2 <= MAX_SEGMENT_STEPS
+                && segment.iter().zip(&own).all(fits);
+            if joins {
+                starts[block] = starts[block - 1];
+                segment.iter_mut().zip(&own).for_each(|(old, new)| old.0 += new.0);
+            } else {
+                counts = [0; 2];
+                segment.clone_from(&own);
             }
-            places.extend(&listed[..counts[0].max(counts[1])]);
+            for sample in &listed {
+                let step = starts[block] + counts[sample % 2];
+                places.extend((step == places.len()).then_some([NOBODY as u16; 2]));
+                places[step][sample % 2] = (sample % SPAN / 2) as u16;
+                counts[sample % 2] += 1;
+            }
             starts.push(places.len());
         }
         let mut list = Self { places, starts, panels: Vec::new() };
@@ -71,19 +104,23 @@ impl SampleList {
         let mut units = vec![[0.0; LIST_COLUMNS]; self.starts.len() - 1];
         for (block, units) in units.iter_mut().enumerate() {
             for (column, number) in numbers.clone().enumerate() {
-                let values;
-                (values, units[column]) = all.words((block, number));
+                units[column] = all.words((block, number)).1;
+                let in_span: [_; SPAN / BLOCK] = from_fn(|it| {
+                    all.words((block.min(block - block % (SPAN / BLOCK) + it), number)).0
+                });
                 for step in self.steps(block) {
-                    let word =
-                        |odd: usize| values.get(2 * usize::from(self.places[step][odd]) + odd);
-                    words[step][column] = from_fn(|odd| word(odd).copied().unwrap_or(0));
+                    let word = |odd: usize| {
+                        let sample = 2 * usize::from(self.places[step][odd]) + odd;
+                        in_span.get(sample / BLOCK).map_or(0, |words| words[sample % BLOCK])
+                    };
+                    words[step][column] = from_fn(word);
                 }
             }
         }
         ListedColumns { words, units }
     }
 
-    /// Returns the sum of the listed samples' values in one block of a column, and that of their sizes. Each
+    /// Returns the sum of the listed samples' values in a column over the segment that ends with a block, and that of their sizes. Each
     /// panel has [`LIST_COLUMNS`] numbers.
     pub(super) fn totals(&self, block: usize, column: usize) -> [f64; 2] {
         let (panel, column) = (&self.panels[column / LIST_COLUMNS], column % LIST_COLUMNS);
@@ -142,7 +179,7 @@ impl<'a> ListSums<'a> {
         LaneSums { sums: &self.sums.view()[first..], less: None, stride: self.lanes }
     }
 
-    /// Adds one block.
+    /// Adds the segment that ends with the planes' block, if one does.
     pub(super) fn add<V: Register>(&mut self, planes: &Planes<V>) {
         if self.list.steps(planes.block).is_empty() {
             return;
@@ -180,10 +217,12 @@ impl<'a> ListSums<'a> {
         let places = &self.list.places[steps.clone()];
         let (words, units) = match self.panels.get(panel) {
             Some(it) => (&it.words[steps], &it.units[planes.block]),
-            None => (&[[[0; 2]; LIST_COLUMNS]; BLOCK / 2][..places.len()], &[0.0; LIST_COLUMNS]),
+            None => {
+                (&[[[0; 2]; LIST_COLUMNS]; MAX_SEGMENT_STEPS][..places.len()], &[0.0; LIST_COLUMNS])
+            }
         };
-        // With room for any byte, the places need no check.
-        let strip: [&[V; 1 << u8::BITS]; K] = from_fn(|k| {
+        // With room for ten bits, the places need no check.
+        let strip: [&[V; SPAN]; K] = from_fn(|k| {
             let plane = &planes.buffers[k * planes.stride + self.plane.offset..];
             plane.first_chunk().expect("other planes follow")
         });
@@ -200,8 +239,8 @@ impl<'a> ListSums<'a> {
                 for (&[even, odd], values) in places.iter().zip(words) {
                     let mut pairs = [V::zeroed(); K];
                     for k in 0..K {
-                        let pair =
-                            strip[k][usize::from(even)].blend_words(strip[k][usize::from(odd)]);
+                        let pair = strip[k][usize::from(even) % SPAN]
+                            .blend_words(strip[k][usize::from(odd) % SPAN]);
                         if M > 0 {
                             // A block's squares would overflow, so one factor is split into bytes.
                             moments[k][0] = moments[k][0].dot_words(pair, ones);

@@ -6,13 +6,20 @@ use std::sync::Arc;
 use cofit_regression::linalg::PackedTriangle;
 use cofit_regression::{BasisSummary, Design, SiteBasis};
 
-use super::ancestry::PreparedAncestry;
+use super::ancestry::{PreparedAncestry, SampleBlock};
 use super::columns::{BLOCK, Columns, Dither, RUN, RUNS, block_dot, sizes};
 use super::places::Places;
-use super::recipe::{Sum, Term, mean_derivatives, recipe};
+use super::planes::Plane;
+use super::recipe::{SCORE_DIGITS, Sum, Term, mean_derivatives, recipe};
 use crate::simd::register::Register;
 use crate::small_matrix::SmallMatrix;
 use crate::tiled::DesignRows;
+
+/// A draw of one in eight numbers has tails like those of a normal variable with this many times its variance.
+/// Derived: for a given variance, its moment generating function is greatest if the numbers take only two values, and
+/// then this is the constant of Kearns and Saul (1998), 24 / (7 ln 7).
+const DRAW_VARIANCES: f64 = 1.762;
+const _: () = assert!(RUN == 8);
 
 /// Everything that the first read needs of one logistic scan.
 pub(crate) struct ScanColumns {
@@ -37,9 +44,12 @@ pub(super) struct TermColumns {
     pub columns: Range<usize>,
     /// The sum of each entry's rounded column.
     pub totals: Vec<f64>,
+    /// Its product with the plane's dither and offset.
+    pub with_dither: Vec<f64>,
     /// A bound on the sum of squares of any unit combination of the rounded columns.
     pub squares: f64,
-    /// For each block, the square of the largest step. Of several digits, only the last counts.
+    /// For each block, the square of the largest step. Of several digits, only the last counts. A sum
+    /// without columns has the block's greatest weight instead.
     pub squared_steps: Vec<f64>,
     /// The greatest of those.
     pub max_squared_step: f64,
@@ -72,14 +82,14 @@ impl ScanColumns {
                     places.advance(analysed);
                     block.gather(basis, &places, &ancestry.blocks[number].factors);
                     residual_total += block_dot(&block.residuals, &[1.0; BLOCK]);
-                    let drawn = &ancestry.blocks[number].drawn;
+                    let samples_block = &ancestry.blocks[number];
                     for term in &mut terms {
                         if !term.result.term.plane.is_sampled() {
-                            term.take(&block);
+                            term.take(&block, samples_block);
                             term.round((number, 1), &mut columns[0], &mut dither);
                             continue;
                         }
-                        term.draw((number, &block), drawn);
+                        term.draw((number, &block), samples_block);
                         if (number + 1).is_multiple_of(RUN) || (number + 1) * BLOCK >= samples {
                             term.round(
                                 (number / RUN, number % RUN + 1),
@@ -158,11 +168,11 @@ impl BasisBlock {
     fn column(&self, sum: Sum, entry: usize, to: &mut [f64; BLOCK]) {
         let c1 = &self.derivatives[0];
         let (weights, others) = match sum {
-            Sum::Score(_) => (&self.residuals, &[1.0; BLOCK]),
+            Sum::Score => (&self.residuals, &[1.0; BLOCK]),
             Sum::Phi(j) => (&self.derivatives[j - 2], &[1.0; BLOCK]),
             Sum::Intercept(j) => (&self.derivatives[j - 1], &self.columns[0]),
             Sum::Covariates(j) => (&self.derivatives[j - 1], &self.columns[1 + entry]),
-            Sum::SixthMoment => (c1, &[1.0; BLOCK]),
+            Sum::SixthMoment | Sum::SixthMomentBound => (c1, &[1.0; BLOCK]),
             Sum::WeightedSquares | Sum::ExcessSquares => (c1, &self.leverages),
         };
         for i in 0..BLOCK {
@@ -188,6 +198,8 @@ struct TermBuilder {
     gram: PackedTriangle,
     /// The current block of each entry's rounded column.
     rounded: Vec<[f64; BLOCK]>,
+    /// The plane's dither and offset in that block.
+    plane_dither: [f64; BLOCK],
 }
 
 impl TermBuilder {
@@ -195,13 +207,21 @@ impl TermBuilder {
     fn new(term: Term, first: usize, basis_columns: usize) -> Self {
         let entries = match term.sum {
             Sum::Covariates(_) => basis_columns - 1,
-            Sum::Score(digits) => digits,
+            Sum::Score => SCORE_DIGITS,
+            Sum::SixthMomentBound => 0,
             _ => 1,
         };
-        let (columns, totals) = (first..first + entries, vec![0.0; entries]);
-        let (squares, squared_steps, max_squared_step) = Default::default();
         Self {
-            result: TermColumns { term, columns, totals, squares, squared_steps, max_squared_step },
+            result: TermColumns {
+                term,
+                columns: first..first + entries,
+                totals: vec![0.0; entries],
+                with_dither: vec![0.0; entries],
+                squares: 0.0,
+                squared_steps: Vec::new(),
+                max_squared_step: 0.0,
+            },
+            plane_dither: [0.0; BLOCK],
             gram: PackedTriangle::zeros(entries),
             rounded: vec![[0.0; BLOCK]; entries],
         }
@@ -209,36 +229,49 @@ impl TermBuilder {
 
     /// Takes the exact columns of the next block.
     #[inline(always)]
-    fn take(&mut self, block: &BasisBlock) {
+    fn take(&mut self, block: &BasisBlock, samples: &SampleBlock) {
         for (entry, values) in self.rounded.iter_mut().enumerate() {
             block.column(self.result.term.sum, entry, values);
         }
-        self.result.squared_steps.push(0.0);
+        self.take_dither(samples, 0..BLOCK);
+        let is_bound = self.result.term.sum == Sum::SixthMomentBound;
+        self.result.squared_steps.push(if is_bound { sizes(&block.derivatives[0]).0 } else { 0.0 });
     }
 
-    /// Takes only the samples that are `drawn` from the block with this `number`.
+    /// Copies the start of the plane's dither for some `samples` to these `places`.
     #[inline(always)]
-    fn draw(&mut self, (number, block): (usize, &BasisBlock), drawn: &[u8; RUNS]) {
+    fn take_dither(&mut self, samples: &SampleBlock, places: Range<usize>) {
+        if let Plane::Rounded(plane) = self.result.term.plane {
+            let to = self.plane_dither[places].iter_mut();
+            to.zip(&samples.dithers[plane]).for_each(|(to, &dither)| *to = dither.into());
+        }
+    }
+
+    /// Takes only the samples that are drawn from the block with this `number`.
+    #[inline(always)]
+    fn draw(&mut self, (number, block): (usize, &BasisBlock), samples: &SampleBlock) {
         let [mut values, mut squares] = [[0.0; BLOCK]; 2];
         for (entry, draws) in self.rounded.iter_mut().enumerate() {
             block.column(self.result.term.sum, entry, &mut values);
             squares.iter_mut().zip(&values).for_each(|(sum, value)| *sum += value * value);
             let draws = &mut draws[number % RUN * RUNS..];
             draws.fill(0.0);
-            for (run, &drawn) in drawn.iter().enumerate() {
+            for (run, &drawn) in samples.drawn.iter().enumerate() {
                 draws[run] = RUN as f64 * values[run * RUN + usize::from(drawn)];
             }
         }
-        // A draw is like a rounding whose step is the range of what it may give. That is `RUN` times the
-        // distance between two of the run's products, whose square is at most twice the sum of theirs.
-        self.result.squared_steps.push((2 * RUN * RUN) as f64 * sizes(&squares).0);
+        self.take_dither(samples, number % RUN * RUNS..(number % RUN + 1) * RUNS);
+        // A draw's variance is at most `RUN` times the sum of the run's squared products, and a step stands for two
+        // standard deviations.
+        self.result.squared_steps.push(4.0 * DRAW_VARIANCES * RUN as f64 * sizes(&squares).0);
     }
 
     /// Rounds what has been taken from the last so many `blocks` of samples, into block `number` of the columns.
     #[inline(always)]
     fn round(&mut self, (number, blocks): (usize, usize), all: &mut Columns, dither: &mut Dither) {
-        let TermColumns { term, columns, totals, squared_steps, .. } = &mut self.result;
-        let (has_digits, mut largest_step) = (matches!(term.sum, Sum::Score(_)), 0.0f64);
+        let TermColumns { term, columns, totals, with_dither, squared_steps, .. } =
+            &mut self.result;
+        let (has_digits, mut largest_step) = (term.sum == Sum::Score, 0.0f64);
         for (entry, sum) in totals.iter_mut().enumerate() {
             let (earlier, later) = self.rounded.split_at_mut(entry);
             let rounded = &mut later[0];
@@ -248,6 +281,7 @@ impl TermBuilder {
             let step = all.set((number, columns.start + entry), rounded, term.plane.top(), dither);
             largest_step = if has_digits { step } else { largest_step.max(step) };
             *sum += block_dot(rounded, &[1.0; BLOCK]);
+            with_dither[entry] += block_dot(rounded, &self.plane_dither);
             for other in 0..=entry {
                 self.gram[(entry, other)] += block_dot(&self.rounded[entry], &self.rounded[other]);
             }
@@ -260,5 +294,26 @@ impl TermBuilder {
     fn finish(self) -> TermColumns {
         let max_squared_step = self.result.squared_steps.iter().copied().fold(0.0, f64::max);
         TermColumns { squares: self.gram.norm_bound(), max_squared_step, ..self.result }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_draws_tails_are_within_the_stated_variance_and_one_outlier_needs_it_all() {
+        let (mut rng, mut worst) = (fastrand::Rng::with_seed(1), 0.0f64);
+        for trial in 0..200_000 {
+            let (size, spread) = (8.0 * rng.f64(), [0.0, 0.1, 1.0, 10.0][trial % 4]);
+            let values: [f64; RUN] =
+                std::array::from_fn(|i| size * (f64::from(i == 0) + spread * (rng.f64() - 0.5)));
+            let mean = |of: &dyn Fn(f64) -> f64| values.map(of).iter().sum::<f64>() / RUN as f64;
+            let centre = mean(&|it| it);
+            let (variance, moment) =
+                (mean(&|it| (it - centre).powi(2)), mean(&|it| libm::exp(it - centre)));
+            worst = worst.max(2.0 * libm::log(moment) / (variance + 1e-9));
+        }
+        assert!((0.999 * DRAW_VARIANCES..DRAW_VARIANCES).contains(&worst), "{worst}");
     }
 }

@@ -18,7 +18,7 @@ pub(super) struct GroupSums<'a> {
     lanes: usize,
     blocks: usize,
     product: Product<'a>,
-    /// The sampled plane of each register of variants, and its product.
+    /// The sampled planes of each register of variants, and their product.
     sampled_planes: Aligned,
     sampled: Product<'a>,
     /// The first column of each scan's terms, in one of those products.
@@ -104,8 +104,8 @@ impl<'a> GroupSums<'a> {
         self.product.finish(spare);
     }
 
-    /// Returns the buffer for one register's sampled plane.
-    pub(super) fn sampled_plane<V: Register>(&mut self, register: usize) -> &mut [V] {
+    /// Returns the buffer for one register's sampled planes.
+    pub(super) fn sampled_planes<V: Register>(&mut self, register: usize) -> &mut [V] {
         &mut self.sampled_planes.view_mut()[register * SAMPLED_REGISTERS..][..SAMPLED_REGISTERS]
     }
 

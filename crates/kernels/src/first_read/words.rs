@@ -1,27 +1,36 @@
 //! Cuts one block of dosages into the exact planes that counts and linear scans multiply.
 
+use std::convert::identity;
+
 use bytemuck::cast_slice_mut;
 
 use super::columns::{BLOCK, Precision};
 use super::product::PlaneSlot;
-use super::records::{DecodedSpan, DenseRecord};
+use super::records::{DecodedSpan, DenseRecord, SPAN};
 use super::sample_list::NOBODY;
 use crate::simd::register::Register;
 
-const fn slot(number: usize, precision: Precision) -> PlaneSlot {
-    PlaneSlot { offset: number * (BLOCK / 2 + 1), precision, has_short_words: false }
+const fn slot(offset: usize, precision: Precision) -> PlaneSlot {
+    PlaneSlot { offset, precision, has_short_words: false, holds_span: false }
 }
 
+/// The numbers of registers that hold a span of words and a block of them, with one to spare.
+const SPAN_WORDS: usize = SPAN / 2 + 1;
+const WORDS: usize = BLOCK / 2 + 1;
+
 /// The code less the denominator, or 0 if it is missing.
-pub(super) const CENTRED: PlaneSlot =
-    PlaneSlot { has_short_words: true, ..slot(0, Precision::Word) };
+pub(super) const CENTRED: PlaneSlot = PlaneSlot { offset: 0, has_short_words: true, ..UNCALLED };
 /// Is -1 for a missing dosage, and otherwise 0.
-pub(super) const UNCALLED: PlaneSlot = slot(1, Precision::Word);
+pub(super) const UNCALLED: PlaneSlot =
+    PlaneSlot { holds_span: true, ..slot(SPAN_WORDS, Precision::Word) };
 /// Are -1 for a dosage of at least 0.5, and for one of at most 1.5.
-pub(super) const CARRIES: [PlaneSlot; 2] = [slot(2, Precision::Word), slot(3, Precision::Word)];
+pub(super) const CARRIES: [PlaneSlot; 2] =
+    [slot(2 * SPAN_WORDS, Precision::Word), slot(2 * SPAN_WORDS + WORDS, Precision::Word)];
 /// What a float dosage has beyond its code, in two parts.
-pub(super) const FRACTIONS: [PlaneSlot; 2] =
-    [slot(4, Precision::Double), slot(6, Precision::Double)];
+pub(super) const FRACTIONS: [PlaneSlot; 2] = [
+    slot(2 * SPAN_WORDS + 2 * WORDS, Precision::Double),
+    slot(2 * SPAN_WORDS + 4 * WORDS, Precision::Double),
+];
 /// The number of registers that hold all planes of one register of variants.
 pub(super) const PLANE_REGISTERS: usize = FRACTIONS[1].offset + BLOCK + 1;
 
@@ -69,27 +78,32 @@ impl<V: Register> WordCutter<V> {
             #[inline(always)]
             || {
                 let (buffer, missing) = (&mut buffer[..PLANE_REGISTERS], V::splat(u32::MAX));
-                span.code_pairs(register, block, buffer);
-                for step in 0..if wanted.carries { BLOCK / 2 } else { 0 } {
-                    let (is_missing, centred) =
-                        (buffer[step].equals_i16(missing), buffer[step].sub_i16(self.denominator));
-                    buffer[CARRIES[0].offset + step] =
-                        is_missing.clear_in(centred.exceeds_i16(self.low));
-                    buffer[CARRIES[1].offset + step] =
-                        is_missing.clear_in(self.high.exceeds_i16(centred));
-                }
-                if self.has_missing {
-                    for step in 0..BLOCK / 2 {
-                        let is_missing = buffer[step].equals_i16(missing);
-                        buffer[step] = is_missing.clear_in(buffer[step].sub_i16(self.denominator));
-                        buffer[UNCALLED.offset + step] = is_missing;
-                    }
-                    buffer[UNCALLED.offset + NOBODY] = V::zeroed();
+                let (codes, uncalled) = (CENTRED.start(block), UNCALLED.start(block));
+                let denominator = self.denominator;
+                if !(wanted.carries || self.has_missing) {
+                    span.code_pairs(
+                        (register, block),
+                        &mut buffer[codes..],
+                        #[inline(always)]
+                        |pair| pair.sub_i16(denominator),
+                    );
                 } else {
-                    for code in &mut buffer[..BLOCK / 2] {
-                        *code = code.sub_i16(self.denominator);
+                    span.code_pairs((register, block), &mut buffer[codes..], identity);
+                    for step in 0..BLOCK / 2 {
+                        let pair = buffer[codes + step];
+                        let (is_missing, centred) =
+                            (pair.equals_i16(missing), pair.sub_i16(denominator));
+                        buffer[codes + step] = is_missing.clear_in(centred);
+                        buffer[uncalled + step] = is_missing;
+                        if wanted.carries {
+                            buffer[CARRIES[0].offset + step] =
+                                is_missing.clear_in(centred.exceeds_i16(self.low));
+                            buffer[CARRIES[1].offset + step] =
+                                is_missing.clear_in(self.high.exceeds_i16(centred));
+                        }
                     }
                 }
+                buffer[UNCALLED.offset + NOBODY] = V::zeroed();
                 buffer[CENTRED.offset + NOBODY] = V::zeroed();
                 if wanted.fractions {
                     span.fractions(register, block, &mut buffer[FRACTIONS[0].offset..]);

@@ -11,7 +11,7 @@ use cofit_regression::{Ancestry, Design};
 use super::columns::{MAX_DIGITS, RoundedColumn};
 use crate::first_read::columns::{BLOCK, Columns, Dither, Precision};
 use crate::first_read::members::{Members, Subset};
-use crate::first_read::records::MAX_DENOMINATOR;
+use crate::first_read::records::{MAX_DENOMINATOR, SPAN};
 use crate::first_read::sample_list::LIST_COLUMNS;
 use crate::simd::register::Register;
 
@@ -37,16 +37,25 @@ impl AncestryDigits {
         let mut rounded = vec![<[RoundedColumn; MAX_DIGITS]>::default(); columns.len()];
         let (dither, top) = (&mut Dither::new(key, "digits"), MAX_DENOMINATOR.into());
         for (number, (exact, rounded)) in columns.iter().zip(&mut rounded).enumerate() {
-            for (block, exact) in exact.chunks(BLOCK).enumerate() {
-                let (mut values, mut done) = ([0.0; BLOCK], [0.0; BLOCK]);
-                values[..exact.len()].copy_from_slice(exact);
+            for (first, exact) in (0..).step_by(SPAN / BLOCK).zip(exact.chunks(SPAN)) {
+                let [mut done, mut rest] = [[[0.0; BLOCK]; SPAN / BLOCK]; 2];
+                let blocks = exact.len().div_ceil(BLOCK);
                 V::enabled(
                     #[inline(always)]
                     || {
                         for (digit, rounded) in digits.iter_mut().zip(&mut *rounded) {
-                            let place = (block, number);
-                            let step = digit.set_digit(place, (&values, &mut done), top, dither);
-                            rounded.add_block(&done, step);
+                            let parts = exact.iter().zip(done.as_flattened());
+                            for (rest, (exact, done)) in
+                                rest.as_flattened_mut().iter_mut().zip(parts)
+                            {
+                                *rest = exact - done;
+                            }
+                            let step =
+                                digit.set_span((first, number), &mut rest[..blocks], top, dither);
+                            for (done, more) in done.iter_mut().zip(&rest).take(blocks) {
+                                done.iter_mut().zip(more).for_each(|(done, more)| *done += more);
+                                rounded.add_block(done, step);
+                            }
                         }
                     },
                 );
