@@ -161,7 +161,8 @@ These are single runs of `bench/reversed_alleles.py batches`, with other variant
 | simulated Europeans: all variants; an array | 500 | 94%; 96% | none |
 | an East Asian or an African array | 500 | none | none |
 
-Comparing linkage between batches would catch the rest at a like ancestry, and has not been tried.
+A second model read the change, and ran nothing. It found that separate files of cases and of controls can lose a true association at that site, if its odds ratio is over 1.5 and the two frequencies lie evenly about one half, as some in the MHC will.
+The warning names the waiver, and we kept the rule, since the alternative is a wrong row. Comparing linkage between batches would tell those apart, and would catch the rest at a like ancestry. It has not been tried.
 
 ## How a variant becomes missing
 
