@@ -127,11 +127,15 @@ impl Pass {
     }
 
     /// Returns an analyst's scans that may run a batch: of those that have one left, the ones with the
-    /// highest priority.
+    /// highest priority, and of those the first that fit in one job.
+    ///
+    /// The others take their places as they end. If all ran together, the window would hold so few batches that
+    /// most shards' workers had no chunk in it.
     fn runnable(&self, analyst: &Arrivals) -> Vec<MemberId> {
         let left = analyst.joined.iter().copied().filter(|id| self.scans[id].may_run_batch());
         let priority = left.clone().map(|id| self.scans[&id].work.priority).max();
-        left.filter(|id| Some(self.scans[id].work.priority) == priority).collect()
+        let first = left.filter(|id| Some(self.scans[id].work.priority) == priority);
+        first.take(MAX_GROUP_MEMBERS).collect()
     }
 
     /// Chooses the analyst whose turn it is, and the scans that may share that analyst's next job. New scans

@@ -48,6 +48,13 @@ fn scans_share_the_batches_that_they_have_in_common_and_a_higher_priority_goes_f
 }
 
 #[test]
+fn scans_beyond_one_job_follow_the_first_ones_without_a_gap() {
+    let jobs = take(&mut pass_of((0..70).map(|_| work(0..2))), 9);
+    let (first, later) = (Vec::from_iter(0..64), Vec::from_iter(64..70));
+    assert_eq!(jobs, [(0, first.clone()), (1, first), (0, later.clone()), (1, later)]);
+}
+
+#[test]
 fn a_job_takes_several_batches_of_a_few_long_scans_until_they_near_their_end() {
     let sizes = |scans: u32, batches: u32| {
         let jobs = take(&mut pass_of((0..scans).map(|_| work(0..batches))), 999);

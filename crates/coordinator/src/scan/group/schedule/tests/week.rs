@@ -69,9 +69,13 @@ impl RunningJob {
 
 impl Week {
     fn new(batches: u32) -> Self {
+        Self::of(SCANS, batches)
+    }
+
+    fn of(scans: u64, batches: u32) -> Self {
         let (mut schedule, start) = (Schedule::new(14, Duration::ZERO, None), Instant::now());
         schedule.set_capacity(WORKERS as usize, 0);
-        for id in (0..SCANS).map(MemberId) {
+        for id in (0..scans).map(MemberId) {
             schedule.reserve(id, pass_key("analyst"));
             schedule.join(
                 id,
@@ -88,7 +92,7 @@ impl Week {
             workers: BTreeMap::new(),
             reports_few_rows_left: true,
             commits: Vec::new(),
-            open_scans: SCANS,
+            open_scans: scans,
         }
     }
 
@@ -224,6 +228,18 @@ fn a_week_ends_within_seconds_of_its_workers() {
     let lost_s = week.now.as_secs_f64() - steady_s;
     println!("the start and the tail lose {lost_s:.1} s");
     assert!(lost_s < 20.0, "{lost_s} s");
+}
+
+#[test]
+fn hundreds_of_scans_keep_the_workers_as_busy_as_a_week_does() {
+    for scans in [64, 200, 1000] {
+        let mut study = Week::of(scans, 400);
+        study.run_until(200);
+        let end = study.now.as_secs().min(200) - 10;
+        let rate = study.rows_within(20..end) / (end - 20);
+        println!("{scans} scans: {rate} rows a second");
+        assert!(rate > 195_000, "{scans} scans: {rate}");
+    }
 }
 
 #[test]
