@@ -17,6 +17,7 @@ use super::fused_run::{QueuedFit, run_fused};
 use super::messages::{
     ChunkQuery, PinnedChunk, RequestId, TaskOutput, Urgency, WorkerResponse, weighted_rows,
 };
+use super::precedence::Precedence;
 use super::read_ahead::ReadAhead;
 use super::run_queue::{RunQueue, Ticket};
 use crate::BoxError;
@@ -38,6 +39,7 @@ pub(crate) struct WorkerContext {
     bulk: Lane,
     /// Look-ups run beside the long scans, so that they never wait for a whole chunk's arithmetic.
     look_ups: Lane,
+    precedence: Arc<Precedence>,
     /// The idle threads for the kernels, each with its working memory. The last is the most recently used.
     idle_threads: Mutex<Vec<(DedicatedThread, Scratch)>>,
     chunk_cache: Mutex<ChunkCache>,
@@ -85,6 +87,7 @@ impl WorkerContext {
             threads: threads as usize,
             bulk: Lane::new(threads),
             look_ups: Lane::new(threads),
+            precedence: Precedence::new(threads as usize),
             idle_threads: Mutex::default(),
             chunk_cache: Mutex::default(),
             read_locks: (0..READ_LOCK_STRIPES).map(|_| Default::default()).collect(),
@@ -97,14 +100,18 @@ impl WorkerContext {
         self.read_locks[chunk.number as usize % READ_LOCK_STRIPES].lock().await
     }
 
-    /// Runs kernels on the most recently used idle thread, or on a new one. The caller must hold a permit.
+    /// Runs kernels on the most recently used idle thread, or on a new one. The caller must hold a permit of `lane`.
     async fn compute<T: Send + 'static>(
         &self,
+        lane: &Lane,
         work: impl FnOnce(&mut Scratch) -> T + Send + 'static,
     ) -> T {
         let idle_threads = || self.idle_threads.lock().expect("no holder panicked");
         let (mut thread, mut scratch) = idle_threads().pop().unwrap_or_default();
-        let (result, scratch) = thread.run(move || (work(&mut scratch), scratch)).await;
+        let (precedence, is_look_up) =
+            (self.precedence.clone(), std::ptr::eq(lane, &self.look_ups));
+        let work = move || (precedence.run(is_look_up, || work(&mut scratch)), scratch);
+        let (result, scratch) = thread.run(work).await;
         idle_threads().push((thread, scratch));
         result
     }
@@ -173,7 +180,7 @@ impl WorkerContext {
     pub(crate) async fn prepare(self: Arc<Self>, design: Arc<HeldDesign>) {
         let _turn = self.read_ahead.turns.begin_request();
         let _permit = self.bulk.thread_permits.acquire().await;
-        self.compute(move |_| design.prepare_early()).await;
+        self.compute(&self.bulk, move |_| design.prepare_early()).await;
     }
 
     /// Does what [`Self::fit`] does, for those of a long scan's tasks that were not read ahead.
@@ -248,7 +255,7 @@ impl WorkerContext {
         if group.is_empty() {
             return;
         }
-        let results = self.compute(move |scratch| {
+        let results = self.compute(lane, move |scratch| {
             let group = group.into_iter().filter_map(|request| context.read(request));
             run_fused(group.collect(), scratch)
         });

@@ -15,6 +15,7 @@ pub mod list_query;
 pub mod matrix_query;
 pub mod messages;
 pub mod model_inputs;
+mod precedence;
 mod queries;
 mod read_ahead;
 mod run_queue;

@@ -23,6 +23,9 @@ use super::products::{TILE_VECTORS, TileColumn};
 use super::tile::{Samples, Tile};
 use crate::simd::{Doubles, SimdVector, reals_mut};
 
+/// The number of tiles after which a visit to everybody may give way to more urgent work.
+const TILES_PER_PAUSE: usize = 64;
+
 /// One variant's dosages in one scan, as a column that is zero for most samples if the variant is rare.
 ///
 /// A missing dosage is replaced by `mean`. A male's is then halved if the scan asks for that, and
@@ -371,6 +374,9 @@ impl<V: SimdVector> Visitor<V> {
             }
         }
         for (place, &(number, (rows, tile))) in tiles.iter().enumerate() {
+            if place % TILES_PER_PAUSE == 0 {
+                crate::pause::pause_point();
+            }
             load::<V, S>((loaded, work), (rows, tile), tiles.get(place + 1).map(|next| next.1));
             let (span, listed) = match tile {
                 Samples::From(first) => (first..first + loaded.steps * V::COUNT, None),
