@@ -1,12 +1,14 @@
 //! Keyed digests, by which a site recognises a column without keeping its values.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 
 use cofit_core::Digest;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::column::{Column, Role};
+use super::messages::encode;
 
 /// How many people are hashed in one call, which is enough for BLAKE3 to use vector instructions.
 const PEOPLE_PER_UPDATE: usize = 4096;
@@ -38,15 +40,30 @@ pub(crate) type Pseudonym = [u8; 8];
 pub(crate) struct Digester {
     key: [u8; 32],
     /// Each person's pseudonym and position in a column, sorted by pseudonym.
-    order: Vec<(Pseudonym, usize)>,
+    order: Order,
 }
+
+type Order = Arc<[(Pseudonym, usize)]>;
 
 impl Digester {
     pub(crate) fn new(secret: &[u8; 32], people: &[String]) -> Self {
+        /// The last order, with a keyed hash of its people. Every admission and every plan needs the same.
+        static LAST: Mutex<Option<(blake3::Hash, Order)>> = Mutex::new(None);
         let id_key = blake3::derive_key("cofit history person", secret);
-        let pseudonym = |id: &String| truncate(blake3::keyed_hash(&id_key, id.as_bytes()));
-        let mut order: Vec<_> = people.par_iter().map(pseudonym).zip(0..people.len()).collect();
-        order.par_sort_unstable_by_key(|&(pseudonym, _)| u64::from_be_bytes(pseudonym));
+        let (subject, last) = (blake3::keyed_hash(&id_key, &encode(&people)), || {
+            LAST.lock().expect("no thread panicked")
+        });
+        let known = last().clone().filter(|(other, _)| *other == subject);
+        let order = known.map_or_else(
+            || {
+                let pseudonym = |id: &String| truncate(blake3::keyed_hash(&id_key, id.as_bytes()));
+                let mut order: Vec<_> =
+                    people.par_iter().map(pseudonym).zip(0..people.len()).collect();
+                order.par_sort_unstable_by_key(|&(pseudonym, _)| u64::from_be_bytes(pseudonym));
+                last().insert((subject, order.into())).1.clone()
+            },
+            |(_, order)| order,
+        );
         Self { key: blake3::derive_key("cofit history column", secret), order }
     }
 
@@ -57,7 +74,7 @@ impl Digester {
 
     /// Returns a digest of the people and their order.
     pub(crate) fn people_digest(&self) -> Digest {
-        Digest::of("cofit history people", &self.order)
+        Digest::of("cofit history people", &self.order[..])
     }
 
     /// Returns the digest of `values`. Those of a site covariate are zero for anyone not analysed,
@@ -74,7 +91,7 @@ impl Digester {
         let mut hasher = blake3::Hasher::new_keyed(&self.key);
         let mut levels = BTreeMap::new();
         let mut buffer: Vec<[[u8; 8]; 2]> = Vec::with_capacity(PEOPLE_PER_UPDATE);
-        for &(pseudonym, position) in &self.order {
+        for &(pseudonym, position) in self.order.iter() {
             let bits = match values[position] {
                 0.0 => continue,
                 value if value.is_nan() => u64::MAX,

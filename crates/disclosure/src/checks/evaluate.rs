@@ -261,7 +261,7 @@ impl<'a> Evaluator<'a> {
     /// Returns the stored values that have this digest, unless they are lost.
     pub(crate) fn stored(&self, digest: ColumnDigest) -> Option<Vec<f64>> {
         let values = self.values.as_ref()?;
-        Some(values.read(digest).ok()?.to_vec(values.people))
+        Some(values.read(digest).ok()?.into_vec(values.people))
     }
 
     /// Returns whether the files still have each of the stored values with this `digest`, under the name in `spec`.

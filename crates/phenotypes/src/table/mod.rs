@@ -226,10 +226,16 @@ impl PhenotypeTable {
     /// samples, and comparing the lists is much cheaper than matching them. Passing the
     /// result's own list saves even the comparison.
     pub(crate) fn matches(&self, samples: &[String]) -> Arc<SampleMatches> {
-        let mut last = self.last_matches.lock().unwrap_or_else(PoisonError::into_inner);
+        let lock = || self.last_matches.lock().unwrap_or_else(PoisonError::into_inner);
         let is_current = |last: &Arc<SampleMatches>| {
             std::ptr::eq(&last.samples[..], samples) || last.samples == samples
         };
+        // Other threads need not wait for the comparison.
+        let seen = lock().clone();
+        if let Some(current) = seen.filter(is_current) {
+            return current;
+        }
+        let mut last = lock();
         let matches = last.take().filter(is_current).unwrap_or_else(|| {
             let matches = |file: &TableFile| Matches::new(&file.ids(), samples, &self.families);
             let by_file = self.files.iter().map(matches).collect();
@@ -241,6 +247,11 @@ impl PhenotypeTable {
             })
         });
         last.insert(matches).clone()
+    }
+
+    /// Calls `read` with the table's own copy of `samples`, which spares each column a comparison of the lists.
+    pub fn with_samples<T>(&self, samples: &[String], read: impl FnOnce(&[String]) -> T) -> T {
+        read(&self.matches(samples).samples)
     }
 
     /// Returns the phenotype file, and then the covariate file if there is one.

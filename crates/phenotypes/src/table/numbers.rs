@@ -14,6 +14,9 @@ const MAX_PARSED_COLUMNS: usize = 64;
 /// How many further columns are parsed with one that continues a sequence. They leave room for the covariates.
 const READ_AHEAD_COLUMNS: usize = 23;
 
+/// A column continues a sequence if one of this many before it is parsed. Several threads take turns in any order.
+const MAX_SEQUENCE_GAP: usize = 8;
+
 /// The index of a file, and of a column in it.
 type Location = (usize, usize);
 
@@ -22,11 +25,15 @@ type NumericColumn = Vec<f64>;
 
 /// The columns that were asked for last, with the least recently used first.
 #[derive(Default)]
-pub(super) struct ParsedColumns(Mutex<Vec<(Location, Arc<NumericColumn>)>>);
+pub(super) struct ParsedColumns {
+    latest: Mutex<Vec<(Location, Arc<NumericColumn>)>>,
+    /// Is held while a wide table is parsed, so that several threads do not read the same columns ahead.
+    turn: Mutex<()>,
+}
 
 impl ParsedColumns {
     fn lock(&self) -> MutexGuard<'_, Vec<(Location, Arc<NumericColumn>)>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.latest.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn get(&self, wanted: Location) -> Option<Arc<NumericColumn>> {
@@ -49,6 +56,11 @@ impl PhenotypeTable {
         &self,
         names: &[&str],
     ) -> Result<BTreeMap<Location, Arc<NumericColumn>>, TableError> {
+        let is_wide = self.files.iter().any(|file| file.names.len() > MAX_PARSED_COLUMNS);
+        let is_lacking = |name: &&str| {
+            self.locations(name).into_iter().flatten().any(|at| self.parsed.get(at).is_none())
+        };
+        let _turn = (is_wide && names.iter().any(is_lacking)).then(|| self.parsed.turn.lock());
         let (mut found, mut wanted) = (BTreeMap::new(), vec![BTreeSet::new(); self.files.len()]);
         for name in names {
             for (file, column) in self.locations(name)? {
@@ -76,14 +88,16 @@ impl PhenotypeTable {
         Ok(found)
     }
 
-    /// Returns the columns that follow the `wanted` one of a file, if the one before it was used lately. A study
+    /// Returns the columns that follow the `wanted` one of a file, if one just before it was used lately. A study
     /// usually takes its traits in the file's order, and reaching a line costs far more than parsing a cell.
     fn read_ahead(&self, file: usize, wanted: &BTreeSet<usize>) -> BTreeSet<usize> {
         let width = self.files[file].names.len();
         let is_parsed = |column: usize| self.parsed.get((file, column)).is_some();
-        let last =
-            wanted.last().filter(|&&it| width > MAX_PARSED_COLUMNS && it > 0 && is_parsed(it - 1));
-        let following = last.into_iter().flat_map(|&it| (it + 1..width).take(READ_AHEAD_COLUMNS));
+        let last = wanted.last().filter(|_| width > MAX_PARSED_COLUMNS);
+        let used =
+            last.and_then(|&it| (0..it).rev().take(MAX_SEQUENCE_GAP).find(|&it| is_parsed(it)));
+        let following =
+            used.into_iter().flat_map(|it| (it + 1..width).take(1 + READ_AHEAD_COLUMNS));
         following.filter(|&it| !is_parsed(it)).collect()
     }
 

@@ -198,11 +198,9 @@ pub fn leave_out_separated(columns: &mut Columns) {
         let in_level = in_level_of_one_class(columns, &outcome);
         let mut moves = if in_level.contains(&true) {
             in_level.into_iter().map(f64::from).collect()
-        } else if has_vast_site_value(columns) {
-            // The null fit then proves a maximum or fails.
+        } else if is_sample_unseparated(columns) || has_vast_site_value(columns) {
+            // With a vast value, the null fit proves a maximum or fails.
             return;
-        } else if is_sample_unseparated(columns) {
-            Vec::new()
         } else {
             moves_along_own_columns(columns)
         };

@@ -77,7 +77,11 @@ pub(super) fn keep(
     columns: &Columns,
     samples: &[String],
 ) -> Result<(), DeclineReason> {
-    let bytes = format::encode(KeptColumns::FORMAT, &(columns, Some(samples)));
+    // A buffer that grew would be mapped and copied several times.
+    let ids: usize = samples.iter().map(|id| id.len() + 2).sum();
+    let mut bytes = Vec::with_capacity(columns.size_bytes() + ids + (64 << 10));
+    bytes.extend(format::header(KeptColumns::FORMAT));
+    let bytes = postcard::to_io(&(columns, Some(samples)), bytes).expect("our own types serialise");
     durable::write(&path(site, scan, pinned), &bytes).map_err(cannot_save)
 }
 

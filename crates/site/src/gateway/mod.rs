@@ -180,6 +180,8 @@ struct GatewayState {
     trait_counting_lock: Arc<Mutex<()>>,
     /// Lets [`MAX_COMPUTING_PLANS`] plans compute at once.
     planning_permits: Semaphore,
+    /// Lets as many plans save their columns at once, each from a copy.
+    saving_permits: Semaphore,
     /// Lets one scan at a time keep a copy of the phenotypes.
     table_copy_lock: std::sync::Mutex<()>,
 }
@@ -264,6 +266,7 @@ impl Gateway {
             traits_lock: Mutex::default(),
             trait_counting_lock: Arc::default(),
             planning_permits: Semaphore::new(MAX_COMPUTING_PLANS),
+            saving_permits: Semaphore::new(MAX_COMPUTING_PLANS),
             table_copy_lock: Default::default(),
             credentials,
             settings: self,

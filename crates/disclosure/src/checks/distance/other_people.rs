@@ -16,7 +16,7 @@ use super::remainder::{Remainder, remainder_of_last};
 use crate::checks::column::Role;
 use crate::checks::column_difference::count_people;
 use crate::checks::evaluate::Evaluator;
-use crate::checks::history::{HistoryError, Vector};
+use crate::checks::history::{HistoryError, Vector, values_of_byte};
 use crate::checks::job::{CheckJob, Target};
 use crate::checks::outlier::{MIN_LEVEL_PEOPLE, Spread};
 use crate::checks::pair::Pairs;
@@ -95,6 +95,16 @@ struct Trait {
     analysed: Arc<[u8]>,
 }
 
+/// What the first people who have two traits show of them.
+#[derive(Default)]
+struct Sample {
+    people: usize,
+    /// Whether anybody's two values differ.
+    differs: bool,
+    /// Is NaN if either trait is constant.
+    correlation: f64,
+}
+
 impl Trait {
     fn read(job: &CheckJob, target: Target, evaluator: &Evaluator) -> Option<Self> {
         let stored = evaluator.values.as_ref()?;
@@ -107,26 +117,37 @@ impl Trait {
         count_people(self.analysed.iter().zip(&other.analysed[..]).map(|(a, b)| a ^ b))
     }
 
-    /// Returns the values of both traits, for the first people who have both.
-    fn sample(&self, other: &Self) -> [Vec<f64>; 2] {
-        let (mut sample, mut nonzero) = ([Vec::new(), Vec::new()], [0, 0]);
+    /// Sums both traits' values over the first people who have both.
+    fn sample(&self, other: &Self) -> Sample {
+        let (mut sample, mut nonzero, mut origins) = (Sample::default(), [0, 0], None);
+        let mut lanes = [[0.0; 8]; 5];
         let bytes = self.analysed.iter().zip(&other.analysed[..]).map(|(a, b)| a & b).enumerate();
         for (at, shared) in bytes.filter(|it| it.1 != 0) {
-            for bit in (0..8).filter(|bit| shared >> bit & 1 == 1) {
-                for (side, values) in [&self.values, &other.values].into_iter().enumerate() {
-                    let value = match values {
-                        Vector::Reals(all) => all[8 * at + bit],
-                        Vector::Bits(all) => f64::from(all[at] >> bit & 1),
-                    };
-                    sample[side].push(value);
-                    nonzero[side] += usize::from(value != 0.0);
+            let ([ours, theirs], counts) =
+                ([self, other].map(|it| it.values.eight(at)), values_of_byte(shared));
+            let first = shared.trailing_zeros() as usize;
+            // Sums about one of the values keep their digits, and are zero for a constant.
+            let [x0, y0] = *origins.get_or_insert([ours[first], theirs[first]]);
+            let [mut of_ours, mut of_theirs, mut differing] = [0u8; 3];
+            for lane in 0..8 {
+                let (x, y) = ((ours[lane] - x0) * counts[lane], (theirs[lane] - y0) * counts[lane]);
+                for (sums, term) in lanes.iter_mut().zip([x, y, x * x, y * y, x * y]) {
+                    sums[lane] += term;
                 }
+                of_ours |= u8::from(ours[lane] != 0.0) << lane;
+                of_theirs |= u8::from(theirs[lane] != 0.0) << lane;
+                differing |= u8::from(ours[lane] != theirs[lane]) << lane;
             }
+            let count = |flags: u8| (flags & shared).count_ones() as usize;
+            nonzero = [nonzero[0] + count(of_ours), nonzero[1] + count(of_theirs)];
+            sample.people += count(shared);
+            sample.differs |= differing & shared != 0;
             if nonzero[0].min(nonzero[1]) >= SAMPLED_VALUES {
                 break;
             }
         }
-        sample
+        let [x, y, xx, yy, xy] = lanes.map(|sums| sums.iter().sum::<f64>() / sample.people as f64);
+        Sample { correlation: (xy - x * y) / ((xx - x * x) * (yy - y * y)).sqrt(), ..sample }
     }
 
     /// Returns whether the two are correlated, unless the pair check suffices. It does for two binary traits,
@@ -135,10 +156,10 @@ impl Trait {
         if self.values.as_bits().and(other.values.as_bits()).is_some() {
             return false;
         }
-        let [ours, theirs] = self.sample(other);
-        ours.len() >= MIN_SHARED_PEOPLE
-            && (ours != theirs || self.unshared_people(other) == MIN_DIFFERING_PEOPLE)
-            && correlation(&ours, &theirs, &vec![1.0; ours.len()]).abs() > MIN_CORRELATION
+        let Sample { people, differs, correlation } = self.sample(other);
+        people >= MIN_SHARED_PEOPLE
+            && correlation.abs() > MIN_CORRELATION
+            && (differs || self.unshared_people(other) == MIN_DIFFERING_PEOPLE)
     }
 
     /// Returns the values less their median, which is the shift of a site that fits none. Some must be analysed.
@@ -159,7 +180,7 @@ impl Trait {
         people: usize,
     ) -> Result<Remainder, HistoryError> {
         let unshared = self.unshared_people(other);
-        if unit == 0.0 || self.sample(other)[0].len() < MIN_SHARED_PEOPLE {
+        if unit == 0.0 || self.sample(other).people < MIN_SHARED_PEOPLE {
             let (squares, largest_square) = (unshared as f64, f64::from(unshared > 0));
             return Ok(Remainder {
                 people: unshared,
@@ -188,4 +209,27 @@ pub(super) fn correlation(one: &[f64], other: &[f64], shared: &[f64]) -> f64 {
     let products =
         one.iter().zip(other).zip(shared).map(|((x, y), is)| is * (x - a.mean) * (y - b.mean));
     products.sum::<f64>() / (a.people as f64 * a.deviation * b.deviation)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::checks::history::pack;
+
+    #[test]
+    fn a_sample_has_the_correlation_of_its_people_whatever_the_origin() {
+        let shared = Vec::from_iter((0..1001).map(|at| f64::from(at % 5 != 0)));
+        let cases = Vec::from_iter((0..1001).map(|at| f64::from(at % 50 == 1)));
+        let bits = |all: &[f64]| Arc::<[u8]>::from(pack(all.iter().map(|&it| it == 1.0)));
+        let disease = Trait { values: Vector::Bits(bits(&cases)), analysed: bits(&shared) };
+        for origin in [0.0, 1e9] {
+            let level = |(at, case)| origin + 9.0 * case + f64::from(at).sin();
+            let levels = Vec::from_iter((0..).zip(cases.iter().copied()).map(level));
+            let expected = correlation(&cases, &levels, &shared);
+            let marker = Trait { values: Vector::Reals(levels), analysed: bits(&[1.0; 1001]) };
+            let sample = disease.sample(&marker);
+            assert!(sample.people == 800 && sample.differs && marker.follows(&disease));
+            assert!((sample.correlation - expected).abs() < 1e-9, "{expected}");
+        }
+    }
 }

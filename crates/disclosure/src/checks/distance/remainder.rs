@@ -123,15 +123,18 @@ struct Residual {
 
 impl Residual {
     fn of(residuals: Vec<f64>) -> Self {
-        let mut all = Vec::from_iter(residuals.into_iter().map(|x| x * x).zip(0..));
-        let squares = all.iter().map(|it| it.0).sum();
-        if all.len() >= MIN_DIFFERING_PEOPLE {
-            all.select_nth_unstable_by(MIN_DIFFERING_PEOPLE - 1, |a, b| b.0.total_cmp(&a.0));
-            all.truncate(MIN_DIFFERING_PEOPLE - 1);
+        // The largest squares so far, in descending order, each with its person.
+        let (mut few, mut squares) = ([(0.0, 0); MIN_DIFFERING_PEOPLE - 1], 0.0);
+        for (person, square) in residuals.into_iter().map(|x| x * x).enumerate() {
+            squares += square;
+            let is_below = |other: &(f64, usize)| other.0.total_cmp(&square).is_lt();
+            if is_below(&few[few.len() - 1]) {
+                let place = few.partition_point(|other| !is_below(other));
+                few[place..].rotate_right(1);
+                few[place] = (square, person);
+            }
         }
-        let squares_of_few = all.iter().map(|it| it.0).sum();
-        let (square, person) =
-            all.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or_default();
+        let (squares_of_few, (square, person)) = (few.iter().map(|it| it.0).sum(), few[0]);
         Self { person, largest: square.sqrt(), squares, squares_of_few }
     }
 }

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::Digest;
+use rayon::prelude::*;
 
 use super::MIN_DIFFERING_PEOPLE;
 use super::people::close_fit;
@@ -23,6 +24,9 @@ use crate::checks::pair::Pairs;
 /// A site needs this many people for each independent term and each person who may be left out. Otherwise
 /// its fit could match a column by chance.
 const MIN_PEOPLE_PER_TERM: usize = 2;
+/// The most sets of people that are regressed at once, each with a batch of columns in memory. Tuned: it is a
+/// gateway's usual number of threads.
+const MAX_REGRESSIONS_AT_ONCE: usize = 4;
 
 /// A stored column, as a term of a regression.
 #[derive(Clone, Copy)]
@@ -50,15 +54,16 @@ impl Term {
 
     fn read(self, values: &Values, analysed: &[f64]) -> Result<Vector, HistoryError> {
         let of_analysed = |digest| {
-            let all = values.read(digest)?.to_vec(values.people);
-            Ok::<_, HistoryError>(all.into_iter().zip(analysed).map(|(x, is)| x * is))
+            let mut all = values.read(digest)?.into_vec(values.people);
+            all.iter_mut().zip(analysed).for_each(|(x, is)| *x *= is);
+            Ok::<_, HistoryError>(all)
         };
         Ok(match self {
             Self::Whole(digest) => values.read(digest)?,
-            Self::Analysed(digest) => Vector::Reals(of_analysed(digest)?.collect()),
-            Self::Level(digest, level) => {
-                Vector::Bits(pack(of_analysed(digest)?.map(|x| x as u64 == level)).into())
-            }
+            Self::Analysed(digest) => Vector::Reals(of_analysed(digest)?),
+            Self::Level(digest, level) => Vector::Bits(
+                pack(of_analysed(digest)?.into_iter().map(|x| x as u64 == level)).into(),
+            ),
         })
     }
 }
@@ -93,9 +98,8 @@ impl Regressions<'_> {
         let targets = job.entries_and(self.columns);
         let targets = Vec::from_iter(targets.filter_map(|it| Some((it, self.people_in(it)?))));
 
-        let mut found = BTreeMap::new();
-        for ((people, is_local), tested) in by_people {
-            let mut related = BTreeSet::from([people]);
+        let of_people = |((people, is_local), tested): &((ColumnDigest, bool), Vec<usize>)| {
+            let mut related = BTreeSet::from([*people]);
             let is_linked = |sets: &&BTreeSet<_>, to: &BTreeSet<_>| {
                 !sets.is_disjoint(to) && !sets.is_subset(to)
             };
@@ -105,13 +109,32 @@ impl Regressions<'_> {
             let terms = targets.iter().filter(|&&(target, of)| {
                 of.is_none_or(|it| related.contains(&it))
                     && job.spec_of(target).is_some_and(|it| {
-                        it.role == Role::Analysed || it.role.is_local() == is_local
+                        it.role == Role::Analysed || it.role.is_local() == *is_local
                     })
-                    && !self.is_narrowly_approved(target, &tested)
+                    && !self.is_narrowly_approved(target, tested)
             });
-            let remainders =
-                self.regress(people, &Vec::from_iter(terms.map(|it| it.0)), &tested)?;
-            found.extend(tested.into_iter().zip(remainders));
+            Vec::from_iter(terms.map(|it| it.0))
+        };
+        // Two threads must not restore the same values, so that comes first.
+        let regressions = Vec::from_iter(by_people.into_iter().map(|set| {
+            let terms = of_people(&set);
+            let entries = terms.iter().filter_map(|&target| match target {
+                Target::Entry(index) if set.0.0 != ColumnDigest::ZERO => {
+                    Some(&job.view.entries[index])
+                }
+                _ => None,
+            });
+            (evaluator.restore(entries), set.0.0, terms, set.1)
+        }));
+        let mut found = BTreeMap::new();
+        for some in regressions.chunks(MAX_REGRESSIONS_AT_ONCE) {
+            let regress = |(lost, people, terms, tested): &(_, _, Vec<_>, Vec<_>)| {
+                self.regress(*people, terms, lost, tested)
+            };
+            let remainders: Vec<_> = some.par_iter().map(regress).collect();
+            for ((.., tested), remainders) in some.iter().zip(remainders) {
+                found.extend(tested.iter().copied().zip(remainders?));
+            }
         }
         Ok(found)
     }
@@ -135,26 +158,24 @@ impl Regressions<'_> {
             && !tested.iter().all(|&column| covers_variants(self.job, column, index))
     }
 
-    /// Regresses each of the `tested` columns, which all have these `people`, on the `targets` before it.
+    /// Regresses each of the `tested` columns, which all have these `people`, on the `targets` before it. The values
+    /// of some of those are `lost`.
     fn regress(
         &self,
         people: ColumnDigest,
         targets: &[Target],
+        lost: &BTreeSet<ColumnDigest>,
         tested: &[usize],
     ) -> Result<Vec<Remainder>, HistoryError> {
         let Self { job, pairs, values, .. } = *self;
         if people == ColumnDigest::ZERO {
             return Ok(vec![Remainder::default(); tested.len()]);
         }
-        let lost = self.evaluator.restore(targets.iter().filter_map(|&target| match target {
-            Target::Entry(index) => Some(&job.view.entries[index]),
-            _ => None,
-        }));
         // Each term is listed once, with its position and the first target that has it.
         let mut terms = vec![Term::Whole(people)];
         let mut firsts = BTreeMap::from([(people, (0, Target::Zero))]);
         for &target in targets {
-            for term in self.terms_of(target, &lost)? {
+            for term in self.terms_of(target, lost)? {
                 firsts.entry(term.digest()).or_insert_with(|| {
                     terms.push(term);
                     (terms.len() - 1, target)
@@ -170,7 +191,7 @@ impl Regressions<'_> {
         let (mut places, mut regressions) = (Vec::new(), Vec::new());
         for (place, &column) in tested.iter().enumerate() {
             let (own, summary) = (Target::Column(column), &job.columns[column].summary);
-            let (position, first) = firsts[&self.terms_of(own, &lost)?[0].digest()];
+            let (position, first) = firsts[&self.terms_of(own, lost)?[0].digest()];
             // The pair check judges a column that equals another at only some sites.
             let is_first = first == own || pairs.pair(column, first).differs == 0;
             let has_room = summary.spread.people

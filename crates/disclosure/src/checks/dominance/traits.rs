@@ -7,7 +7,6 @@
 //!
 //! The sites open only votes.
 
-use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
@@ -131,19 +130,20 @@ impl Sketch {
 
     /// Returns this site's votes that the two traits correlate among the people whom both scans analyse.
     pub(super) fn votes(&self, other: &Self) -> usize {
-        let (mut ours, mut theirs) = (&self.drawn[..], &other.drawn[..]);
-        let (mut shared, mut moments) = (0, [Moments::default(); 2]);
-        while let ([a, after_a @ ..], [b, after_b @ ..]) = (ours, theirs) {
-            match a.person.cmp(&b.person) {
-                Ordering::Less => ours = after_a,
-                Ordering::Greater => theirs = after_b,
-                Ordering::Equal => {
-                    let weight = f64::from(a.chance.min(b.chance)).recip();
-                    for (kind, moments) in moments.iter_mut().enumerate() {
-                        moments.add(weight, a.values[kind].into(), b.values[kind].into());
-                    }
-                    (ours, theirs, shared) = (after_a, after_b, shared + 1);
-                }
+        let (ours, theirs) = (&self.drawn[..], &other.drawn[..]);
+        let mut matches = vec![(0, 0); ours.len().min(theirs.len()) + 1];
+        let (mut i, mut j, mut shared) = (0, 0, 0);
+        // This merge has no branch, which would be mispredicted half of the time.
+        while let (Some(a), Some(b)) = (ours.get(i), theirs.get(j)) {
+            matches[shared] = (i, j);
+            shared += usize::from(a.person == b.person);
+            (i, j) = (i + usize::from(a.person <= b.person), j + usize::from(b.person <= a.person));
+        }
+        let mut moments = [Moments::default(); 2];
+        for (a, b) in matches[..shared].iter().map(|&(i, j)| (&ours[i], &theirs[j])) {
+            let weight = f64::from(a.chance.min(b.chance)).recip();
+            for (kind, moments) in moments.iter_mut().enumerate() {
+                moments.add(weight, a.values[kind].into(), b.values[kind].into());
             }
         }
         if shared < MIN_SHARED_PEOPLE { 0 } else { moments[0].votes().max(moments[1].votes()) }

@@ -20,7 +20,9 @@ use serde_bytes::ByteBuf;
 pub use self::agree::agree;
 pub use self::record::HistoryRecord;
 pub(crate) use self::record::{Body, Edit, EntryRef, Event, HistoryEntry, PrivatePart, Standing};
-pub(crate) use self::values::{ValueCache, Values, Vector, pack, read_file, write_file};
+pub(crate) use self::values::{
+    ValueCache, Values, Vector, pack, read_file, values_of_byte, write_file,
+};
 pub(crate) use self::view::{Consent, Known, View};
 use super::column::Column;
 use super::digest::Digester;

@@ -5,7 +5,7 @@
 //!
 //! Every job uses all sets of people, so columns of zeros and ones also stay in memory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, RwLock};
@@ -24,11 +24,21 @@ const PARTIAL_EXTENSION: &str = "partial";
 
 /// How much of the real columns one job keeps in memory. Tuned: a small site then reads the widest model's only once.
 const KEPT_REAL_BYTES: usize = 8 << 20;
+/// It keeps this many of those that it reads often, whatever their size. That holds the usual covariates.
+const MIN_KEPT_REALS: usize = 16;
+/// A column is read often if it has been read this many times.
+const MIN_FREQUENT_READS: usize = 4;
 
 /// The eight people's values in each byte of a [`Vector::Bits`].
 static BYTE_VALUES: LazyLock<[[f64; 8]; 256]> = LazyLock::new(|| {
     std::array::from_fn(|byte| std::array::from_fn(|bit| (byte >> bit & 1) as f64))
 });
+
+/// Returns the eight people's values in one byte of a [`Vector::Bits`].
+#[inline]
+pub(crate) fn values_of_byte(byte: u8) -> [f64; 8] {
+    BYTE_VALUES[usize::from(byte)]
+}
 
 /// One column's values for all of a site's people.
 #[derive(Clone)]
@@ -57,8 +67,24 @@ impl Vector {
         }
     }
 
+    /// Returns the values of the people in the byte with this number. Those beyond the last are zero.
+    #[inline]
+    pub(crate) fn eight(&self, byte: usize) -> [f64; 8] {
+        match self {
+            Self::Bits(bytes) => values_of_byte(bytes[byte]),
+            Self::Reals(all) => all[8 * byte..].first_chunk().copied().unwrap_or_else(|| {
+                std::array::from_fn(|bit| all.get(8 * byte + bit).copied().unwrap_or(0.0))
+            }),
+        }
+    }
+
     pub(crate) fn as_bits(&self) -> Option<&[u8]> {
         if let Self::Bits(bytes) = self { Some(bytes) } else { None }
+    }
+
+    /// Does what [`Self::to_vec`] does, without a copy.
+    pub(crate) fn into_vec(self, people: usize) -> Vec<f64> {
+        if let Self::Reals(values) = self { values } else { self.to_vec(people) }
     }
 
     pub(crate) fn to_vec(&self, people: usize) -> Vec<f64> {
@@ -127,8 +153,35 @@ pub(crate) struct Values<'a> {
     pub(crate) directory: PathBuf,
     pub(crate) people: usize,
     write_error: Mutex<Option<HistoryError>>,
-    /// The first real columns that were read, up to [`KEPT_REAL_BYTES`].
-    reals: RwLock<BTreeMap<ColumnDigest, Vec<f64>>>,
+    /// The first real columns that were read, up to [`KEPT_REAL_BYTES`], and the latest that were read often.
+    reals: RwLock<KeptReals>,
+}
+
+/// The real columns that one job keeps in memory.
+#[derive(Default)]
+struct KeptReals {
+    values: BTreeMap<ColumnDigest, Vec<f64>>,
+    /// Those of them that are kept because they were read often, oldest first.
+    frequent: VecDeque<ColumnDigest>,
+    /// How often each column has been read from the disk since it was last kept.
+    reads: BTreeMap<ColumnDigest, usize>,
+}
+
+impl KeptReals {
+    /// Notes that a column has been read from the disk, and keeps it if it should be.
+    fn offer(&mut self, digest: ColumnDigest, values: &[f64]) {
+        let reads = *self.reads.entry(digest).and_modify(|reads| *reads += 1).or_insert(1);
+        if (self.values.len() - self.frequent.len() + 1) * size_of_val(values) <= KEPT_REAL_BYTES {
+            self.values.insert(digest, values.into());
+        } else if reads >= MIN_FREQUENT_READS && !self.values.contains_key(&digest) {
+            if self.frequent.len() == MIN_KEPT_REALS {
+                self.frequent.pop_front().inspect(|oldest| drop(self.values.remove(oldest)));
+            }
+            self.reads.remove(&digest);
+            self.frequent.push_back(digest);
+            self.values.insert(digest, values.into());
+        }
+    }
 }
 
 impl ValueCache {
@@ -229,7 +282,7 @@ impl Values<'_> {
         if digest == ColumnDigest::ZERO {
             return Ok(Vector::Bits(vec![0; self.people.div_ceil(8)].into()));
         }
-        if let Some(values) = self.reals.read().expect("no thread panicked").get(&digest) {
+        if let Some(values) = self.reals.read().expect("no thread panicked").values.get(&digest) {
             return Ok(Vector::Reals(values.clone()));
         }
         if let Some(Some(bits)) = self.cache.memory().intact.get(&digest) {
@@ -244,10 +297,7 @@ impl Values<'_> {
         }
         let StoredColumn { values, mean } = StoredColumn::decode(&bytes, self.people);
         let values = Vec::from_iter(values.into_iter().map(|x| if x.is_nan() { mean } else { x }));
-        let mut reals = self.reals.write().expect("no thread panicked");
-        if (reals.len() + 1) * bytes.len() <= KEPT_REAL_BYTES {
-            reals.insert(digest, values.clone());
-        }
+        self.reals.write().expect("no thread panicked").offer(digest, &values);
         Ok(Vector::Reals(values))
     }
 

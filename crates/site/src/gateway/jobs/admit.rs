@@ -84,6 +84,9 @@ pub(super) async fn decide(
     };
     let permissions = registered::check_agreement_beside(site, is_used, ask, sum).await?;
 
+    if scans.len() > 1 {
+        super::column_comparison::read_ahead(site, &data, scans);
+    }
     let asked = Vec::from_iter(applicants.iter().zip(permissions));
     let prepared = in_lockstep(asked, sum, |(applicant, permission), mut sum| async move {
         let plans = &applicant.earlier_plans;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use cofit_core::{Analysis, Digest, SecureSum};
 use cofit_genotypes::{Sex, sexes_in_sample_files};
 use cofit_qc::{OutvotedColumns, OwnColumns};
+use rayon::prelude::*;
 
 use super::columns::SiteData;
 use super::{GatewayState, VerifiedScan};
@@ -35,6 +36,28 @@ pub(super) async fn compare(
         profiles: &data.profiles,
     };
     cofit_qc::compare_columns(own, analysis, sum).await
+}
+
+/// Reads the columns of the first `scans` on all threads, and the sexes beside them. The sites take the scans'
+/// first steps in lockstep on one thread, which then finds those in the caches. This blocks the thread.
+pub(super) fn read_ahead(site: &GatewayState, data: &SiteData, scans: &[Arc<VerifiedScan>]) {
+    /// The table's caches hold this many traits beside their covariates.
+    const MAX_SCANS: usize = 32;
+    let scans = &scans[..scans.len().min(MAX_SCANS)];
+    let table = &data.inputs.table;
+    let read_columns = |samples: &[String]| {
+        let read =
+            |scan: &Arc<VerifiedScan>| drop(table.value_problem(samples, &scan.request.analysis));
+        // The first scan has most of the others' covariates.
+        scans.iter().take(1).for_each(read);
+        scans.par_iter().skip(1).for_each(read);
+    };
+    let with_sex = scans.iter().find(|scan| cofit_qc::compares_sex(&scan.request.analysis));
+    // A read of the sample files may hang, and so must not take one of the pool's threads.
+    rayon::in_place_scope(|scope| {
+        scope.spawn(|_| table.with_samples(data.samples_with_values(), read_columns));
+        with_sex.map(|scan| known_males(site, &data.manifest, scan))
+    });
 }
 
 /// Takes the sexes from the sample files, or else from the survey of X, which needs no worker.

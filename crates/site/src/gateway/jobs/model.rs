@@ -114,10 +114,14 @@ async fn build(
         .with_share_rule(share_rule)
         .with_privacy_groups(counted_groups(site, plan));
 
-    let mut parts = Vec::from_iter(
-        take_covariates(&mut columns, files, samples)
-            .map(|values| site.pool.share_covariate(values)),
-    );
+    let mut share = |samples: &[String]| {
+        let covariates = take_covariates(&mut columns, files, samples);
+        Vec::from_iter(covariates.map(|values| site.pool.share_covariate(values)))
+    };
+    let mut parts = match files {
+        Some((files, _)) => files.table.with_samples(samples, share),
+        None => share(samples),
+    };
     let covariates = parts.iter().map(|part| part.id).collect();
     let inputs = ModelInputs {
         null: null.clone(),

@@ -75,20 +75,25 @@ impl PlaneInputs {
         names: &[String],
         is_hemizygous: bool,
     ) -> Result<Self, TableError> {
-        let read = names.iter().map(|name| values(&inputs.table, samples, name));
+        let read = |samples: &[String]| {
+            names
+                .iter()
+                .map(|name| values(&inputs.table, samples, name))
+                .collect::<Result<Vec<_>, _>>()
+        };
         let mut columns = match analysis.options.site_pcs {
-            0 => read.collect::<Result<Vec<_>, _>>()?,
+            0 => inputs.table.with_samples(samples, read)?,
             _ => site_pcs.iter().take(names.len()).map(|it| it.values.clone()).collect(),
         };
         columns.retain(|column| column.iter().any(|value| !value.is_nan()));
         let males = analysis.males.as_ref().filter(|_| is_hemizygous);
         let male = males.map(|it| has_level(&inputs.table, samples, &it.column, &it.label));
         let male = male.transpose()?;
-        let is_member = |sample: usize| {
-            inputs.withdrawn.flags.get(sample) != Some(&true)
-                && columns.iter().chain(&male).all(|column| !column[sample].is_nan())
-        };
-        let members = (0..samples.len()).map(is_member).collect();
+        let is_present = |sample: usize| inputs.withdrawn.flags.get(sample) != Some(&true);
+        let mut members = Vec::from_iter((0..samples.len()).map(is_present));
+        for column in columns.iter().chain(&male) {
+            members.iter_mut().zip(column).for_each(|(is, value)| *is &= !value.is_nan());
+        }
         Ok(Self::new(analysis, members, columns, male.as_deref()))
     }
 

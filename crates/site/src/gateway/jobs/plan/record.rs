@@ -31,11 +31,14 @@ impl Planning<'_> {
         let is_weightless = !has_weight && own.people > 0;
         let mine =
             ((digest, pins), [has_weight, is_weightless, site.settings.allows_founder_variants]);
+        let plane_inputs = planes::digests(site, scan, data)?;
+        // Other plans compute while this one waits for the disk.
+        drop(permit);
+        let permit = site.saving_permits.acquire().await;
         if self.pinned.is_none() {
             kept_tables::discard(site, scan.digest)?;
         }
         data.keep(site, scan, digest, &columns)?;
-        let plane_inputs = planes::digests(site, scan, data)?;
         drop((columns, permit));
 
         let ((all, totals), planes) = side_by_side(
