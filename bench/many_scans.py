@@ -27,16 +27,19 @@ from oracle import Data, Scan, compare, read_results  # noqa: E402
 
 COVARIATES = ["age", "sex", "PC1", "PC2", "PC3", "PC4"]
 MISSING_SHARE = 0.1
+RARE_PREVALENCE = 0.01
 CHECKED_SCANS, CHECKED_ROWS = 4, 20
 POLL_INTERVAL_S = 1
 
 
-def add_traits(data: Path, count: int) -> None:
+def add_traits(data: Path, count: int, has_rare: bool) -> None:
     random = np.random.default_rng(0)
     for path in sorted(data.glob("sites/*/phenotypes.tsv")):
         table = pd.read_csv(path, sep="\t", dtype=str, keep_default_na=False)
         values = random.normal(size=(len(table), count))
         values[:, ::2] = values[:, ::2] > 0.5
+        if has_rare:
+            values[:, ::3] = random.random(values[:, ::3].shape) < RARE_PREVALENCE
         values[random.random(values.shape) < MISSING_SHARE] = np.nan
         traits = pd.DataFrame(values).add_prefix("trait")
         table = pd.concat([table, traits], axis=1)
@@ -102,13 +105,14 @@ def main() -> None:
     parser.add_argument("--variants", type=int, default=2000)
     parser.add_argument("--policy", default="standard")
     parser.add_argument("--register", action="store_true", help="register the covariates")
+    parser.add_argument("--rare", action="store_true", help="give a third of the traits few cases")
     parser.add_argument("--scratch", type=Path, help="where to put the data; default: $TMPDIR")
     options = parser.parse_args()
     waves = [size for wave in options.waves.split(",") for size in (int(wave), 1)]
     with tempfile.TemporaryDirectory(dir=options.scratch) as scratch:
         sizes = {name: getattr(options, name) for name in ("sites", "people", "variants")}
         data = synth(Path(scratch, "data"), **sizes)
-        add_traits(data, sum(waves))
+        add_traits(data, sum(waves), options.rare)
         settings = {"policy": options.policy, "workers": 1, "timeout": None}
         settings["register"] = ",".join(COVARIATES) if options.register else None
         with Cluster(data, Path(scratch, "state"), **settings) as cluster:

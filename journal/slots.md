@@ -18,6 +18,20 @@ A worker's default memory became its threads' share of the machine, because seve
 **The size of a model.** With 34,000 people at the largest site and eight columns, 270 more scans took 949 MB more at its worker and 186 MB at its gateway.
 That is 103 and 20 bytes a person. The constants for 16 columns are 256 and 32. Wider models were not measured.
 
+## Passes of 64
+
+More slots made a study slower. The window is counted in rows, so with 1,000 scans in a pass it held three batches, and only the workers with those chunks had work.
+An analyst's first 64 scans now run by themselves, and the next take their places as they end. The others in the slots are planned meanwhile, so no gap arises.
+
+| rows a second in the schedule's model, of about 200,000 | all together | 64 at a time |
+|---|---|---|
+| 64 scans | 203,564 | 203,564 |
+| 200 | 167,803 | 198,723 |
+| 1,000 | 92,152 | 198,723 |
+
+These are not timings of real machines. The price is a read of the genotypes for every 64 scans, but each job had decoded them again anyway.
+So room for more than 128 scans gains one analyst nothing. With exactly 64 slots the next scans are planned only after the first have ended, which we estimate at under 1% of the time.
+
 ## What had assumed a few dozen scans
 
 These were found by reading or in profiles, and were not timed one by one.

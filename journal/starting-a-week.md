@@ -41,6 +41,31 @@ One byte for a binary outcome came first, and left 255 of 423 bytes for the week
 After a kill, the gateway above needed 10 CPU seconds until the next rows: 1.3 to read its phenotypes, and the rest for 30 models. Workers keep their designs, and are sent them again all the same.
 A worker could list what it still has. But it may drop a spare before the gateway names it, and the designs are now a tenth of their former size, so that was not built.
 
+## Fewer passes over the people
+
+`bench/week_start.py` has the largest site's 212,000 people, a gateway of four cores, and a worker that runs for a third of the time. The figures are CPU seconds
+of single runs under a load average of about 40 on 32 cores. The parts are from profiles.
+
+| part | at `79573d56` | at `7cbf6038` | change |
+|---|---|---|---|
+| the gateway's plans | 21.9 | 12.2 | The logistic terms are vectorised. A site's own columns are computed once, and the Gram matrix and the score take one pass. |
+| its models | 11.9 | 8.3 | It mixes the design from the covariates, as below. |
+| its quality control | 8.6 | 4.8 | It takes the design without a basis, which it had never used. |
+| the whole gateway | 56 and 59 | 39 | |
+| the worker computes the design again | 2.35 | 0.41 | It mixes it too. |
+| its basis | 0.80 | 0.32 | It is sent the outline, and the ancestry's coordinates. |
+| its sources | 0.54 | 0.18 | They are combined in one pass. |
+| the whole worker | 10.6 and 9.9 | 7.2 | |
+
+**Mixing.** The general way to a design copes with any covariates, by dozens of passes. Its result is linear in them, so the gateway finds the coefficients on 4,096 people, and checks them on everybody to 2e-14.
+It then uses the mixed columns itself, so that it and its workers have the same bits. If the check fails, both take the general way.
+
+| not built | why |
+|---|---|
+| Send the workers their finished rows. | That is 130 bytes a person and scan instead of about one. |
+| Merge rounds of the null fit. | Only 2 of about 90 could go. |
+| Keep a model after its scan. | A week's models are new. |
+
 ## What is left
 
-Admission runs on one thread. Each scan's separated people are found in its admission, and again in its plan. The null fits are flat, with Gram matrices at 9%.
+Each scan's separated people are found in its admission, and again in its plan. The null fits are flat, with Gram matrices at 9%.
