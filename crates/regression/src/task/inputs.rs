@@ -17,6 +17,7 @@ pub struct GenotypeCoding {
     /// site's own, so nothing that the sites must agree on may depend on it.
     pub fill: f64,
     /// The coefficient of each of the design's columns in the combination. Empty if there is none.
+    #[serde(with = "super::wire::mostly_zeros")]
     pub projection_coefficients: Vec<f64>,
     /// Is set if the column starts from an exact coding, and not from `dosage - fill` in float64.
     pub exact: Option<Box<ExactCoding>>,

@@ -2,14 +2,15 @@
 //!
 //! A small site's worker spends more time on each byte that it sends or receives than on a byte's worth of sums.
 
+use std::iter::repeat_n;
 use std::num::NonZeroU16;
 
 use cofit_core::{CHUNK_VARIANTS, VariantIndex};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::DosageCounts;
 use super::packed::Table;
+use super::{DosageCounts, Evaluation};
 use crate::Variation;
 
 /// The most variants in a task that travels. Derived: no fit asks about a variant more than twice.
@@ -125,6 +126,42 @@ impl ScaledVector<'_> {
     }
 }
 
+/// Serialises a vector that is mostly zeros.
+pub(super) mod mostly_zeros {
+    use super::*;
+
+    pub(crate) fn serialize<S: Serializer>(numbers: &[f64], to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(numbers.iter().map(|&number| ShortFloat::from(number)))
+    }
+
+    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<f64>, D::Error> {
+        Ok(Vec::<ShortFloat>::deserialize(from)?.into_iter().map(f64::from).collect())
+    }
+}
+
+/// Serialises evaluations, and leaves out each second one that repeats the one before. A measured remainder
+/// asks for two at one point, and a worker often has one method for both.
+pub(super) mod repeats {
+    use super::*;
+
+    fn bits(one: &Evaluation) -> impl Iterator<Item = u64> {
+        let numbers = [&one.loss].into_iter().chain(&one.score).chain(one.information.packed());
+        numbers.map(|number| number.to_bits()).chain([one.score.len() as u64])
+    }
+
+    pub(crate) fn serialize<S: Serializer>(all: &[Evaluation], to: S) -> Result<S::Ok, S::Error> {
+        let runs = all.chunk_by(|a, b| bits(a).eq(bits(b))).flat_map(|run| run.chunks(2));
+        Vec::from_iter(runs.map(|run| (&run[0], run.len() > 1))).serialize(to)
+    }
+
+    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
+        from: D,
+    ) -> Result<Vec<Evaluation>, D::Error> {
+        let runs = Vec::<(Evaluation, bool)>::deserialize(from)?.into_iter();
+        Ok(runs.flat_map(|(one, is_twice)| repeat_n(one, 1 + usize::from(is_twice))).collect())
+    }
+}
+
 /// Serialises [`DosageCounts`] as a [`Table`].
 pub(super) mod counts {
     use super::*;
@@ -226,6 +263,23 @@ mod tests {
             assert!(found.entries().map(f64::to_bits).eq(vector.iter().map(|it| it.to_bits())));
         }
         assert!(next(0).is_none());
+    }
+
+    #[test]
+    fn a_repeated_evaluation_takes_no_bytes_and_comes_back() {
+        let evaluation = |last: f64| {
+            let information = vec![1.0, 2.0, last].try_into().unwrap();
+            Evaluation { loss: 0.5, score: vec![3.0, 4.0], information }
+        };
+        let reply =
+            |lasts: &[f64]| Partials::Evaluations(lasts.iter().map(|&it| evaluation(it)).collect());
+        let lasts = [0.0, 0.0, 0.0, -0.0, 7.0, 7.0];
+        let (Partials::Evaluations(found), bytes) = round_trip(&reply(&lasts)) else {
+            panic!("the kind has changed")
+        };
+        let found = found.iter().map(|one| one.information[(1, 1)].to_bits());
+        assert!(found.eq(lasts.map(f64::to_bits)));
+        assert_eq!(bytes, round_trip(&reply(&[1.0, 2.0, 3.0, 4.0])).1);
     }
 
     #[test]

@@ -155,7 +155,7 @@ impl<'a> Row<'a> {
         })
     }
 
-    /// Writes all but a logistic model's bounds.
+    /// Writes all but a logistic model's bounds to an expansion of zeros.
     pub(super) fn write(
         &self,
         Taylor { loss, gradient }: &Taylor,
@@ -170,13 +170,8 @@ impl<'a> Row<'a> {
         };
         let null_score = &summary.null_score;
         let (score, score_sd) = self.score;
-        *expansion = Expansion {
-            beta: self.beta,
-            score: score + centring * null_score[0],
-            phi_degree: 4,
-            gamma_degree: [2; 2],
-            ..Expansion::default()
-        };
+        (expansion.beta, expansion.score) = (self.beta, score + centring * null_score[0]);
+        (expansion.phi_degree, expansion.gamma_degree) = (4, [2; 2]);
         expansion.phi[0] = self.beta * score + dot(&self.shift, null_score);
         expansion.phi[1] = score + dot(&self.slope, null_score);
         add_scaled(&mut expansion.phi, -1.0, loss);
@@ -224,20 +219,14 @@ impl<'a> Row<'a> {
         };
         let slope = first_row(1, weighted_h[0] * (1.0 + growth).sqrt());
         let intercept_change = intercept_change.min(first_row(0, intercept_change));
-        *expansion = Expansion {
-            estimate_slack,
-            phi_tail: largest * fourth,
-            gamma_tail: weighted_h.map(|root| root * fourth.sqrt()),
-            weight_slope: [
-                (weighted_h[0] * (1.0 + change).sqrt()).min(slope),
-                sizes.first_by_leverage.min(largest * (1.0 + change)),
-            ],
-            weighted_h,
-            weight_change: [change.min(intercept_change), change],
-            drift,
-            largest,
-            ..*expansion
-        };
+        expansion.weight_slope = [
+            (weighted_h[0] * (1.0 + change).sqrt()).min(slope),
+            sizes.first_by_leverage.min(largest * (1.0 + change)),
+        ];
+        (expansion.estimate_slack, expansion.phi_tail) = (estimate_slack, largest * fourth);
+        expansion.gamma_tail = weighted_h.map(|root| root * fourth.sqrt());
+        expansion.weight_change = [change.min(intercept_change), change];
+        (expansion.weighted_h, expansion.drift, expansion.largest) = (weighted_h, drift, largest);
     }
 }
 

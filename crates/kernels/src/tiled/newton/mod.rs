@@ -45,6 +45,10 @@ pub(super) fn evaluate<V: SimdVector<Real = f32>>(
         let (mut visits, mut repeats) = (Vec::new(), Vec::with_capacity(requests.len()));
         let (mut of_residues, mut estimated) = (Vec::new(), Vec::new());
         for &(genotype, point) in requests {
+            if visits.last().is_some_and(|last| serves_too(last, (&genotype, point))) {
+                repeats.push(true);
+                continue;
+            }
             let visit = plan::<V::Wide>(genotype, point, &mut lists)?;
             if visit.sums.drops_residues && point.residues == Residues::Estimated {
                 let sums = ResidueSums::new(genotype, point);
@@ -115,21 +119,29 @@ fn plan<'a, V: Doubles>(
     })
 }
 
+/// Returns whether a `visit` is to the variant of `genotype`, and at the same `point`.
+fn is_at<V>(visit: &Visit<PointSums<V>>, (genotype, point): (&Genotype, &NewtonPoint)) -> bool {
+    let own = visit.sums.point;
+    std::ptr::eq(visit.genotype.rows, genotype.rows)
+        && visit.genotype.variant == genotype.variant
+        && own.coefficients == point.coefficients
+        && own.genotype == point.genotype
+        && own.hat_root == point.hat_root
+}
+
+/// Returns whether a `visit` to a sparse record's carriers is certainly the one that a `request` would plan.
+fn serves_too<V>(visit: &Visit<PointSums<V>>, request: (&Genotype, &NewtonPoint)) -> bool {
+    visit.carriers.is_some()
+        && !visit.sums.drops_residues
+        && visit.sums.point.series_radius <= request.1.series_radius
+        && is_at(visit, request)
+}
+
 /// Returns whether two visits give the same sums.
 fn is_same<V>(a: &Visit<PointSums<V>>, b: &Visit<PointSums<V>>) -> bool {
-    let key = |Visit { genotype, carriers, sums }: &Visit<PointSums<V>>| {
-        (
-            std::ptr::from_ref(genotype.rows),
-            genotype.variant,
-            carriers.is_some(),
-            sums.drops_residues,
-        )
-    };
-    let [first, second] = [a, b].map(|visit| visit.sums.point);
-    key(a) == key(b)
-        && first.genotype == second.genotype
-        && first.coefficients == second.coefficients
-        && first.hat_root == second.hat_root
+    let method =
+        |visit: &Visit<PointSums<V>>| (visit.carriers.is_some(), visit.sums.drops_residues);
+    method(a) == method(b) && is_at(a, (&b.genotype, b.sums.point))
 }
 
 fn sum_count(point: &NewtonPoint) -> usize {

@@ -2,6 +2,7 @@
 //!
 //! A word is a sign in its highest bit and a magnitude, as a float is. This step loses nothing.
 
+use std::hint::black_box;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,8 @@ use crate::linalg::vectorised;
 pub(super) const SIGN: u64 = 1 << 63;
 /// The number of low bits that are zero in a bound.
 const SHORT_SHIFT: u32 = 52 - BOUND_BITS;
+/// Any smaller magnitude is that of an integer, and not of a float.
+const MAX_INTEGER: u64 = 1 << 52;
 /// The zeros after the last row, which let every row be read and written in whole words.
 const PADDING_BYTES: usize = 8;
 
@@ -46,25 +49,31 @@ pub(super) struct Section {
 impl Field {
     /// Fits a field to the words at one `place`, unless all are zero.
     #[inline(always)]
-    fn of<'a>(place: usize, all: impl Iterator<Item = &'a Words>) -> Option<Self> {
-        let (mut used, mut least, mut most) = ([0; LANES], [i64::MAX; LANES], [0; LANES]);
-        for words in all {
-            for lane in 0..LANES {
-                let magnitude = (words[lane] & !SIGN) as i64;
-                used[lane] |= words[lane];
-                (least[lane], most[lane]) = (least[lane].min(magnitude), most[lane].max(magnitude));
-            }
+    fn of<'a>(place: usize, all: impl Iterator<Item = &'a Words> + Clone) -> Option<Self> {
+        let (first, mut changes) = (all.clone().next()?[0], [0; LANES]);
+        for words in all.clone() {
+            changes = from_fn(|lane| changes[lane] | words[lane] ^ first);
         }
-        // Without this barrier the compiler merges the reductions below into the loop, and uses no vectors.
-        let (used, least, most) = std::hint::black_box((used, least, most));
-        let used = used.into_iter().fold(0, |all, bits| all | bits);
-        if used == 0 {
-            return None;
-        }
+        // Without this barrier the compiler merges the reduction into the loop, and uses no vectors.
+        let changes = black_box(changes).into_iter().fold(0, |all, bits| all | bits);
+        let used = Some(changes | first).filter(|&used| used != 0)?;
         let shift = if used.trailing_zeros() >= SHORT_SHIFT { SHORT_SHIFT } else { 0 };
-        let is_signed = used >= SIGN;
-        let least = least.into_iter().fold(i64::MAX, i64::min) as u64 >> shift;
-        let range = (most.into_iter().fold(0, i64::max) as u64 >> shift) - least;
+        let (is_signed, magnitude) = (used >= SIGN, |word: u64| (word & !SIGN) >> shift);
+        let (least, range) = if changes == 0 {
+            (magnitude(first), 0)
+        } else if changes >= SIGN && used & !SIGN < MAX_INTEGER {
+            // Some integers of either sign are near zero.
+            (0, magnitude(used))
+        } else {
+            let (mut least, mut most) = ([i64::MAX; LANES], [0; LANES]);
+            for words in all {
+                least = from_fn(|lane| least[lane].min((words[lane] & !SIGN) as i64));
+                most = from_fn(|lane| most[lane].max((words[lane] & !SIGN) as i64));
+            }
+            let (least, most) = black_box((least, most));
+            let least = magnitude(least.into_iter().fold(i64::MAX, i64::min) as u64);
+            (least, magnitude(most.into_iter().fold(0, i64::max) as u64) - least)
+        };
         let bits = 64 - range.leading_zeros() + u32::from(is_signed);
         Some(Self { place: place as u32, bits: bits as u8, shift: shift as u8, is_signed, least })
     }
