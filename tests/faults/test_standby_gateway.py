@@ -4,16 +4,17 @@ import shutil
 import signal
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
 from disclosure.cohort import REGISTERED, SITES, correct, edit, is_held, passes, write_cohorts
-from e2e.cluster import COFIT, SMALL_GROUPS, Cluster, audit_files, cofit, until
+from e2e.cluster import COFIT, NO_ADMISSION, SMALL_GROUPS, Cluster, audit_files, cofit, synth, until
 from e2e.ports import free_port
 from e2e.settings import amend
 
 from .stages import LINEAR, LOGISTIC, export, status, submit
+from .test_keepers import lose_coordinators_disk, wait_for_upload
 
 
 class Standby:
@@ -21,8 +22,8 @@ class Standby:
 
     def __init__(self, cluster: Cluster, site: str, tells_primary: bool = True) -> None:
         self.cluster, self.site, self.primary = cluster, site, f"{site}-gateway"
-        self.folder = cluster.state / "standby"
-        self.settings = cluster.config(self.primary).with_name("standby.toml")
+        self.folder = cluster.state / f"{site}-standby"
+        self.settings = cluster.config(self.primary).with_name(f"{site}-standby.toml")
         address, worker = f"127.0.0.1:{free_port()}", f"{site}-worker-1"
         store = Path(cluster.node(name=self.primary)["state_dir"], "store")
         self.folder.mkdir()
@@ -53,7 +54,8 @@ class Standby:
         return self.cluster.run("doctor", self.cluster.profile, check=False).stdout
 
     def wait_until_served_by(self, role: str, coordinators: int = 1) -> None:
-        line = f"served by the {role} gateway of {self.site}, and the other stands by"
+        other = "and the other stands by" if role == "primary" else "which does not count"
+        line = f"served by the {role} gateway of {self.site}, {other}"
         until(lambda: self.doctor().count(line) == coordinators, line, interval_s=0.2)
 
     def audit_log(self) -> str:
@@ -75,11 +77,16 @@ def test_scans_go_on_whichever_gateway_fails(new_rig, fault, coordinators):
             (failing := getattr(rig, fault)(standby.primary)).__enter__()
         assert rig.client.wait(scan) and "masked words" in standby.audit_log()
         assert rig.client.wait(submit(rig, *LINEAR))
-        failing.__exit__(None, None, None)
-
         standby.wait_until_served_by("standby", coordinators)
         worker = rig.cluster.config("site02-worker-1")
         assert cofit("doctor", worker, check=False).returncode == 0
+        with rig.cluster.only_one("batch"):
+            scan = submit(rig, *LOGISTIC, "--info")
+            until(lambda: status(rig, scan)["published"], "the first rows")
+            failing.__exit__(None, None, None)
+            standby.wait_until_served_by("primary", coordinators)
+        assert rig.client.wait(scan)
+
         with rig.fault("standby lost", ["site02"]):
             standby.process.send_signal(signal.SIGKILL if fault == "dead" else signal.SIGSTOP)
             assert rig.client.wait(submit(rig, *LINEAR, "--info"))
@@ -107,7 +114,7 @@ def test_each_gateway_compares_a_scan_with_those_that_the_other_admitted(cluster
         assert is_twin_held("y0")
         passes(cluster, "y1")
         cluster.start(standby.primary)
-        standby.wait_until_served_by("standby")
+        standby.wait_until_served_by("primary")
     assert is_twin_held("y1")
 
 
@@ -134,7 +141,9 @@ def test_the_standby_gets_the_sites_copy_of_the_ledger(tmp_path):
             until(lambda: "the standby gateway" in standby.doctor(), "the takeover")
             until(lambda: "sees a ready" in standby.doctor(), "the standby to catch up")
             log = standby.folder / "history_dir/ledger"
-            assert any(scan.encode() in file.read_bytes() for file in log.iterdir() if file.is_file())
+            assert any(
+                scan.encode() in file.read_bytes() for file in log.iterdir() if file.is_file()
+            )
             cluster.kill("coordinator-1")
             shutil.rmtree(cluster.state / "ledger")
             cluster.start("coordinator-1")
@@ -147,3 +156,44 @@ def test_a_standby_of_a_gateway_without_a_role_is_named_as_a_duplicate(cluster):
         until(lambda: "give each a `role`" in standby.doctor(), "the warning")
         passes(cluster, "y0")
         assert "masked words" not in standby.audit_log()
+
+
+@pytest.mark.parametrize("sites, paired", [(3, 3), (7, 5)])
+def test_takeovers_that_are_over_leave_nothing_on_the_standbys_alone(tmp_path, sites, paired):
+    data = synth(tmp_path / "data", sites=sites, people=500 * sites, variants=3000)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster, ExitStack() as stack:
+        pairs, rows = [Standby(cluster, f"site0{n + 1}") for n in range(paired)], {}
+        for pair, trait in zip(pairs, ["height", "disease", "bmi"] * 2):
+            stack.enter_context(pair.running())
+            cluster.kill(pair.primary)
+            cluster.wait(scan := cluster.submit("--pheno", trait))
+            rows[scan] = cluster.results(scan).read_bytes()
+            cluster.start(pair.primary)
+            pair.wait_until_served_by("primary")
+            wait_for_upload(cluster)
+        lose_coordinators_disk(cluster)
+        assert {scan: cluster.results(scan).read_bytes() for scan in rows} == rows
+
+
+def test_standbys_confirm_nothing_until_one_is_made_the_primary(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=900, variants=100)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        first, second = Standby(cluster, "site01"), Standby(cluster, "site02")
+        with first.running():
+            with second.running():
+                cluster.wait(scan := cluster.submit("--pheno", "height"))
+                rows = cluster.results(scan).read_bytes()
+                for name in (first.primary, second.primary, "coordinator-1"):
+                    cluster.kill(name)
+                shutil.rmtree(cluster.state / "ledger")
+                cluster.start("coordinator-1")
+                advice = "Standby gateways serve site01,site02, and only a primary counts"
+                until(lambda: advice in first.doctor(), "the advice")
+            amend(second.settings, role="primary")
+            cluster.start(first.primary)
+            with subprocess.Popen([COFIT, "gateway", "--config", second.settings]) as promoted:
+                try:
+                    assert cluster.results(scan).read_bytes() == rows
+                    cluster.wait(cluster.submit("--pheno", "disease"))
+                finally:
+                    promoted.kill()

@@ -4,6 +4,7 @@
 use cofit_core::SiteSet;
 use cofit_masking::PublicKey;
 use cofit_protocol::CharterChain;
+use cofit_protocol::site::GatewayRole;
 use cofit_transport::KeyStanding;
 
 use crate::{Coordinator, lock};
@@ -44,8 +45,8 @@ impl Coordinator {
         claims.keys().cloned().collect()
     }
 
-    /// Says what to do if some of the `awaited` sites are turned away: for their release, or for a key for
-    /// which too few sites can vouch.
+    /// Says what to do if some of the `awaited` sites run but do not count: for their release, as standbys, or
+    /// for a key for which too few sites can vouch.
     pub(crate) fn advice_on_rejections(&self, awaited: &SiteSet) -> Option<String> {
         let version_of = |site| self.site_connections.counters_of(site).other_protocol.get();
         if let Some(version) = awaited.iter().find_map(version_of) {
@@ -55,6 +56,14 @@ impl Coordinator {
                 cofit_protocol::analyst::other_release(version),
             );
             return Some(format!("The gateways of {sites} run {release}"));
+        }
+        let role_of = |site| self.site_connections.health(site).gateway_role;
+        let standbys = awaited.iter().filter(|site| role_of(site) == Some(GatewayRole::Standby));
+        if let Some(sites) = Some(SiteSet::from_iter(standbys.cloned())).filter(|it| !it.is_empty())
+        {
+            return Some(format!(
+                "Standby gateways serve {sites}, and only a primary counts. Start it, or make the standby the primary"
+            ));
         }
         let unknown: SiteSet =
             self.sites_with_unknown_key().intersection(awaited).cloned().collect();

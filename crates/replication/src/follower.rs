@@ -113,7 +113,7 @@ impl Follower {
                 state: self.state.clone(),
                 follows_rival,
                 has_gap: false,
-                is_paired: false,
+                is_standby: false,
             }))
         });
         Ok(Step { write, reply: Reply { serial: request.serial, is_steady: self.is_steady, body } })

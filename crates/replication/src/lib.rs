@@ -12,8 +12,7 @@
 //!    half of the sites hold it under the leader's term.
 //! 4. A restarted site may be on an old disk, so it is unsteady until it has stored the log in a
 //!    round that counted. Every count leaves out unsteady sites, up to a quarter of all.
-//!    A site with two gateways cannot know that it is on its newer disk, so an election always takes it
-//!    for unsteady.
+//!    Only one disk of a site ever counts, so its standby gateway is sent the log, but counts as absent.
 //! 5. While the sites change, every count needs both the old and the new ones ([`Voters`]).
 //! 6. A coordinator that may have been replaced asks the sites before each answer ([`ReadRound`]).
 //!

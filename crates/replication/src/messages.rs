@@ -115,6 +115,6 @@ pub struct Report {
     pub follows_rival: bool,
     /// Whether damage has cost the site some entries before its head. The site sets this itself.
     pub has_gap: bool,
-    /// Whether the site has a second gateway, whose disk may have what this one lacks. The site sets this too.
-    pub is_paired: bool,
+    /// Whether this is the site's standby gateway, whose disk no quorum counts. The site sets this too.
+    pub is_standby: bool,
 }

@@ -386,6 +386,11 @@ fn site(coordinator: &str, health: &SiteHealth, findings: &mut Findings) {
     if let Some(role) = health.gateway_role.filter(|_| health.reachable) {
         let serving = format!("{coordinator} is served by the {role} gateway of {}", health.name);
         match health.has_spare_gateway {
+            _ if role == cofit_protocol::site::GatewayRole::Standby => findings.warn(
+                "site",
+                format!("{serving}, which does not count when the ledger needs half of the sites"),
+                "start the primary, or make the standby the primary",
+            ),
             true => findings.ok("site", format!("{serving}, and the other stands by")),
             false => findings.warn(
                 "site",

@@ -155,9 +155,14 @@ impl Replication {
 }
 
 impl Replicator<'_> {
+    /// Returns the sites that are alive, apart from those whose standby gateway serves.
+    fn linked_primaries(&self) -> SiteSet {
+        self.links.alive().iter().filter(|site| !self.leader.is_on_standby(site)).cloned().collect()
+    }
+
     /// Notes whether enough sites count for a round, so that an idle coordinator's health shows it.
     pub(super) fn note_if_cut_off(&self) {
-        let (leader, alive) = (&self.leader, self.links.alive());
+        let (leader, alive) = (&self.leader, self.linked_primaries());
         let is_steady = |site: &_| alive.contains(site).then(|| leader.is_steady(site));
         let is_cut_off = !leader.may_read_with(is_steady);
         let cut_off = &mut lock(&self.coordinator.replication.summary).cut_off;
@@ -184,10 +189,11 @@ impl Replicator<'_> {
 
     /// Releases the requests whose round is complete, and turns away those whose round cannot be.
     pub(super) async fn finish_reads(&mut self) -> Result<(), LedgerError> {
-        let Coordinator { view, replication, .. } = self.coordinator;
+        let (Coordinator { view, replication, .. }, alive) =
+            (self.coordinator, self.linked_primaries());
         for read in &mut self.reads {
             read.position = read.position.or_else(|| self.leader.read_position(read.round));
-            let (alive, published) = (self.links.alive(), *view.witnessed.borrow());
+            let published = *view.witnessed.borrow();
             let is_verified = *view.status.borrow() == LedgerStatus::Verified;
             let has_loss = replication.lost().is_some();
             let outcome = match read.position {

@@ -12,7 +12,7 @@ use futures::TryFutureExt;
 use tokio::time::Instant;
 
 use super::sharing::Sharers;
-use super::{Replicator, WAITING, nonce};
+use super::{Replicator, Summary, WAITING, nonce};
 use crate::ledger_view::LedgerStatus;
 use crate::lock;
 
@@ -92,7 +92,9 @@ impl Replicator<'_> {
         if *view.witnessed.borrow() >= self.adopted || self.waived.is_some() {
             self.start_serving();
         } else {
-            let lagging = self.coordinator.replication.summary().lagging;
+            let Summary { lagging, voters, .. } = self.coordinator.replication.summary();
+            let is_awaited = |site: &&_| lagging.contains(*site) || self.leader.is_on_standby(site);
+            let lagging = SiteSet::from_iter(voters.iter().filter(is_awaited).cloned());
             let mut obstacle = format!("{WAITING}; not ready: {lagging}");
             obstacle.extend(
                 self.coordinator.advice_on_rejections(&lagging).map(|it| format!(". {it}")),
@@ -216,7 +218,9 @@ impl Replicator<'_> {
     fn await_promises(&mut self, missing: &SiteSet) {
         let replication = &self.coordinator.replication;
         // A standby asks its sites again whenever they have news, and they are missing meanwhile.
-        let is_asking_again = replication.summary().is_standby && self.links.has_reported(missing);
+        let primaries = missing.iter().filter(|site| !self.leader.is_on_standby(site));
+        let is_asking_again = replication.summary().is_standby
+            && self.links.has_reported(&primaries.cloned().collect());
         let is_waived = self.waived.as_ref().is_some_and(|waived| missing.is_subset(waived));
         if missing.is_empty() || is_waived || is_asking_again {
             return;

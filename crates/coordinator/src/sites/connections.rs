@@ -81,6 +81,8 @@ pub(crate) struct SiteCounters {
     pub(super) last_duplicate: Mutex<Option<Instant>>,
     /// When the site's other gateway was last heard standing by.
     pub(super) last_spare: Mutex<Option<Instant>>,
+    /// When its standby last took over from a primary that could not use its disk.
+    pub(super) last_unsound_primary: Mutex<Option<Instant>>,
     pub other_protocol: OtherProtocol,
 }
 

@@ -1,7 +1,7 @@
 //! Chooses between the two gateways of a site that has a standby.
 //!
-//! The one that serves goes on for as long as it works, so that a return of the other costs nothing. Each
-//! coordinator chooses alone. If they come to differ, the primary takes over at all that it reaches.
+//! Only the primary counts towards the ledger's quorums, so it serves whenever it can. Each coordinator chooses
+//! alone.
 
 use std::time::Duration;
 
@@ -18,9 +18,11 @@ use crate::lock;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a standby lets the primary go first. Derived: a running gateway tries to connect every second.
 const RECONNECTION_TIME: Duration = Duration::from_secs(2);
-/// How long a standby may lack workers while the primary could serve. Derived: workers take 10 seconds to
-/// give up a silent gateway, and as long again if they then try it once more.
-const MAX_WORKERLESS_TIME: Duration = Duration::from_secs(30);
+/// How long a primary stands by after its return. The value is a choice: one that fails at each start then
+/// costs nothing.
+const RETURN_TIME: Duration = Duration::from_secs(5);
+/// How long a primary that could not use its disk is not tried again. The value is a choice.
+const UNSOUND_TIME: Duration = Duration::from_secs(60);
 
 impl SiteConnections {
     /// Keeps a gateway waiting until it should serve its site, and tells it so. Returns its role, or `None`
@@ -34,10 +36,17 @@ impl SiteConnections {
         let (counters, mut has_been_told, mut since) = (self.counters_of(site), false, None);
         loop {
             let health = self.health(site);
-            let wait = wait_before_takeover(status, &health);
+            let was_unsound = status.role == GatewayRole::Primary
+                && lock(&counters.last_unsound_primary)
+                    .is_some_and(|at| at.elapsed() < UNSOUND_TIME);
+            let is_sound = status.is_sound && !was_unsound;
+            let wait = wait_before_takeover(PairStatus { is_sound, ..status }, &health);
             since = wait.and(since.or(Some(Instant::now())));
             if wait.zip(since).is_some_and(|(wait, since)| since.elapsed() >= wait) {
                 *lock(&counters.last_spare) = None;
+                if status.role == GatewayRole::Standby && health.has_disk_error {
+                    *lock(&counters.last_unsound_primary) = Some(Instant::now());
+                }
                 link.sender.send(&ToSite::Serve);
                 return Some(status.role);
             }
@@ -67,14 +76,14 @@ fn wait_before_takeover(waiting: PairStatus, health: &SiteHealth) -> Option<Dura
     match health.gateway_role {
         _ if !health.reachable && (is_primary || waiting.is_serving) => Some(Duration::ZERO),
         _ if !health.reachable => Some(RECONNECTION_TIME),
-        // That gateway does not know that it has a partner, and would vouch for its own disk.
+        // That gateway does not know that it has a partner, and would not wait for its turn.
         None => None,
         // It has restarted, or is a duplicate.
         Some(role) if role == waiting.role => Some(Duration::ZERO),
         _ if !waiting.is_sound => None,
         _ if is_primary && waiting.is_serving => Some(Duration::ZERO),
         _ if health.has_disk_error => Some(RECONNECTION_TIME),
-        _ if is_primary && health.worker_threads == 0 => Some(MAX_WORKERLESS_TIME),
+        _ if is_primary => Some(RETURN_TIME),
         _ => None,
     }
 }

@@ -187,7 +187,7 @@ impl Copying {
             let link = links.get(site)?;
             let copy = link.progress.as_ref()?.copy?;
             (copy.voters_version == self.voters.version && test(copy))
-                .then_some(link.is_steady || trusts_all)
+                .then_some(link.vote()? || trusts_all)
         })
     }
 

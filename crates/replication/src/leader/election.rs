@@ -88,8 +88,7 @@ impl Election {
         is_chosen: impl Fn(&Link) -> bool,
     ) -> bool {
         let voters = newest_voters(states(links.values().filter(|link| is_chosen(link))), presumed);
-        let is_steady =
-            |site: &_| links.get(site).filter(|link| is_chosen(link)).map(remembers_all);
+        let is_steady = |site: &_| links.get(site).filter(|link| is_chosen(link))?.vote();
         voters.reach(Quorum::Promises, is_steady) || voters.all_but(&self.waived, is_steady)
     }
 
@@ -103,16 +102,9 @@ impl Election {
     }
 }
 
-/// Returns whether a site that has reported has all that it ever promised or stored.
-fn remembers_all(link: &Link) -> bool {
-    link.is_steady && link.report.as_ref().is_some_and(|report| !report.is_paired)
-}
-
 /// Sums up the reports for a coordinator that the sites do not follow.
 pub(super) fn standby(links: &Links, voters: &Voters) -> Status {
-    let is_quorum = voters.reach(Quorum::Promises, |site| {
-        links.get(site).filter(|link| link.report.is_some()).map(remembers_all)
-    });
+    let is_quorum = voters.reach(Quorum::Promises, |site| links.get(site)?.vote());
     let newest =
         states(links.values()).max_by_key(|state| (state.generation, state.published.sequence));
     Status::Standby {

@@ -56,6 +56,17 @@ struct Link {
     progress: Option<Progress>,
 }
 
+impl Link {
+    /// Returns whether the site is steady, or `None` if it does not count at all.
+    fn vote(&self) -> Option<bool> {
+        (!self.report.as_ref()?.is_standby).then_some(self.is_steady)
+    }
+
+    fn is_standby(&self) -> bool {
+        self.report.as_ref().is_some_and(|report| report.is_standby)
+    }
+}
+
 #[derive(Debug)]
 enum Phase {
     Electing(Election),
@@ -91,7 +102,7 @@ pub enum Action {
 pub enum Status {
     /// Too few sites have promised.
     Electing {
-        /// The voters that have no link, or have not answered the last request on it.
+        /// The voters that have no link, have only a standby's, or have not answered the last request.
         missing: SiteSet,
     },
     /// Sites follow another coordinator. [`Leader::start_read`] asks whether they still do.
@@ -199,7 +210,10 @@ impl Leader {
         let Some(sent) = link.sent.as_ref().filter(|sent| sent.serial == reply.serial) else {
             return;
         };
-        self.last_replies.insert(site.clone(), LastReply::new(sent, &reply));
+        let is_standby = matches!(&reply.body, ReplyBody::Report(report) if report.is_standby);
+        if !is_standby && !link.is_standby() {
+            self.last_replies.insert(site.clone(), LastReply::new(sent, &reply));
+        }
         link.is_answered = true;
         link.is_steady |= reply.is_steady;
         match (reply.body, &sent.body, &mut link.progress) {
@@ -315,9 +329,7 @@ impl Leader {
             }
             Phase::Electing(_) | Phase::Resigned(_) => return false,
         };
-        voters.reach(Quorum::Copies, |site| {
-            self.links.get(site).filter(|link| link.report.is_some()).map(|link| link.is_steady)
-        })
+        voters.reach(Quorum::Copies, |site| self.links.get(site)?.vote())
     }
 
     /// Returns how far the leader has come.
@@ -327,7 +339,9 @@ impl Leader {
                 election::standby(&self.links, &self.voters())
             }
             Phase::Electing(_) => {
-                let is_awaited = |site: &&_| self.links.get(*site).is_none_or(|it| !it.is_answered);
+                let is_awaited = |site: &&_| {
+                    self.links.get(*site).is_none_or(|it| !it.is_answered || it.is_standby())
+                };
                 Status::Electing {
                     missing: self.voters().all().iter().filter(is_awaited).cloned().collect(),
                 }
@@ -385,6 +399,11 @@ impl Leader {
     /// Returns how many entries of this leader's log `site` has confirmed on its present link.
     pub fn stored(&self, site: &SiteName) -> Option<u64> {
         self.links.get(site)?.progress.as_ref()?.stored
+    }
+
+    /// Returns whether the link to `site` is that of its standby gateway, so that it counts as absent.
+    pub fn is_on_standby(&self, site: &SiteName) -> bool {
+        self.links.get(site).is_some_and(Link::is_standby)
     }
 
     /// Returns whether `site` is linked, and has stored the log in a round that counted.

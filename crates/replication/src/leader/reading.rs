@@ -21,7 +21,6 @@ pub struct ReadRound(u64);
 pub(super) struct LastReply {
     serial: u64,
     is_steady: bool,
-    is_paired: bool,
     promised: Option<Term>,
     state: Option<SiteState>,
 }
@@ -34,8 +33,7 @@ impl LastReply {
             ReplyBody::Stored(_) => request.term(),
             ReplyBody::Mismatch => None,
         };
-        let is_paired = matches!(&reply.body, ReplyBody::Report(report) if report.is_paired);
-        Self { serial: reply.serial, is_steady: reply.is_steady, is_paired, promised, state }
+        Self { serial: reply.serial, is_steady: reply.is_steady, promised, state }
     }
 }
 
@@ -58,21 +56,16 @@ impl Leader {
         let reports = BTreeMap::from_iter(fresh.filter(|(_, reply)| reply.state.is_some()));
         let states = || reports.values().filter_map(|reply| reply.state.as_ref());
         election::newest_voters(states(), &self.voters())
-            .reach(Quorum::Promises, |site| {
-                reports.get(site).map(|it| it.is_steady && !it.is_paired)
-            })
+            .reach(Quorum::Promises, |site| Some(reports.get(site)?.is_steady))
             .then(|| election::best_head(states()))
     }
 
     /// Returns whether some sites could complete a [`ReadRound`]. `is_steady` gives `None` for the others.
     pub fn may_read_with(&self, is_steady: impl Fn(&SiteName) -> Option<bool>) -> bool {
+        let is_steady = |site: &_| is_steady(site).filter(|_| !self.is_on_standby(site));
         match &self.phase {
             Phase::Leading(copying) => copying.is_followed(is_steady),
-            _ => self.voters().reach(Quorum::Promises, |site| {
-                Some(
-                    is_steady(site)? && !self.last_replies.get(site).is_some_and(|it| it.is_paired),
-                )
-            }),
+            _ => self.voters().reach(Quorum::Promises, is_steady),
         }
     }
 }

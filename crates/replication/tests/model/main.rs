@@ -62,6 +62,15 @@ fn fourteen_sites_keep_every_promise() {
 }
 
 #[test]
+fn sites_keep_every_promise_while_their_standby_gateways_come_and_go() {
+    for (sites, seed) in seeds().map(|seed| ([3, 6, 14][seed as usize % 3], seed)) {
+        let mut storm = Storm::new(sites, 0, seed);
+        storm.has_standbys = true;
+        assert_eq!(storm.run(), Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
 fn the_model_notices_when_one_disk_too_many_is_lost() {
     assert!(outcomes(3, 1).contains_key("a new leader lacks a published entry"));
 }

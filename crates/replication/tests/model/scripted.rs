@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use cofit_core::SiteSet;
-use cofit_replication::{Follower, SiteState, Status};
+use cofit_replication::{SiteState, Status};
 
 use crate::world::{Checked, World};
 
@@ -66,22 +66,19 @@ fn twelve_of_fourteen_restarted_sites_refill_a_database_although_four_are_empty(
 }
 
 #[test]
-fn a_gateway_that_stood_by_does_not_vouch_for_what_the_other_stored() {
+fn nothing_is_published_or_elected_with_the_help_of_a_standby_gateway() {
     let mut world = running(3, 0);
-    world.sites[0].standby = Some((world.empty_disk(), Follower::new(SiteState::default())));
     world.switch_gateway(0);
-    settle(&mut world);
+    world.append(0, None);
+    assert_eq!(settle(&mut world), Some(11));
+    assert!(world.coordinators[0].leader.is_caught_up(&world.sites[0].name));
     world.sites[2].reaches[0] = false;
     world.append(0, None);
     assert_eq!(settle(&mut world), Some(11));
-
-    // Two sites that have never restarted now answer, and neither has the last entry.
-    world.switch_gateway(0);
-    (world.sites[1].reaches[0], world.sites[2].reaches[0]) = (false, true);
     lose_database(&mut world);
     assert_eq!(settle(&mut world), None);
-    world.sites[1].reaches[0] = true;
-    assert_eq!(settle(&mut world), Some(11));
+    world.switch_gateway(0);
+    assert_eq!(settle(&mut world), Some(12));
 }
 
 #[test]

@@ -18,6 +18,8 @@ pub(crate) struct Storm {
     backups: Vec<Disk>,
     /// The mean number of steps between site restarts, database faults, partitions and editions.
     periods: [u32; 4],
+    /// Whether sites keep changing to their standby gateways and back, which no limit on faults counts.
+    pub has_standbys: bool,
 }
 
 impl Storm {
@@ -29,7 +31,7 @@ impl Storm {
         world.max_notice_steps = choose([0, 10, 100]);
         let (editions, backups) =
             (vec![world.empty.sites()], vec![world.empty_disk(); world.sites.len()]);
-        Self { world, extra_disks, editions, backups, periods }
+        Self { world, extra_disks, editions, backups, periods, has_standbys: false }
     }
 
     pub(crate) fn run(&mut self) -> Checked {
@@ -97,6 +99,11 @@ impl Storm {
         if self.one_in(30 * restarts) {
             (0..self.world.sites.len()).for_each(|site| self.world.restart_site(site));
         }
+        if self.has_standbys
+            && self.one_in(if self.world.sites[site].is_on_standby { 3 } else { restarts })
+        {
+            self.world.switch_gateway(site);
+        }
         if self.one_in(database_faults) {
             self.replace_database(coordinator);
         }
@@ -154,6 +161,11 @@ impl Storm {
     /// both databases, and requires progress again from a coordinator with the first charter.
     fn calm(&mut self) -> Checked {
         self.world.is_slow = false;
+        for site in 0..self.world.sites.len() {
+            if self.world.sites[site].is_on_standby {
+                self.world.switch_gateway(site);
+            }
+        }
         self.world.sites.iter_mut().for_each(|site| site.reaches = [true; 2]);
         self.require_progress()?;
 

@@ -51,8 +51,9 @@ pub(crate) struct Site {
     pub name: SiteName,
     pub disk: Disk,
     pub follower: Follower,
-    /// The disk and the process of the site's gateway that stands by, if it has two.
-    pub standby: Option<(Disk, Follower)>,
+    /// The disk and the process of the site's gateway that does not serve.
+    idle: (Disk, Follower),
+    pub is_on_standby: bool,
     pub is_running: bool,
     /// When the site got an old or empty disk, unless it has caught up since.
     pub behind_since: Option<u32>,
@@ -105,7 +106,11 @@ impl World {
             name,
             disk: Disk { state: SiteState::default(), log: empty.clone() },
             follower: Follower::new(SiteState::default()),
-            standby: None,
+            idle: (
+                Disk { state: SiteState::default(), log: empty.clone() },
+                Follower::new(SiteState::default()),
+            ),
+            is_on_standby: false,
             is_running: true,
             behind_since: None,
             reaches: [true; 2],
@@ -154,7 +159,8 @@ impl World {
     pub(crate) fn switch_gateway(&mut self, index: usize) {
         (0..2).for_each(|coordinator| self.close_link(index, coordinator));
         let site = &mut self.sites[index];
-        let (disk, follower) = site.standby.as_mut().expect("the site has two gateways");
+        site.is_on_standby ^= true;
+        let (disk, follower) = &mut site.idle;
         std::mem::swap(disk, &mut site.disk);
         std::mem::swap(follower, &mut site.follower);
     }
@@ -224,7 +230,7 @@ impl World {
         let contains = |position| Ok::<_, Infallible>(log.contains(position));
         let Ok(mut step) = site.follower.handle(link.id, &request, &positions, contains);
         if let ReplyBody::Report(report) = &mut step.reply.body {
-            report.is_paired = site.standby.is_some();
+            report.is_standby = site.is_on_standby;
         }
         if let Some(write) = step.write {
             if write.keep < state.floor && write.state.generation == state.generation {
@@ -240,7 +246,7 @@ impl World {
         link.replies.push_back(step.reply);
         // This does not ask whether the site is steady, so a wrong rule earns no extra faults.
         let newest_published = log.0[state.floor as usize].written_at;
-        site.behind_since.take_if(|&mut since| newest_published > since);
+        site.behind_since.take_if(|&mut since| newest_published > since && !site.is_on_standby);
         Ok(())
     }
 

@@ -1,8 +1,8 @@
 //! Lets a site run two gateways with one key, of which one serves and the other stands by.
 //!
 //! The two never talk, and share no state. Each coordinator chooses between them, and the one that takes
-//! over is like a gateway that has restarted on an old or empty disk. `journal/standby-gateway.md` has the
-//! reasons.
+//! over first catches up. Only the primary counts towards the ledger's quorums. `journal/standby-gateway.md` has
+//! the reasons.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -176,7 +176,7 @@ fn answer(
     if let FromFollower::Reply(reply, _) = &mut reply
         && let ReplyBody::Report(report) = &mut reply.body
     {
-        report.is_paired = site.settings.role.is_some();
+        report.is_standby = site.settings.role == Some(cofit_protocol::site::GatewayRole::Standby);
     }
     let reported = Leadership::of(answering);
     log.leadership.send_replace(Leadership::of(stored));
