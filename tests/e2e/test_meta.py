@@ -188,6 +188,8 @@ def test_nobody_counts_twice(cluster, cohort, tmp_path):
     cluster.run("scan", "results", men, "--format", "ssf", "--out", export)
     with pytest.raises(Failed, match="exported as .* may overlap"):
         meta(cluster, tmp_path, export)
+    with pytest.raises(Failed, match="would count twice"):
+        meta(cluster, tmp_path, cluster.results(men).read_text())
     table, notices = meta(cluster, tmp_path, cluster.results(men), scans=[women])
     check(table, cluster.exports)
     assert "share people" not in notices

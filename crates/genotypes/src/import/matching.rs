@@ -149,7 +149,9 @@ pub(super) fn match_files(
         matches.sources.sort_by_key(|source| source.variant);
         matches.named.sort_unstable();
         matches.listed_records.sort_unstable();
-        if import.declared(file as usize).reference.is_none() {
+        // A sequenced file has only what its people carry, so the lack of a mirror is no evidence.
+        let Declarations { reference, absent, .. } = import.declared(file as usize);
+        if reference.is_none() && *absent != Some(crate::Absent::Ref) {
             matches.doubt_lone_indels(import.list);
         }
         FileMatches { evidence: matcher.evidence(), ref_failure: matcher.ref_failure(), ..matches }

@@ -14,7 +14,7 @@ use super::report::OmittedRecords;
 use super::site_files::SiteFiles;
 use super::warnings::within;
 use crate::variants::PoolMembers;
-use crate::{Absent, Dosages, Import, InputError, ListIndex, MISSING, Omission};
+use crate::{Absent, Dosages, Import, InputError, ListIndex, MISSING, Omission, chromosome_key};
 
 /// What a site's files have beyond the records of listed variants.
 #[derive(Default)]
@@ -46,13 +46,13 @@ impl Sequenced {
                            declare `annotations = \"FILE\"`, with the classes of its own variants";
             return Err(InputError::new(&import.files[0], problem));
         }
-        for (_, variants) in import.list.chromosomes() {
-            let records =
-                within(&site.sources, &variants).iter().chain(within(&found.pooled, &variants));
-            let is_complete =
-                |&file: &u32| import.declared(file as usize).absent == Some(Absent::Ref);
-            let files = BTreeSet::from_iter(records.map(|record| record.file).filter(is_complete));
-            found.complete_files.push((variants, files.into_iter().collect()));
+        for (name, variants) in import.list.chromosomes() {
+            let is_complete = |&file: &u32| {
+                import.declared(file as usize).absent == Some(Absent::Ref)
+                    && site.matches[file as usize].records.contains_key(&chromosome_key(&name))
+            };
+            let files = (0..site.files.len() as u32).filter(is_complete).collect();
+            found.complete_files.push((variants, files));
         }
         Ok(found)
     }
@@ -79,11 +79,14 @@ impl Sequenced {
     }
 
     /// Returns the files whose people are homozygous REF at `variant`, unless another of their files has it. A file
-    /// whose record of it was set aside is not among them.
+    /// whose record of it was set aside, or would be, is not among them.
     pub(super) fn files_without(&self, site: &SiteFiles, variant: VariantIndex) -> Vec<u32> {
         let chromosome = self.complete_files.partition_point(|it| it.0.end <= variant);
         let files = self.complete_files[chromosome].1.iter().copied();
-        let lacks_it = |&file: &u32| !site.matches[file as usize].has_record_of(variant);
+        let lacks_it = |&file: &u32| {
+            !site.matches[file as usize].has_record_of(variant)
+                && site.surveys[file as usize].omission(site.regions.at(variant)).is_none()
+        };
         files.filter(lacks_it).filter(|_| !site.import.excludes(variant)).collect()
     }
 }

@@ -16,6 +16,8 @@ const MAX_SQUARED_Z: f64 = 9.0;
 /// Overlap is suspected if the mean is below this, and that many standard errors below one. The values are choices.
 const MAX_SUSPECT_MEAN: f64 = 0.9;
 const MIN_SUSPECT_SHORTFALL: f64 = 5.0;
+/// A mean below this is of nearly the same people, since no genomic control explains it.
+const MAX_COPY_MEAN: f64 = 0.1;
 /// The most that two cohorts' residual deviations may differ by without a notice. It is a choice.
 const MAX_SCALE_RATIO: f64 = 2.0;
 
@@ -24,7 +26,7 @@ impl MetaAnalysis {
     ///
     /// # Errors
     ///
-    /// Fails if a temporary file cannot be read.
+    /// Fails if a file nearly copies another input, or if a temporary file cannot be read.
     pub fn doubts(&self, is_linear: bool) -> io::Result<Vec<String>> {
         let step = self.list.len().div_ceil(MAX_SAMPLED_VARIANTS).max(1);
         let (mut samples, mut notices) = (Vec::<Vec<_>>::new(), Vec::new());
@@ -35,7 +37,14 @@ impl MetaAnalysis {
         for (place, sample) in samples.iter().enumerate().skip(self.scans) {
             let label = &self.inputs[place].label;
             for (other, earlier) in self.inputs.iter().zip(&samples[..place]) {
-                notices.extend(deflation(sample, earlier).map(|mean| {
+                let mean = deflation(sample, earlier);
+                if mean.is_some_and(|mean| mean < MAX_COPY_MEAN) {
+                    return Err(io::Error::other(format!(
+                        "{label} has nearly the estimates of {}, so its people would count twice; leave one out",
+                        other.label
+                    )));
+                }
+                notices.extend(mean.map(|mean| {
                     format!(
                         "{label} seems to share people with {}: their differences have {:.0}% of the \
                          variance that disjoint people give. If so, the combined p-values are too \
