@@ -1,7 +1,7 @@
 //! Turns a scan's sums into its [`Expansion`]s at the null fit, with the sizes of their errors. Each lane has
 //! the row of one record.
 
-use cofit_regression::linalg::lanes::{LANES, Lanes, dot, from_fn};
+use cofit_regression::linalg::lanes::{LANES, Lanes, dot, from_fn, inlined};
 use cofit_regression::{Expansion, GAMMA_TERMS, PHI_TERMS};
 
 use super::ancestry::DosageFit;
@@ -132,6 +132,9 @@ pub(super) struct RowSums {
     phi_sd: [Lanes; PHI_TERMS],
     gamma_sd: [[Lanes; GAMMA_TERMS]; 2],
     bound_sd: [Lanes; 3],
+    /// If the recipe has [`Sum::Pairs`], a bound on their length, and the part of [`Sum::WeightedSquares`] that the same
+    /// samples have.
+    pairs: Option<[Lanes; 2]>,
 }
 
 impl RowSums {
@@ -148,7 +151,7 @@ impl RowSums {
         (self.phi_sd, self.gamma_sd) = Default::default();
         // A sum that the recipe lacks bounds nothing.
         self.bound_sd.fill(Lanes::splat(f64::INFINITY));
-        let SumValues { phi, gamma, bounds, largest } = &mut self.values;
+        let (SumValues { phi, gamma, bounds, largest }, mut pairs) = (&mut self.values, None);
         *largest = sizes.largest;
         for (number, term) in scan.terms.iter().enumerate() {
             let (step, shift, sd) = match term.term.plane {
@@ -167,6 +170,13 @@ impl RowSums {
                 }
                 _ => (sizes.units[2], Lanes::ZERO, Lanes::ZERO),
             };
+            let value_of = inlined(
+                #[inline(always)]
+                |entry: usize| {
+                    let products = load_lanes(read.products[number], entry * read.lanes + first);
+                    step * (products - shift * term.totals[entry] - term.with_dither[entry])
+                },
+            );
             let (values, deviation) = match term.term.sum {
                 Sum::Score => {
                     // The digits' rounding errors meet only the codes less their mean.
@@ -185,6 +195,15 @@ impl RowSums {
                 Sum::Phi(j) => (&mut phi[j..], &mut self.phi_sd[j]),
                 Sum::Intercept(j) => (&mut gamma[j - 1][..], &mut self.gamma_sd[0][j]),
                 Sum::Covariates(j) => (&mut gamma[j - 1][1..], &mut self.gamma_sd[1][j]),
+                Sum::Pairs => {
+                    let mut squares = Lanes::ZERO;
+                    for entry in 0..term.totals.len() {
+                        squares += value_of(entry).squared();
+                    }
+                    // Only the errors along the true matrix can make it seem smaller.
+                    pairs = Some(squares.sqrt() + SIGMAS * sd);
+                    continue;
+                }
                 Sum::SixthMoment => (&mut bounds[..], &mut self.bound_sd[0]),
                 Sum::SixthMomentBound => {
                     // The margin is for float32's rounding of each block's sum.
@@ -197,12 +216,11 @@ impl RowSums {
                 Sum::ExcessSquares => (&mut bounds[2..], &mut self.bound_sd[2]),
             };
             *deviation = sd;
-            for (entry, (value, &total)) in values.iter_mut().zip(&term.totals).enumerate() {
-                let products = load_lanes(read.products[number], entry * read.lanes + first);
-                *value = step * (products - shift * total - term.with_dither[entry]);
+            for (entry, value) in values.iter_mut().take(term.totals.len()).enumerate() {
+                *value = value_of(entry);
             }
         }
-        self.rounded_squares = phi[2];
+        (self.rounded_squares, self.pairs) = (phi[2], pairs.map(|length| [length, bounds[1]]));
     }
 
     /// Returns the scalars of the expansions for a mean of zero, and sets those of their `vectors` that differ
@@ -271,6 +289,12 @@ impl RowSums {
             (skew * largest).min(skew.sqrt() * roots[0]).min(first_row),
             (skew * largest).min(skew.sqrt() * roots[1]),
         ];
+        if let Some([length, in_planes]) = self.pairs {
+            // The samples that are set aside add at most this, by the Cauchy-Schwarz inequality. The constant allows
+            // for float32's rounding of h.
+            let aside = (skew * (bounds[1] - in_planes).abs()).sqrt();
+            to.weight_slope[1] = to.weight_slope[1].min(length + aside + 1e-5);
+        }
         (to.phi_degree, to.gamma_degree) = ([5; LANES], [[3; LANES]; 2]);
         to.gamma_tail = [fourth / weight.sqrt(), sixth.sqrt() * roots[1]];
         (to.phi_tail, to.weighted_h) = (sixth, roots);

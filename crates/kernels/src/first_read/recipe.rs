@@ -35,6 +35,9 @@ pub(super) enum Sum {
     Intercept(usize),
     /// Σ cⱼ hʲ z, for each column but the first.
     Covariates(usize),
+    /// Σ c₂ h z z', for each pair of columns but the first. A pair of different ones counts √2 times, so the length of
+    /// these sums is the matrix's Frobenius norm.
+    Pairs,
     /// Σ w h⁶.
     SixthMoment,
     /// A bound on that, from each block's greatest w and its Σ h⁶. It has no column.
@@ -60,7 +63,7 @@ const fn term(sum: Sum, plane: Plane) -> Term {
 /// 3e-7 SE, and later reads keep the score even where SE is large.
 pub(super) const SCORE_DIGITS: usize = 3;
 /// The most terms in a recipe.
-pub(super) const TERMS: usize = 14;
+pub(super) const TERMS: usize = 15;
 /// Up to this SE, for dosages with a variance of 1, few rows' β is large enough to need fine sums. Tuned for
 /// speed, as are the next limits; they decide only how many rows are read again.
 const MAX_COARSE_UNIT_SE: f64 = 0.0065;
@@ -69,6 +72,11 @@ const MAX_SHARED_UNIT_SE: f64 = 0.0045;
 /// Bytes add as much error at a small site as at a large one, which has more of the tolerance. A site is large if
 /// that SE is at most this for each of its samples.
 const MAX_UNIT_SE_PER_SAMPLE: f64 = 1.5e-7;
+/// [`Sum::Pairs`] cost a fifth of a second read, and spare more only from this SE on, at a site with up to so many samples
+/// and columns. `journal/weight-slope.md` has the measurements.
+const MIN_PAIRS_UNIT_SE: f64 = 0.014;
+const MAX_PAIRS_SAMPLES: usize = 20_000;
+const MAX_PAIRS_COLUMNS: usize = 14;
 
 /// Returns the sums of a logistic scan at this site. They depend on no other scan.
 pub(super) fn recipe(design: &Design) -> impl Iterator<Item = Term> {
@@ -87,6 +95,7 @@ pub(super) fn recipe(design: &Design) -> impl Iterator<Item = Term> {
         term(Sum::Phi(2), Squares),
         term(Sum::Intercept(1), first_plane),
         term(Sum::Covariates(1), first_plane),
+        term(Sum::Pairs, H_BYTES),
         term(Sum::Intercept(2), H2_BYTES),
         term(Sum::Covariates(2), H2_BYTES),
         term(Sum::WeightedSquares, H2_BYTES),
@@ -101,7 +110,14 @@ pub(super) fn recipe(design: &Design) -> impl Iterator<Item = Term> {
         term(Sum::Phi(5), either(H5_SAMPLED, H5_BYTES)),
         term(if is_coarse { Sum::SixthMomentBound } else { Sum::SixthMoment }, H6_BYTES),
     ];
-    all.into_iter().filter(move |term| !(is_coarse && term.sum == Sum::ExcessSquares))
+    let has_pairs = se >= MIN_PAIRS_UNIT_SE
+        && design.analysed.len() <= MAX_PAIRS_SAMPLES
+        && (2..=MAX_PAIRS_COLUMNS).contains(&design.basis_columns);
+    all.into_iter().filter(move |term| match term.sum {
+        Sum::ExcessSquares => !is_coarse,
+        Sum::Pairs => has_pairs,
+        _ => true,
+    })
 }
 
 /// Returns c₁ to c₄ for samples with the weight `w`, whose two probabilities differ by `q_less_p`.

@@ -172,6 +172,13 @@ impl BasisBlock {
             Sum::Phi(j) => (&self.derivatives[j - 2], &[1.0; BLOCK]),
             Sum::Intercept(j) => (&self.derivatives[j - 1], &self.columns[0]),
             Sum::Covariates(j) => (&self.derivatives[j - 1], &self.columns[1 + entry]),
+            Sum::Pairs => {
+                let first = ((8 * entry + 1).isqrt() - 1) / 2;
+                let second = entry - first * (first + 1) / 2;
+                let factor = if first == second { 1.0 } else { std::f64::consts::SQRT_2 };
+                let [a, b] = [&self.columns[1 + first], &self.columns[1 + second]];
+                (&self.derivatives[1], &std::array::from_fn(|i| factor * a[i] * b[i]))
+            }
             Sum::SixthMoment | Sum::SixthMomentBound => (c1, &[1.0; BLOCK]),
             Sum::WeightedSquares | Sum::ExcessSquares => (c1, &self.leverages),
         };
@@ -207,6 +214,7 @@ impl TermBuilder {
     fn new(term: Term, first: usize, basis_columns: usize) -> Self {
         let entries = match term.sum {
             Sum::Covariates(_) => basis_columns - 1,
+            Sum::Pairs => basis_columns * (basis_columns - 1) / 2,
             Sum::Score => SCORE_DIGITS,
             Sum::SixthMomentBound => 0,
             _ => 1,

@@ -104,7 +104,8 @@ impl NewtonFit {
         let is_near = decrement <= self.tolerated_decrement(system);
         if !is_near || self.policy.is_approximate() {
             self.settling = Settling::default();
-            return is_near;
+            // A climb's first round is so coarse that the next stage would have to measure its remainder twice.
+            return is_near && self.round_count > 1;
         }
         let longest = null.leverage.longest_covariates();
         let may_end = self.settling.allows_end(longest, decrement, system.se());
