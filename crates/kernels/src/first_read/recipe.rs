@@ -75,7 +75,7 @@ const MAX_UNIT_SE_PER_SAMPLE: f64 = 1.5e-7;
 /// [`Sum::Pairs`] cost a fifth of a second read, and spare more only from this SE on, at a site with up to so many samples
 /// and columns. `journal/weight-slope.md` has the measurements.
 const MIN_PAIRS_UNIT_SE: f64 = 0.014;
-const MAX_PAIRS_SAMPLES: usize = 20_000;
+const MAX_PAIRS_SAMPLES: usize = 8000;
 const MAX_PAIRS_COLUMNS: usize = 14;
 
 /// Returns the sums of a logistic scan at this site. They depend on no other scan.

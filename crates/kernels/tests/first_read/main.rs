@@ -129,12 +129,14 @@ fn check_row(
         vectors.gamma[0].iter().zip(&basis.summary.null_score).map(|(a, b)| (a - b) * (a - b));
     assert!(lost.sum::<f64>().sqrt() <= expansion.gamma_slack[0]);
     for (j, factorial) in [(1, 1.0), (2, 2.0), (3, 6.0), (4, 24.0)] {
+        // The slack of φ₂ also has the worst case of float32's sums, which would hide a mistake.
+        let most = if j == 1 { 2e-9 * (2.0 * expansion.phi[2].abs()).max(1.0) } else { f64::MAX };
         let terms = each(&|i| -derivative(j, i) * h[i].powi(j as i32) / factorial);
         compare(
             expansion.phi[j + 1],
             &terms,
             &each(&|i| h[i] / (j + 1) as f64),
-            [expansion.phi_sd[j + 1], expansion.phi_slack[j + 1]],
+            [expansion.phi_sd[j + 1], expansion.phi_slack[j + 1].min(most)],
         );
         for (column, z) in basis.columns.iter().enumerate().filter(|_| j < 4) {
             compare(

@@ -197,16 +197,16 @@ async fn add_weights(
 ) -> Result<Vec<f64>, BatchError> {
     let (sites, length) = (sum.site_count() as i64, weights.len());
     let least_noise = i64::MAX / sites / 2;
-    let field = |weight: &f64| match (weight / WEIGHT_UNIT).ceil() as i64 {
+    let field = |(place, weight): (usize, &f64)| match (weight / WEIGHT_UNIT).ceil() as i64 {
         units if units < least_noise / (MIN_NOISE_RATIO * sites) => (units, Forecast::Any),
         // A known number in its place would open the other sites' sum, and the next round this site's weight.
         _ => {
-            let Digest(draw) = Digest::of("cofit weight out of range", &(secret, weight));
+            let Digest(draw) = Digest::of("cofit weight out of range", &(secret, &weights, place));
             let draw = i64::from_le_bytes(std::array::from_fn(|byte| draw[byte]));
             (least_noise + draw.rem_euclid(least_noise), Forecast::Any)
         }
     };
-    let totals = add_fields(weights.iter().map(field).collect(), sum).await?;
+    let totals = add_fields(weights.iter().enumerate().map(field).collect(), sum).await?;
     if totals.iter().all(|&total| total == 0 || (64 * sites..least_noise).contains(&total)) {
         return Ok(totals.into_iter().map(|total| total as f64 * WEIGHT_UNIT).collect());
     }

@@ -260,6 +260,9 @@ pub(super) fn errors(
                         };
                 }
             }
+            // So may those of Γ and φ's last terms, which can come from one sample of the people.
+            let last = std::mem::take(&mut sd[PHI_TERMS - 1]);
+            sd[GAMMA_TERMS - 1] += last;
             Errors { bound: bounds[derivative], variance: sd.into_iter().map(Lanes::squared).sum() }
         },
     );

@@ -132,6 +132,7 @@ fn numbers_that_are_out_of_range_show_in_the_bounds() {
     let unpacked = PackedExpansions::new(&all, &task).unpack(&task);
     let scalars = unpacked.row(0).0;
     assert!(scalars.drift.is_nan() && scalars.largest.is_infinite());
+    assert!(scalars.phi[1].is_nan());
     assert!(scalars.gamma_slack[3].is_nan() && scalars.gamma_slack[2] >= 1e100);
 }
 

@@ -157,21 +157,24 @@ pub(super) fn write_words(
     let mut phi = scalars.phi;
     phi[1] -= scalars.score;
     let units = Units::new(precision, (&phi, vectors), own_columns);
-    let mut score = scalars.score;
+    let mut units_lost = Lanes::ZERO;
     for (power, unit) in units.of_phi().into_iter().enumerate().skip(1) {
         let lost = round_to_words(&phi[power..=power], unit, &mut for_scalars[PHI + power..]);
         let implied = implied_slack(unit, power, scalars.phi_degree);
         scalars.phi_slack[power] += (lost - implied).max(0.0);
-        // A site that sent a zero for a term that is out of range would open the other sites' sum.
-        score = score.where_else(from_fn(|lane| lost.0[lane] <= unit.0[lane]), f64::NAN);
-    }
-    for (to, exact) in for_scalars.iter_mut().zip([scalars.beta, score, phi[0]]) {
-        *to = bits(exact);
+        units_lost += lost / unit;
     }
     for (power, unit) in units.of_gamma().into_iter().enumerate() {
         let (numbers, words) =
             (&vectors[power * columns..][..columns], &mut words[power * columns..]);
-        scalars.gamma_slack[power] += round_to_words(numbers, unit, words);
+        let lost = round_to_words(numbers, unit, words);
+        scalars.gamma_slack[power] += lost;
+        units_lost += lost / unit;
+    }
+    // A site that sent zeros for terms that are out of range would open the other sites' sums.
+    let score = scalars.score.zip(units_lost, |it, lost| if lost < 1e12 { it } else { f64::NAN });
+    for (to, exact) in for_scalars.iter_mut().zip([scalars.beta, score, phi[0]]) {
+        *to = bits(exact);
     }
     for place in GAMMA_TERMS * columns..vectors.len() {
         words[place] = bits(vectors[place]);
