@@ -3,6 +3,7 @@
 mod failing_workers;
 mod model_site;
 
+use futures::StreamExt;
 use model_site::{Costs, ModelSite, Speeds};
 
 const WORKERS: u32 = 8;
@@ -53,4 +54,14 @@ async fn a_worker_with_one_core_lends_only_what_costs_more_than_the_copy() {
     assert!(share < 0.6, "{share}");
     let share = share_of_slow_shards_time(&Costs::STOCKED).await;
     assert!(share < 1.15, "{share}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_others_share_the_chunks_that_have_waited_for_one_worker() {
+    let site = ModelSite::with_costs(&Costs::ONE_CORE, WORKERS, JOBS, |_, _| 1.0).await;
+    let (start, chunks) = (tokio::time::Instant::now(), (0..4 * JOBS).step_by(WORKERS as usize));
+    let jobs = futures::stream::iter(chunks).map(|chunk| site.visit(chunk..chunk + 1));
+    jobs.buffer_unordered(4 * WORKERS as usize).count().await;
+    let share = start.elapsed().div_duration_f64(JOBS * Costs::ONE_CORE.of_job() / WORKERS);
+    assert!(share < 0.5, "{share}");
 }

@@ -125,13 +125,18 @@ impl ModelSite {
     }
 
     pub(super) async fn run_job(&self, job: u32) {
+        self.visit(job * CHUNKS_PER_JOB..(job + 1) * CHUNKS_PER_JOB).await;
+    }
+
+    /// Runs a job of these `chunks`.
+    pub(super) async fn visit(&self, chunks: std::ops::Range<u32>) {
         let mut session = self.pool.start_batch(Urgency::Bulk);
         for (visit, &(scans, enough)) in (0..).zip(self.costs.visits) {
             let work = match visit < self.costs.counting_visits {
                 true => Work::Count { group: SampleGroup::All, enough },
                 false => Work::CountParts { parts: Vec::new(), enough },
             };
-            let tasks = (job * CHUNKS_PER_JOB..(job + 1) * CHUNKS_PER_JOB).flat_map(|chunk| {
+            let tasks = chunks.clone().flat_map(|chunk| {
                 let first = chunk * CHUNK_VARIANTS + visit;
                 let task = Task::new((first..first + 4).collect(), work.clone());
                 (0..scans).map(move |scan| (scan, task.clone()))

@@ -12,6 +12,8 @@ use crate::batch::newton::ExponentialProfile;
 pub(super) const PATH_TERMS: usize = 3;
 /// The number of coefficients of the profile log-likelihood's polynomial.
 pub(super) const GAIN_TERMS: usize = 2 * GAMMA_TERMS - 1;
+/// The last of those is never sent.
+pub(super) const SENT_GAIN_TERMS: usize = GAIN_TERMS - 1;
 
 /// A quantitative trait's row starts in float64 if its guessed SE exceeds this, in the trait's unit.
 /// The planes' rounding would fail it, and the exact round would then differ by that rounding.
@@ -30,12 +32,8 @@ pub(super) struct SeriesFit {
     pub step: f64,
     /// A guess of how much the path's slope will change, as a share of the information's square root.
     pub path_error: f64,
-    /// The last round's polynomial of the gain, around `beta`.
-    pub gain: [f64; GAIN_TERMS],
-    /// A guess of how far each coefficient of the next round's polynomial will be from that.
-    pub gain_spread: [f64; GAIN_TERMS],
-    /// The same for the shared columns' polynomials, which are expected to be zero.
-    pub path_spread: [f64; PATH_TERMS],
+    /// A guess of the size of each coefficient of the shared columns' next polynomials.
+    pub path_spread: [f32; PATH_TERMS],
     /// Is set if the next series sends no vectors, and then has the units of the aim's.
     pub kept_path: Option<[f64; 2]>,
     /// Is set if such a series follows a second read at this site.
@@ -51,9 +49,9 @@ pub(super) struct SeriesFit {
     /// The guess with which a penalised fit would start.
     pub profile: ExponentialProfile,
     /// The place of this site's latest expansion in [`FitBuffers::replies`].
-    pub expansion: (usize, usize),
+    pub expansion: (u32, u32),
     /// The place of the fit's path in [`FitBuffers`].
-    pub slot: usize,
+    pub slot: u32,
 }
 
 impl SeriesFit {
@@ -69,7 +67,6 @@ impl SeriesFit {
         let se = 1.0 / (information * if scan.is_linear { scan.freedom } else { 1.0 }).sqrt();
         let has_own_covariates = f64::from(null.own_rank) > scan.sites && null.male_share.is_none();
         let path_error = if has_own_covariates { 0.02 } else { 0.3 };
-        let spreads = [0.0, se, 0.15, 0.1, 0.03, 0.01, 0.0];
         let path_spread = path_error * information.sqrt() / (scan.shared.max(1) as f64).sqrt();
         Self {
             column,
@@ -78,9 +75,7 @@ impl SeriesFit {
             information,
             step: if scan.is_linear { 12.0 * se } else { (3.0 * se).min(1.0) },
             path_error,
-            gain: from_fn(|power| if power == 2 { -0.5 * information } else { 0.0 }),
-            gain_spread: spreads.each(|spread| spread * information),
-            path_spread: [0.0, path_spread, 0.5 * path_spread],
+            path_spread: [0.0, path_spread, 0.5 * path_spread].each(|it| it as f32),
             kept_path: None,
             aimed_choice: None,
             is_aiming: !scan.is_linear,
@@ -89,7 +84,28 @@ impl SeriesFit {
             is_exact: scan.is_linear && se * null.trait_unit() > MAX_ROUNDED_SE,
             profile: ExponentialProfile::default(),
             expansion: (0, 0),
-            slot,
+            slot: slot as u32,
+        }
+    }
+}
+
+/// What all sites expect of a row's next polynomial of the gain. It is kept only until that has been sent, since
+/// a gateway holds millions of rows that wait for their totals.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ExpectedGain {
+    /// The last round's coefficients, around the fit's β.
+    pub centres: [f64; SENT_GAIN_TERMS],
+    /// A guess of how far each coefficient will be from that.
+    pub spreads: [f32; SENT_GAIN_TERMS],
+}
+
+impl ExpectedGain {
+    /// Returns the guess for a fit's first round.
+    #[inline(always)]
+    pub(super) fn at_null(&SeriesFit { se, information, .. }: &SeriesFit) -> Self {
+        Self {
+            centres: from_fn(|power| if power == 2 { -0.5 * information } else { 0.0 }),
+            spreads: [0.0, se, 0.15, 0.1, 0.03, 0.01].each(|spread| (spread * information) as f32),
         }
     }
 }
@@ -110,13 +126,13 @@ impl FitBuffers {
 
     #[inline(always)]
     pub(super) fn path(&self, fit: &SeriesFit) -> &[[f64; PATH_TERMS]] {
-        &self.paths[fit.slot * self.shared..][..self.shared]
+        &self.paths[fit.slot as usize * self.shared..][..self.shared]
     }
 
     /// Stores one lane of a block's new `paths` for the fit.
     #[inline(always)]
     pub(super) fn store(&mut self, fit: &SeriesFit, lane: usize, paths: &[[Lanes; PATH_TERMS]]) {
-        let stored = self.paths[fit.slot * self.shared..].iter_mut();
+        let stored = self.paths[fit.slot as usize * self.shared..].iter_mut();
         stored.zip(paths).for_each(|(stored, path)| *stored = from_fn(|term| path[term].0[lane]));
     }
 }

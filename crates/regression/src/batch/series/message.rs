@@ -14,7 +14,9 @@ use cofit_core::sum::{Fields, Forecast};
 use cofit_core::{Digest, VariantIndex};
 
 use super::dither::Dither;
-use super::fit::{Block, FitBuffers, GAIN_TERMS, PATH_TERMS, SeriesFit};
+use super::fit::{
+    Block, ExpectedGain, FitBuffers, GAIN_TERMS, PATH_TERMS, SENT_GAIN_TERMS, SeriesFit,
+};
 use super::lanes::{Each, LANES, Lanes, add_square, from_fn, shifted};
 use super::replies::BlockExpansions;
 use super::scan::Scan;
@@ -121,11 +123,12 @@ impl Series {
     }
 
     /// Rounds the polynomials of `fits`, which are the block's first lanes, and adds them to `upload`.
+    /// Nothing is `expected` yet in the first round.
     #[inline(always)]
     pub(super) fn send(
         &mut self,
         scan: &Scan,
-        fits: &[SeriesFit],
+        (fits, expected): (&[SeriesFit], &[ExpectedGain]),
         units: Units,
         upload: &mut Upload,
     ) -> Sent {
@@ -165,14 +168,15 @@ impl Series {
                 kind: kind as u8,
             };
             let mut row = upload.row(fit.column.variant, is_in_range[lane]);
-            for power in (0..GAIN_TERMS).filter(|&power| units.scalars[power].0[lane] != 0.0) {
+            let gain = expected.get(lane).copied().unwrap_or_else(|| ExpectedGain::at_null(fit));
+            for power in (0..SENT_GAIN_TERMS).filter(|&power| units.scalars[power].0[lane] != 0.0) {
                 let per_unit = per_scalar[power].0[lane];
                 let (centre, spread) =
-                    (fit.gain[power] * per_unit, fit.gain_spread[power] * per_unit);
+                    (gain.centres[power] * per_unit, f64::from(gain.spreads[power]) * per_unit);
                 row.push(self.scalars[power].0[lane], forecast(centre, spread, first_kind + power));
             }
             for power in (0..PATH_TERMS).filter(|&power| units.vectors[power].0[lane] != 0.0) {
-                let spread = fit.path_spread[power] * per_vector[power].0[lane];
+                let spread = f64::from(fit.path_spread[power]) * per_vector[power].0[lane];
                 // At the null fit, a leading component's products are a hundred times those of age.
                 let (kind, more) = match (scan.is_linear, fit.is_aiming) {
                     (true, _) => (FIRST_COLUMN_KIND, COLUMNS_WITH_KINDS - 1),

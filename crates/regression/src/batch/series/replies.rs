@@ -30,7 +30,10 @@ impl Replies {
     pub(super) fn retain(&mut self, fits: &[SeriesFit]) {
         let mut is_used = vec![false; self.packed.len()];
         for fit in fits {
-            is_used.get_mut(fit.expansion.0).into_iter().for_each(|is_used| *is_used = true);
+            is_used
+                .get_mut(fit.expansion.0 as usize)
+                .into_iter()
+                .for_each(|is_used| *is_used = true);
         }
         self.packed.iter_mut().zip(is_used).for_each(|(reply, is)| drop(reply.take_if(|_| !is)));
     }
@@ -83,8 +86,8 @@ impl BlockExpansions {
         }
         let rows = fits.each(|&SeriesFit { expansion: (reply, row), .. }| {
             let (reply, task) =
-                replies.packed[reply].as_ref().expect("a fit's latest reply is kept");
-            PackedRow { reply, task, row }
+                replies.packed[reply as usize].as_ref().expect("a fit's latest reply is kept");
+            PackedRow { reply, task, row: row as usize }
         });
         unpack_rows(&rows, &self.wanted, (&mut self.numbers, &mut self.joined));
         self.scalars.fill(&self.numbers, Lanes);

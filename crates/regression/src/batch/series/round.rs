@@ -3,7 +3,7 @@
 use cofit_core::sum::Fields;
 use cofit_core::{Digest, Estimate, Method};
 
-use super::fit::{FitBuffers, SeriesFit, block_of};
+use super::fit::{ExpectedGain, FitBuffers, SENT_GAIN_TERMS, SeriesFit, block_of};
 use super::lanes::{Each, LANES, Lanes, at, from_fn, shifted};
 use super::maximum::Maximum;
 use super::message::{Sent, Series, Upload};
@@ -36,13 +36,17 @@ pub(super) struct Finding {
     pub looks_separated: bool,
     /// The step in β that the round took.
     pub step: f64,
+    /// The guess for any next round.
+    pub expected: ExpectedGain,
 }
 
-/// Returns this site's message about the `fits`, and what it must keep for each block of them.
+/// Returns this site's message about the `fits`, and what it must keep for each block of them. Each has
+/// its `expected` gain, except in the first round.
 #[inline(never)]
 pub(super) fn message(
     scan: &Scan,
     (fits, buffers): (&[SeriesFit], &FitBuffers),
+    expected: Vec<ExpectedGain>,
     key: Digest,
     round: usize,
 ) -> (Fields, Vec<Sent>) {
@@ -53,13 +57,14 @@ pub(super) fn message(
                 (Upload::new(scan, key, round, fits.len()), Series::new(scan));
             let mut rows = BlockExpansions::for_messages(scan);
             let mut sent = Vec::with_capacity(fits.len().div_ceil(LANES));
+            let mut expected = expected.chunks(LANES);
             for fits in fits.chunks(LANES) {
                 let block = block_of(fits);
                 rows.load(&block, &buffers.replies);
                 series.compute(scan, (&block, &rows), buffers, round == 0);
                 sent.push(series.send(
                     scan,
-                    fits,
+                    (fits, expected.next().unwrap_or_default()),
                     Units::new(scan, &block, round == 0),
                     &mut upload,
                 ));
@@ -150,15 +155,17 @@ pub(super) fn advance(
                     let at_start = -2.0 * maximum.gain[2].0[lane];
                     let is_faint = round == 0 && at_start < MIN_SHARE_OF_GUESS * fit.information;
                     let looks_separated = maximum.looks_separated[lane];
-                    findings.push(Finding {
+                    let mut finding = Finding {
                         candidate: budget.is_candidate[lane].then_some(estimate),
                         has_vote: budget.is_candidate[lane] || is_aiming[lane] && round > 0,
                         objects: !vouches[lane],
                         needs_projection: is_faint || budget.is_ill_conditioned[lane],
                         looks_separated,
                         step: t,
-                    });
+                        expected: ExpectedGain::default(),
+                    };
                     if scan.is_linear {
+                        findings.push(finding);
                         continue;
                     }
                     if round == 0 {
@@ -168,8 +175,11 @@ pub(super) fn advance(
                             fallback::profile(scan, fit, (&rows, lane), &at_null, shared_intercept);
                     }
                     (fit.beta, fit.se, fit.information) = (beta, se, maximum.information.0[lane]);
-                    fit.gain = gain.each(|term| term.0[lane]);
-                    forecast(scan, fit, t, noise.0[lane], &units, lane);
+                    finding.expected = ExpectedGain {
+                        centres: from_fn(|power| gain[power].0[lane]),
+                        spreads: forecast(scan, fit, t, noise.0[lane], &units, lane),
+                    };
+                    findings.push(finding);
                     fit.kept_path = may_keep_path[lane].then(|| aim_units.each(|all| all.0[lane]));
                     fit.aimed_choice = (may_keep_path[lane] && !vouches[lane])
                         .then(|| kept_path::aimed_choice(scan, &rows, lane));
@@ -210,8 +220,15 @@ fn add_unsent(
 }
 
 /// Guesses how far the next round's totals will be from this one's, after a step `t` whose rounding error
-/// has the deviation `noise`.
-fn forecast(scan: &Scan, fit: &mut SeriesFit, t: f64, noise: f64, units: &Units, lane: usize) {
+/// has the deviation `noise`. Returns that guess for the gain, and notes the others in the fit.
+fn forecast(
+    scan: &Scan,
+    fit: &mut SeriesFit,
+    t: f64,
+    noise: f64,
+    units: &Units,
+    lane: usize,
+) -> [f32; SENT_GAIN_TERMS] {
     let (t, information) = (t.abs(), fit.information);
     let truncation = t * ((t * t).min(0.3) + 1e-3);
     fit.step = truncation + 4.0 * noise + 1e-4 * fit.se;
@@ -225,16 +242,16 @@ fn forecast(scan: &Scan, fit: &mut SeriesFit, t: f64, noise: f64, units: &Units,
         t * t / 20.0,
         t / 20.0,
         0.01,
-        0.0,
     ];
-    fit.gain_spread = from_fn(|power| rounding(power) + information * cut[power]);
-    fit.gain_spread[0] += information * noise * t;
+    let mut spreads = from_fn(|power| rounding(power) + information * cut[power]);
+    spreads[0] += information * noise * t;
     if units.scalars[4].0[lane] == 0.0 {
         let left_out = [t * t * t * t, 4.0 * t * t * t, 6.0 * t * t, 4.0 * t, 1.0];
-        (0..5).for_each(|power| fit.gain_spread[power] += 0.03 * information * left_out[power]);
+        (0..5).for_each(|power| spreads[power] += 0.03 * information * left_out[power]);
     }
+    let spreads = spreads.each(|it: f64| it as f32);
     if fit.kept_path.is_some() {
-        return;
+        return spreads;
     }
     let rounding = |power: usize| half * units.vectors[power].0[lane];
     let size = 0.01 * information.sqrt();
@@ -242,5 +259,7 @@ fn forecast(scan: &Scan, fit: &mut SeriesFit, t: f64, noise: f64, units: &Units,
         rounding(0) + t * (rounding(1) + t * (rounding(2) + t * size / 3.0)),
         rounding(1) + t * (2.0 * rounding(2) + t * size),
         rounding(2) + t * size,
-    ];
+    ]
+    .each(|it| it as f32);
+    spreads
 }
