@@ -8,11 +8,12 @@ import numpy as np
 import pandas as pd
 import pytest
 import statsmodels.api as sm
+from oracle import reference
 from oracle.fill import filled
 from scipy import special, stats
 
 from .browser import Browser, login_link
-from .cluster import COFIT, Cluster, Failed, cofit
+from .cluster import COFIT, Cluster, Failed, cofit, until
 from .test_analysing import blocks, follow
 
 SIZES = [2400, 1500, 1200, 900]
@@ -129,6 +130,10 @@ def truth(tmp_path_factory):
     people["y"] = (0.4 * burden + 0.01 * people.age + random.normal(size=PEOPLE)).round(3)
     people["case"] = 1 * (random.random(PEOPLE) < special.expit(0.7 * burden - 1.5 + 0.2 * SITES))
     people.loc[random.random(PEOPLE) < 0.1, "y"] = np.nan
+    # No case carries a unit of B, and the last site has no case.
+    in_b = sum(np.nan_to_num(it[3], nan=1) for it in units["B"]) > 0
+    people["rare"] = 1 * ((random.random(PEOPLE) < 0.03) & ~in_b & (SITES < 3))
+    people["sex"] = 1 * is_male
     for site in range(len(SIZES)):
         path = data / f"sites/s{site}/phenotypes.tsv"
         people[SITES == site].to_csv(path, sep="\t", index=False, na_rep="NA")
@@ -141,9 +146,9 @@ def cluster(truth):
         yield cluster
 
 
-def scanned(cluster, *options):
+def scanned(cluster, *options, model=MODEL):
     """Returns a scan's id, its rows by name, and its genes."""
-    scan = cluster.submit(*options, *MODEL)
+    scan = cluster.submit(*options, *model)
     cluster.wait(scan)
     rows, out = read(cluster.results(scan)), cluster.state / "genes.tsv"
     places = rows[["CHROM", "POS", "REF", "ALT"]].astype(str).agg(":".join, axis=1)
@@ -207,11 +212,149 @@ def test_units_and_genes_are_those_of_the_pooled_genotypes(cluster, truth, trait
     assert genes.LOG10P_GENE["A"] > 5.6 and genes.N_WITHHELD["A"] > 0
 
 
+def read_masks(cluster, scan):
+    out = cluster.state / "masks.tsv"
+    cluster.run("scan", "genes", scan, "--out", out.with_name("genes.tsv"), "--masks-out", out)
+    return read(out).set_index(["GENE", "MASK"])
+
+
+HALVED = ("--x-males", "0/1", "--males", "sex=1", "--build", "b38")
+
+
+@pytest.mark.parametrize(
+    "trait, options, methods",
+    [
+        ("y", ("--site-intercepts",), {"OLS"}),
+        ("y", ("--no-site-intercepts", *HALVED), {"OLS"}),
+        ("case", ("--site-intercepts", *HALVED), {"ML"}),
+        ("case", ("--no-site-intercepts",), {"ML"}),
+        ("rare", ("--site-intercepts",), {"ML", "LOGF"}),
+        ("rare", ("--no-site-intercepts", "--firth", "fallback"), {"ML", "FIRTH"}),
+    ],
+)
+def test_a_mask_is_the_pooled_fit_of_the_sum_of_its_published_units(
+    cluster, truth, trait, options, methods
+):
+    scan, rows, genes = scanned(cluster, "--pheno", trait, "--masks", *options, model=MODEL[:2])
+    found, people = read_masks(cluster, scan), truth.people
+    groups = SITES * ("--site-intercepts" in options)
+    who = (people[trait].notna() & (people[trait].groupby(groups).transform("std") > 0)).to_numpy()
+    design = SimpleNamespace(
+        x=np.c_[pd.get_dummies(groups[who]), people.age[who] / 10 - 5].astype(float).T,
+        y=people[trait][who].to_numpy(float),
+        offset=np.zeros(who.sum()),
+        logistic=trait != "y",
+        falls_back_to_firth="--firth" in options,
+    )
+    names, largest = [], 0
+    for gene, units in truth.units.items():
+        factor = 1 - 0.5 * people.sex[who].to_numpy() * (gene == "ONX" and HALVED[0] in options)
+        columns = {it[0]: factor * filled(it[3][who], groups[who]) for it in units}
+        masks, p_values = masks_of(units, rows), {}
+        sums = [sum(columns[it] for it in mask) for mask in masks]
+        for (mask, name), fit in zip(masks.items(), reference.fit_all(design, sums), strict=True):
+            row = found.loc[gene, name]
+            assert (row.METHOD, row.UNITS.count(",") + 1) == (fit.method, len(mask))
+            assert (row.BETA, row.SE) == pytest.approx((fit.beta, fit.se), abs=1e-6)
+            p_values[name] = (
+                stats.chi2.sf(fit.likelihood_ratio, 1)
+                if design.logistic
+                else 2 * stats.t.sf(abs(fit.beta / fit.se), who.sum() - len(design.x) - 1)
+            )
+            assert_log10p(row.LOG10P, p_values[name])
+            names.append((gene, name))
+        if masks:
+            largest = max(largest, np.max(sums))
+            test, burden = genes.loc[gene], acat(list(p_values.values()))
+            assert_log10p(test.LOG10P_BURDEN, burden)
+            assert_log10p(test.LOG10P_GENE, acat([burden, 10**-test.LOG10P_ACATV]))
+            assert test.BEST_MASK == min(p_values, key=p_values.get)
+            assert test.BETA == found.BETA[gene, test.BEST_MASK]
+    assert list(found.index) == names and len(names) > 10
+    assert set(found.METHOD) == methods and largest > 2.5
+
+
+def test_an_analyst_cannot_choose_a_mask(cluster, truth, tmp_path):
+    names = [it[0] for gene in "AB" for it in truth.units[gene]]
+    (tmp_path / "names.txt").write_text("\n".join(names[1:]))
+    options = ("--pheno", "y", "--masks", "--extract", tmp_path / "names.txt")
+    scan, _, genes = scanned(cluster, *options)
+    assert list(genes.LOG10P_BURDEN.notna()) == [False, True]
+    (tmp_path / "names.txt").write_text("\n".join(names[1:8]))
+    assert "no mask was fitted" in cluster.run("scan", "wait", cluster.submit(*options)).stderr
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        ("--coding", "dominant"),
+        ("--case-freq",),
+        ("--model", "cox", "--time", "age"),
+        ("--condition", "1:50006600:CA:C"),
+    ],
+)
+def test_masks_are_refused_where_they_would_show_more_than_their_units(cluster, options):
+    with pytest.raises(Failed, match=f"--masks cannot be combined with {options[0]}"):
+        cluster.scan("--pheno", "case", "--masks", *options)
+
+
+def test_masks_wait_for_a_lost_site_and_outlast_every_restart(cluster):
+    options = ("--pheno", "case", "--masks")
+    before, rows, _ = scanned(cluster, *options)
+    point = cluster.state / "pause-points/masks"
+    point.mkdir(parents=True)
+    scan = cluster.submit(*options, *MODEL)
+    until(lambda: cluster.scan_status(scan)["published"] == len(rows), "the rows")
+    names = [node["name"] for node in cluster.nodes()]
+    cluster.kill(cluster.node(role="gateway", site="s3")["name"])
+    point.rmdir()
+    until(lambda: cluster.scan_status(scan)["waiting_for"] == "s3", "the wait")
+    with pytest.raises(Failed, match="needs all its rows"):
+        read_masks(cluster, scan)
+    for name in names:
+        if cluster.node(name=name)["pid"]:
+            cluster.kill(name)
+    for name in names:
+        cluster.start(name)
+    cluster.wait(scan)
+    assert read_masks(cluster, scan).equals(read_masks(cluster, before))
+
+
 def test_no_row_shows_which_sites_carry_a_variant(cluster, truth):
     _, rows, _ = scanned(cluster, "--pheno", "y")
     lacking = [it.name for it in truth.variants if not np.nansum(it.g[SITES == 3])]
     assert set(lacking) & set(rows.index)
     assert rows.SITES.nunique() == 1
+
+
+def test_a_site_holds_what_it_does_not_carry_and_an_indel_without_its_mirror(tmp_path):
+    data, random = tmp_path / "data", np.random.default_rng(2)
+    names = ["1:100:CA:C", "1:100:C:CA", "1:900:A:G", "2:500:A:G", "2:600:C:T"]
+    classes = [{}, {}, {"A": "lof"}, {"B": "lof"}, {"B": "synonymous"}]
+    # The last site has no carrier of the mirror, or of the pool on the second chromosome.
+    lacking = [False, True, False, True, False]
+    variants = [
+        SimpleNamespace(name=name, g=random.binomial(2, 0.02 * ~(lacks & (SITES == 3))), classes=it)
+        for name, it, lacks in zip(names, classes, lacking, strict=True)
+    ]
+    for site in range(len(SIZES)):
+        folder, who = data / f"sites/s{site}", np.flatnonzero(SITES == site)
+        folder.mkdir(parents=True)
+        write_vcf(folder / "genotypes.vcf", variants, who, np.zeros(PEOPLE, bool))
+        (folder / "declarations.toml").write_text('absent = "ref"\n')
+        lines = "".join(f"p{it}\t{random.normal():.3f}\n" for it in who)
+        (folder / "phenotypes.tsv").write_text(f"IID\ty\n{lines}")
+    (data / "genes").mkdir()
+    for name, text in {
+        "annotations": "1:900:A:G A lof\n2:500:A:G B lof\n2:600:C:T B synonymous",
+        "sets": "A 1 900 1:900:A:G\nB 2 500 2:500:A:G,2:600:C:T",
+        "frequencies": "1:900:A:G 0",
+        "masks": "M1 lof",
+    }.items():
+        (data / f"genes/{name}.txt").write_text(text)
+    with Cluster(data, tmp_path / "state", policy="none") as cluster:
+        rows = read(cluster.scan("--pheno", "y"))
+    assert list(rows.N_CALLED) == 4 * [PEOPLE]
 
 
 def test_a_restart_keeps_the_freeze_and_an_export_verifies(cluster):
@@ -228,22 +371,29 @@ def test_a_restart_keeps_the_freeze_and_an_export_verifies(cluster):
 
 
 def test_python_the_report_and_the_page_have_the_genes(cluster, tmp_path, monkeypatch):
-    scan, _, genes = scanned(cluster, "--pheno", "y")
+    scan, _, genes = scanned(cluster, "--pheno", "y", "--masks")
+    cluster.run("verify", cluster.results(scan))
     cluster.run("scan", "report", scan, "--out", tmp_path / "report.html")
     page = (tmp_path / "report.html").read_text()
-    assert "<h2>Genes</h2>" in page and "Z&lt;b&gt;" in page and "Z<b>" not in page
+    assert (
+        "<h2>Genes</h2>" in page
+        and "Z&lt;b&gt;" in page
+        and genes.BEST_MASK["A"] in page
+        and "Z<b>" not in page
+    )
     monkeypatch.syspath_prepend(Path(__file__).parents[2] / "python/src")
     monkeypatch.setenv("COFIT_BIN", str(COFIT))
     import cofit as package
 
-    table = package.connect(cluster.profile).scan(scan).genes().set_index("GENE")
-    assert table.LOG10P_GENE.equals(genes.LOG10P_GENE)
+    handle = package.connect(cluster.profile).scan(scan)
+    assert handle.genes().set_index("GENE").LOG10P_GENE.equals(genes.LOG10P_GENE)
+    assert list(handle.masks().BETA) == list(read_masks(cluster, scan).BETA)
     with Browser(tmp_path) as browser:
         browser.driver.get(f"{login_link(cluster)}")
         browser.wait_for("body", "age")
         browser.driver.execute_script(f"location.hash = 'scan={scan}'")
         text = browser.wait_for("#gene-tests", HOSTILE)
-        assert genes.BEST_UNIT["A"] in text and "SMALL" not in text
+        assert genes.BEST_UNIT["A"] in text and genes.BEST_MASK["A"] in text and "SMALL" not in text
         assert not browser.complaints()
 
 

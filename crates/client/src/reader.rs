@@ -13,7 +13,7 @@ use cofit_genotypes::VariantList;
 use cofit_protocol::analyst::{Reply, Request, ScanState, ScanStatus, Snapshot};
 use cofit_protocol::{
     Batch, Certified, CharterChain, Cohort, Disagreement, Freeze, FreezeOutline, Heterogeneity,
-    Plan, ScanId, ScanPins, ScanRequest, Signed, keys,
+    Masks, Plan, ScanId, ScanPins, ScanRequest, Signed, keys,
 };
 use cofit_report::{Provenance, Results, SiteSetId};
 use rayon::prelude::*;
@@ -105,6 +105,8 @@ pub struct ScanReader {
     after: u64,
     /// The certified tests of heterogeneity, once they have been read.
     pub(crate) heterogeneity: Option<Vec<u8>>,
+    /// Whether the burden masks have been read.
+    has_masks: bool,
     /// The variants that those have tested.
     pub(crate) tested_leads: Option<Vec<cofit_core::VariantIndex>>,
 }
@@ -288,6 +290,7 @@ impl ScanReader {
             planned: 0,
             after: 0,
             heterogeneity: None,
+            has_masks: false,
             tested_leads: None,
         };
         reader.read_plans(source, &mut results).await?;
@@ -306,9 +309,17 @@ impl ScanReader {
         results.forget_refusals();
     }
 
-    /// Returns whether the snapshot has plans, or tests of heterogeneity, that have not been read.
+    /// Returns whether the snapshot has plans, tests of heterogeneity or masks that have not been read.
     pub fn lacks_plans(&self) -> bool {
-        self.planned < self.snapshot.site_sets.len() || self.lacks_heterogeneity()
+        self.planned < self.snapshot.site_sets.len()
+            || self.lacks_heterogeneity()
+            || self.lacks_masks()
+    }
+
+    fn lacks_masks(&self) -> bool {
+        self.request().body.fits_masks()
+            && self.status().state == ScanState::Complete
+            && !self.has_masks
     }
 
     fn lacks_heterogeneity(&self) -> bool {
@@ -479,6 +490,18 @@ impl ScanReader {
                 self.plans.insert(certified.digest(), (plan.sites, cohort, id));
             }
             self.planned += 1;
+        }
+        if self.lacks_masks() {
+            let bytes = document(source, keys::masks(&self.request().id())).await?;
+            let record = Certified::<Masks>::from_bytes(&bytes).ok();
+            let record = record.and_then(|it| it.verify_published(source.charter()).ok());
+            let request = self.request();
+            let record = record
+                .filter(|it| it.scan == request.digest() && it.sites == request.body.sites)
+                .ok_or_else(|| {
+                    untrusted("its masks are not those that the sites signed for this scan")
+                })?;
+            (results.masks, self.has_masks) = (Some(record.into_estimates()), true);
         }
         if self.lacks_heterogeneity() {
             let bytes = document(source, keys::heterogeneity(&self.request().id())).await?;

@@ -101,6 +101,7 @@ pub fn lacking_names(list: &VariantList, signal: &Signal) -> Vec<String> {
 pub fn repeat_request(source: &ScanRequest, regions: &[RegionSpan]) -> ScanRequest {
     let mut analysis = source.analysis.clone();
     (analysis.options.heterogeneity, analysis.options.case_frequencies) = (false, false);
+    analysis.options.masks = false;
     ScanRequest {
         nonce: crate::fresh_nonce(),
         analysis,
@@ -126,6 +127,7 @@ pub fn conditional_request(
     let named = |&variant: &_| NamedVariant { variant, name: variant_name(list, variant) };
     analysis.conditioning.extend(given.iter().map(named));
     (analysis.options.heterogeneity, analysis.options.case_frequencies) = (false, false);
+    analysis.options.masks = false;
     analysis.segments.retain(|segment| {
         segment.hemizygous
             || variants.overlaps(&segment.variants)

@@ -135,6 +135,7 @@ impl Analysis {
             case_frequencies: _,
             coding: _,
             heterogeneity: _,
+            masks: _,
             polygenic: _,
             site_pcs: _,
             autosomes: _,
@@ -219,6 +220,7 @@ impl Analysis {
             case_frequencies: _,
             coding: _,
             heterogeneity: _,
+            masks: _,
             polygenic: _,
             site_pcs: _,
             autosomes: _,
@@ -322,6 +324,7 @@ impl Analysis {
             ("offsets", self.offsets.clone().unwrap_or_default()),
             ("polygenic", if self.options.polygenic { "yes" } else { "" }.to_owned()),
             ("males_coded_0_1_on_x", selector(&self.males)),
+            ("masks", if self.options.masks { "yes" } else { "" }.to_owned()),
             ("heterogeneity", if self.options.heterogeneity { "yes" } else { "" }.to_owned()),
         ];
         options.into_iter().filter(|(_, value)| !value.is_empty()).collect()
@@ -352,6 +355,7 @@ impl fmt::Display for Analysis {
             case_frequencies: _,
             coding: _,
             heterogeneity: _,
+            masks: _,
             polygenic: _,
             site_pcs: _,
             autosomes: _,

@@ -39,6 +39,9 @@ pub struct ModelOptions {
     /// They put the freeze's into the recipe, because a rebuild of the history has no freeze.
     #[cbor(n(7), with = "optional_field", has_nil)]
     pub autosomes: (VariantIndex, VariantIndex),
+    /// Whether the sites also fit each gene's burden masks.
+    #[cbor(n(8), with = "optional_field", has_nil)]
+    pub masks: bool,
     /// The column with the time of each person's event or censoring, which makes the model Cox's. The
     /// trait is then the event, and is admitted as a logistic model's is.
     #[cbor(n(10), with = "optional_field", has_nil)]

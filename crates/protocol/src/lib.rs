@@ -49,6 +49,7 @@ pub mod keeping;
 mod labels;
 pub mod log;
 pub mod lookup;
+mod masks;
 mod membership;
 pub mod near_duplicate;
 mod outline;
@@ -76,6 +77,7 @@ pub use health::HealthReport;
 pub use heterogeneity::{Heterogeneity, OfferedLeads};
 pub use job_tree::MerklePath;
 pub use labels::ScanLabels;
+pub use masks::Masks;
 pub use outline::{Cohort, FirstReleaseColumns, FreezeOutline, PlanOutline};
 pub use pins::{Disagreement, InputPin, PlanPins, PlanePins, ScanPins, SourceInputs};
 pub use polygenic::{OffsetSource, PooledScore, SourceScan};
@@ -85,6 +87,7 @@ pub use records::{
     StandingConsents, Verdict, Weightless, keys,
 };
 pub use request::{AnnotatedList, FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};
+pub use rounding::published_frequency;
 pub use signed::{
     Certified, Deadline, DetachedSignature, JobRecord, REQUEST_EXPIRED, Signable, Signed,
     VerificationError,

@@ -279,6 +279,11 @@ pub mod keys {
         format!("plan/{scan}/{:.16}", Digest::of("cofit site set", sites))
     }
 
+    /// Returns the key of a scan's certified burden masks.
+    pub fn masks(scan: &ScanId) -> String {
+        format!("masks/{scan}")
+    }
+
     /// Returns the key of a scan's certified tests of heterogeneity.
     pub fn heterogeneity(scan: &ScanId) -> String {
         format!("heterogeneity/{scan}")

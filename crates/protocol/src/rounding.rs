@@ -151,7 +151,7 @@ impl RoundedCalls {
 }
 
 impl RoundedEstimate {
-    fn new(Estimate { beta, se, chisq, method, .. }: Estimate) -> Option<Self> {
+    pub(crate) fn new(Estimate { beta, se, chisq, method, .. }: Estimate) -> Option<Self> {
         let exponent = last_digit(se, MIN_SE_DIGITS).min(MAX_ESTIMATE_EXPONENT);
         let chisq_exponent = last_digit(chisq, CHISQ_DIGITS);
         Some(Self {
@@ -168,7 +168,7 @@ impl RoundedEstimate {
         decimal(self.chisq, self.chisq_exponent)
     }
 
-    fn expand(&self, freedom: u32) -> Estimate {
+    pub(crate) fn expand(&self, freedom: u32) -> Estimate {
         let (method, chisq) = (self.method, self.chisq());
         let log10p = match method {
             Method::LeastSquares => student_log10p(chisq.sqrt(), freedom.into()),
@@ -177,6 +177,13 @@ impl RoundedEstimate {
         let [beta, se] = [self.beta, self.se].map(|mantissa| decimal(mantissa, self.exponent));
         Estimate { beta, se, chisq, log10p, method }
     }
+}
+
+/// Returns the `ALT_FREQ` of a row that has this frequency.
+pub fn published_frequency(alt_frequency: f64) -> f64 {
+    RoundedCalls::new(CallStats { samples: 1, alt_frequency, info: None }, 1)
+        .expand(1)
+        .alt_frequency
 }
 
 /// Returns the power of ten of the last of so many significant digits of `value`. It stays within

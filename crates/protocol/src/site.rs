@@ -169,6 +169,11 @@ pub enum Job {
         /// The context that holds the scan's request.
         scan: ContextId,
     },
+    /// Fits a scan's burden masks, and produces its [`Masks`](crate::Masks).
+    Masks {
+        /// The context that holds the scan's plan.
+        plan: ContextId,
+    },
 }
 
 impl Job {

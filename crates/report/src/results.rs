@@ -35,6 +35,8 @@ pub struct Results {
     /// The sites that the scan asked for, while it has no plan on all of them. A scan that lost a
     /// site before it began has only reduced site sets.
     pub unplanned_sites: Option<SiteSet>,
+    /// The estimate of each burden mask of several units, by its units, if the scan has fitted masks.
+    pub masks: Option<BTreeMap<Vec<VariantIndex>, cofit_core::Estimate>>,
     site_sets: Vec<SiteSetInfo>,
     /// Whether large tables may lie in temporary files.
     may_page: bool,
@@ -137,6 +139,7 @@ impl Results {
             has_had_refusals: false,
             has_earlier_exports: false,
             unplanned_sites: None,
+            masks: None,
             site_sets: Vec::new(),
             may_page,
             rows,

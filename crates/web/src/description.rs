@@ -26,7 +26,7 @@ impl ReplicaContents {
             }
             json!({ "lead": lead, "significant": locus.significant })
         };
-        let genes = if *is_complete { gene_tests(results, |_, _| None) } else { Vec::new() };
+        let genes = if *is_complete { gene_tests(results) } else { Vec::new() };
         let gene = |test: GeneTest| json!({ "unit": test.best_unit.map(|it| self.row(it.0)), "test": test });
         json!({
             "gene_tests": Vec::from_iter(strongest_genes(genes, MAX_GENES).into_iter().map(gene)),

@@ -18,6 +18,8 @@ pub enum ListQuery {
     Find(Vec<String>),
     /// Asks for the build's name and X's variants between the pseudoautosomal regions, if those are known.
     Hemizygous,
+    /// Asks for the table of genes, which is empty if the list has none.
+    Genes,
 }
 
 impl ListQuery {
@@ -38,6 +40,7 @@ impl ListQuery {
                     .map(|it| it.1),
             )),
             Self::Find(names) => postcard::to_stdvec(&find(list, names)),
+            Self::Genes => postcard::to_stdvec(&list.genes().cloned().unwrap_or_default()),
             Self::Hemizygous => postcard::to_stdvec(&hemizygous(list)),
         };
         Some(encoded.expect("our own types serialise"))

@@ -87,7 +87,7 @@ class Program:
             reply["failure"] = failure(process.returncode, stderr)
         return reply
 
-    def table(self, *words: str) -> "pandas.DataFrame":
+    def table(self, *words: str, option: str = "--out") -> "pandas.DataFrame":
         """Runs a command that writes a table to `--out`, and returns that table."""
         require("pandas")
         import pandas
@@ -95,10 +95,10 @@ class Program:
         texts = ["SCAN", "NAME", "TRAIT", "CHROM", "ID", "REF", "ALT", "SITES", "GENE"]
         texts += ["CREDIBLE_SET", "PIP", "FLAGS", "LACKING", "CONDITIONED_ON", "SCAN_COND"]
         texts += ["LEAD_1", "LEAD_2", "FLAGS_1", "FLAGS_2"]
-        texts += ["DIRECTION", "EFFECT_ALLELE", "BEST_MASK", "BEST_UNIT"]
+        texts += ["DIRECTION", "EFFECT_ALLELE", "BEST_MASK", "BEST_UNIT", "MASK", "UNITS"]
         with tempfile.TemporaryDirectory(prefix="cofit-") as folder:
             path = Path(folder, "table.tsv")
-            self.run(*words, f"--out={path}")
+            self.run(*words, f"{option}={path}")
             return pandas.read_csv(
                 path,
                 sep="\t",

@@ -147,6 +147,14 @@ class Scan:
             raise ScanNotComplete(status)
         return self._program.table("scan", "genes", self.id)
 
+    def masks(self) -> pandas.DataFrame:
+        """Returns each burden mask's row. The scan must have had `masks=True`."""
+        if (status := self.status()).state != "complete":
+            raise ScanNotComplete(status)
+        with tempfile.TemporaryDirectory(prefix="cofit-") as folder:
+            words = ("scan", "genes", self.id, f"--out={folder}/genes.tsv")
+            return self._program.table(*words, option="--masks-out")
+
     def to_arrow(self, *, partial: bool = False) -> pyarrow.Table:
         """Returns a row for each variant, in genome order. `partial` is as in `export`."""
         require("pyarrow")

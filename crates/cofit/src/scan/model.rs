@@ -101,6 +101,9 @@ pub(crate) struct ModelArgs {
     /// Test whether each locus's lead has the same effect at all sites: HET_Q, HET_DF and HET_P
     #[arg(long)]
     heterogeneity: bool,
+    /// Also fit each gene's burden masks, for `cofit scan genes`
+    #[arg(long)]
+    masks: bool,
     /// Fit every variant by Newton-Raphson without approximations. This is the slow reference for
     /// the default method
     #[arg(long)]
@@ -241,6 +244,7 @@ impl ModelArgs {
                     CodingArg::Recessive => Coding::Recessive,
                 },
                 heterogeneity: self.heterogeneity,
+                masks: self.masks,
                 polygenic: self.polygenic,
                 time: self.time.clone(),
                 entry: self.entry.clone(),

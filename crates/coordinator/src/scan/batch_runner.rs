@@ -57,7 +57,8 @@ impl ScanDriver {
         let counts = ProgressStats::from_note(&progress.note, &self.request().sites)?.counts;
         let results = async {
             registration.run(member, work, counts).await?;
-            Box::pin(self.test_heterogeneity(&plan)).await
+            Box::pin(self.test_heterogeneity(&plan)).await?;
+            Box::pin(self.fit_masks(&plan)).await
         };
         self.with_quality_checks(sites, &plan, results).await
     }
@@ -102,7 +103,9 @@ impl ScanDriver {
             count += 1;
             batches.insert(variant / BATCH_VARIANTS);
         }
-        if count == 0 {
+        if count == 0 && self.lacks_masks().await? {
+            return Ok("the burden masks, though every row is published".into());
+        } else if count == 0 {
             return Ok("the tests of heterogeneity, though every row is published".into());
         }
         Ok(format!(

@@ -408,7 +408,8 @@ impl ScanDriver {
 
     async fn has_all_results(&self) -> Result<bool, LedgerError> {
         Ok(self.count_published().await? == self.request().variants.count()
-            && !self.lacks_heterogeneity().await?)
+            && !self.lacks_heterogeneity().await?
+            && !self.lacks_masks().await?)
     }
 
     pub(super) async fn count_published(&self) -> Result<u64, LedgerError> {

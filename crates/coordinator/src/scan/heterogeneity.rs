@@ -21,8 +21,8 @@ const MAX_PAGE_BYTES: usize = 4 << 20;
 /// computes only one at a time.
 const MAX_HETEROGENEITY_JOBS: usize = 3;
 
-/// Makes scans take turns at their tests.
-pub(super) struct HeterogeneityPermits(tokio::sync::Semaphore);
+/// Makes scans take turns at their tests, and at their masks.
+pub(super) struct HeterogeneityPermits(pub tokio::sync::Semaphore);
 
 impl Default for HeterogeneityPermits {
     fn default() -> Self {

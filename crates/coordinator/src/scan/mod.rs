@@ -12,6 +12,7 @@ mod failure_detector;
 mod freeze_cache;
 mod group;
 mod heterogeneity;
+mod masks;
 mod observation;
 mod own_watch;
 mod pass_watch;

@@ -175,6 +175,7 @@ impl NullModel {
             case_frequencies: _,
             coding: _,
             heterogeneity: _,
+            masks: _,
             polygenic: _,
             site_pcs: _,
             autosomes: _,

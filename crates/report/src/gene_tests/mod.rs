@@ -2,6 +2,7 @@
 
 mod acat;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 
@@ -10,7 +11,7 @@ use cofit_core::{Estimate, Outcome, VariantIndex};
 use cofit_genotypes::{GeneTable, GeneUnits, Mask};
 use serde::Serialize;
 
-use crate::export::{real_text, write_plain_table};
+use crate::export::{method_name, real_text, write_plain_table};
 use crate::{Results, VariantStatus};
 
 /// The conventional threshold for 20,000 genes, p = 2.5e-6, as -log10 p.
@@ -43,21 +44,27 @@ pub struct GeneTest {
 }
 
 /// Returns a gene's masks in the scan that has these `results`.
-pub fn masks_of(results: &Results, table: &GeneTable, gene: &GeneUnits) -> Vec<Mask> {
+fn masks_of(results: &Results, table: &GeneTable, gene: &GeneUnits) -> Vec<Mask> {
     table.masks(gene, |unit| {
         let status = results.get(unit);
         status.estimate().and(status.calls()).map(|calls| calls.alt_frequency)
     })
 }
 
-/// Tests each gene that has a unit in the scan, in the order of the list's genes. `burden` gives the estimate of a
-/// gene's mask, if the scan has one.
-pub fn gene_tests(
-    results: &Results,
-    burden: impl Fn(usize, &Mask) -> Option<Estimate>,
-) -> Vec<GeneTest> {
+/// Returns the estimate of a mask, if the scan has fitted masks and this one has any.
+fn burden(results: &Results, mask: &Mask) -> Option<Estimate> {
+    let fitted = results.masks.as_ref()?;
+    if let [unit] = mask.units[..] {
+        results.estimate(unit)
+    } else {
+        fitted.get(&mask.units).copied()
+    }
+}
+
+/// Tests each gene that has a unit in the scan, in the order of the list's genes.
+pub fn gene_tests(results: &Results) -> Vec<GeneTest> {
     let Some(table) = results.list.genes() else { return Vec::new() };
-    let test = |(number, gene): (usize, &GeneUnits)| {
+    let test = |gene: &GeneUnits| {
         let statuses = Vec::from_iter(gene.units.iter().map(|unit| results.get(unit.variant)));
         let count =
             |holds: fn(&&VariantStatus) -> bool| statuses.iter().filter(holds).count() as u32;
@@ -68,8 +75,13 @@ pub fn gene_tests(
         };
         let acat_v =
             acat(masks.iter().filter_map(|mask| acat(rows_of(mask).iter().map(|it| it.1.log10p))));
+        // The sites fit no mask of a gene that the scan has only in part.
+        let is_whole = units as usize == gene.units.len();
         let fitted = Vec::from_iter(
-            masks.iter().filter_map(|it| Some((it.name.clone(), burden(number, it)?))),
+            masks
+                .iter()
+                .filter(|_| is_whole)
+                .filter_map(|it| Some((it.name.clone(), burden(results, it)?))),
         );
         let burden = acat(fitted.iter().map(|it| it.1.log10p));
         Some(GeneTest {
@@ -86,7 +98,7 @@ pub fn gene_tests(
             log10p: if burden.is_some() { acat(acat_v.into_iter().chain(burden)) } else { acat_v },
         })
     };
-    table.genes.iter().enumerate().filter_map(test).collect()
+    table.genes.iter().filter_map(test).collect()
 }
 
 /// Returns the first of the most significant estimates.
@@ -122,4 +134,34 @@ pub fn write_gene_table(path: &Path, results: &Results, tests: &[GeneTest]) -> i
             .concat()
     };
     write_plain_table(path, &Vec::from_iter(HEADER.split(' ')), tests.iter().map(row))
+}
+
+/// Writes a row for each burden mask of each gene that has any with an estimate.
+///
+/// # Errors
+///
+/// Fails as [`write_gene_table`] does.
+pub fn write_mask_table(path: &Path, results: &Results, tests: &[GeneTest]) -> io::Result<()> {
+    let tested =
+        BTreeSet::from_iter(tests.iter().filter(|it| it.burden.is_some()).map(|it| &it.gene));
+    let genes = results
+        .list
+        .genes()
+        .into_iter()
+        .flat_map(|table| table.genes.iter().map(move |it| (table, it)));
+    let masks = genes.filter(|it| tested.contains(&it.1.name)).flat_map(|(table, gene)| {
+        masks_of(results, table, gene).into_iter().map(|mask| (gene.name.clone(), mask))
+    });
+    let row = |(gene, mask): (String, Mask)| {
+        let fit = burden(results, &mask).map(|it| {
+            let method = method_name(it.method).into();
+            [real_text(it.beta), real_text(it.se), real_text(it.log10p), method].map(Some)
+        });
+        let units =
+            Vec::from_iter(mask.units.iter().map(|&it| results.list.get(it).id_or_position()));
+        [&[Some(gene), Some(mask.name)][..], &fit.unwrap_or_default(), &[Some(units.join(","))]]
+            .concat()
+    };
+    let headings = ["GENE", "MASK", "BETA", "SE", "LOG10P", "METHOD", "UNITS"];
+    write_plain_table(path, &headings, masks.map(row))
 }

@@ -11,7 +11,7 @@ const LISTED_GENES: (usize, usize) = (10, 500);
 impl Report<'_> {
     /// Renders the strongest genes, or nothing if the scan has none.
     pub(super) fn genes(&self) -> String {
-        let all = gene_tests(self.results, |_, _| None);
+        let all = gene_tests(self.results);
         let (count, mut tested) = (all.len(), strongest_genes(all, usize::MAX));
         if count == 0 {
             return String::new();

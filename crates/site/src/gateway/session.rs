@@ -377,9 +377,10 @@ impl CoordinatorSession {
         };
         let limit = match job {
             Job::Batch { .. } => None,
-            Job::Plan { .. } | Job::Heterogeneity { .. } | Job::SitePcs { .. } => {
-                Some(MAX_PLAN_JOBS)
-            }
+            Job::Plan { .. }
+            | Job::Heterogeneity { .. }
+            | Job::Masks { .. }
+            | Job::SitePcs { .. } => Some(MAX_PLAN_JOBS),
             Job::Traits(_) => Some(MAX_TRAITS_JOBS),
             Job::Freeze(..) | Job::History(_) | Job::Quality { .. } => Some(MAX_LARGE_JOBS),
         };

@@ -22,6 +22,7 @@ mod genome_build;
 mod heterogeneity;
 mod history;
 mod lost_values;
+mod masks;
 pub(super) mod missing_calls;
 mod model;
 mod near_duplicates;
@@ -70,6 +71,7 @@ pub(super) fn resolve(
         Job::Heterogeneity { plan, leads } => {
             ResolvedJob::of(heterogeneity::HeterogeneityJob { plan: contexts.plan(plan)?, leads })
         }
+        Job::Masks { plan } => ResolvedJob::of(masks::MasksJob(contexts.plan(plan)?)),
         Job::Traits(request) => ResolvedJob::of(traits::TraitsJob(*request)),
         Job::Freeze(request, annotated_list, earlier) => {
             ResolvedJob::of(freeze::FreezeJob { request: *request, annotated_list, earlier })

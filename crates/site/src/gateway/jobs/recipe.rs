@@ -52,6 +52,7 @@ pub(super) async fn for_scan(
 ) -> Result<Recipe, Rejection> {
     let analysis = &super::site_pcs::analysis_of(site, scan).map_err(Rejection::Refused)?;
     check_charter(site, analysis).map_err(Rejection::Refused)?;
+    scan.request.check_masks().map_err(Rejection::Refused)?;
     scan.request.check_heterogeneity(&scan.freeze.record).map_err(Rejection::Refused)?;
     let policy = site.charter().rules.policy;
     scan.request.check_polygenic(&scan.freeze.record, policy).map_err(Rejection::Refused)?;

@@ -17,6 +17,8 @@ pub(super) async fn ask<T: DeserializeOwned>(
     query: ListQuery,
     sum: &mut impl SecureSum,
 ) -> Result<Option<T>, DeclineReason> {
+    // Whoever chose the genes could learn how many people carry any two variants.
+    let must_agree = matches!(query, ListQuery::Genes);
     let (importer, list, asked) = (site.settings.importer.clone(), manifest.list, query.clone());
     let given = site.settings.variant_list.as_ref().and_then(|it| query.answer(it, list));
     let read = move || given.or_else(|| asked.answer(&importer?.list().ok()?, list));
@@ -27,8 +29,11 @@ pub(super) async fn ask<T: DeserializeOwned>(
     let Some(sender) = gather(own.is_some(), sum).await.iter().position(|&has| has) else {
         return Ok(None);
     };
-    let mine = own.filter(|_| sender == sum.site_index()).unwrap_or_default();
+    let mine = own.clone().filter(|_| sender == sum.site_index()).unwrap_or_default();
     let answer = sum.all_gather(mine).await.swap_remove(sender);
+    if must_agree && own.is_some_and(|own| own != answer) {
+        return Err("another site has sent genes that are not the frozen list's".into());
+    }
     let answer = postcard::from_bytes(&answer);
     answer
         .map(Some)

@@ -1,0 +1,89 @@
+//! Defines which scans may fit burden masks, and the record of their estimates.
+
+use std::collections::BTreeMap;
+
+use cofit_core::format::Stored;
+use cofit_core::{Coding, Digest, Estimate, SiteSet, VariantIndex};
+use serde::{Deserialize, Serialize};
+
+use crate::rounding::RoundedEstimate;
+use crate::{JobRecord, OnSiteLoss, ScanRequest, Signable};
+
+impl ScanRequest {
+    /// Returns whether the scan needs a [`Masks`] record to be complete.
+    pub fn fits_masks(&self) -> bool {
+        self.analysis.options.masks && !self.dry_run
+    }
+
+    /// Checks that the fit of a mask would use the trait only through the sums that its units' rows have opened.
+    ///
+    /// # Errors
+    ///
+    /// Returns the refusal.
+    pub fn check_masks(&self) -> Result<(), String> {
+        let (analysis, options) = (&self.analysis, &self.analysis.options);
+        let unsupported = [
+            ("--model cox", options.time.is_some()),
+            ("--coding", options.coding != Coding::Additive),
+            ("--case-freq", options.case_frequencies),
+            ("--condition", !analysis.conditioning.is_empty()),
+            ("--on-site-loss reduce", self.on_site_loss == OnSiteLoss::Reduce),
+        ];
+        match unsupported.iter().find(|it| options.masks && it.1) {
+            Some((option, _)) => {
+                Err(format!("--masks cannot be combined with {option}: leave one of them out"))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+/// The record of a scan's burden masks, which its sites sign after its last row.
+#[derive(Serialize, Deserialize)]
+pub struct Masks {
+    /// The digest of the scan's request.
+    pub scan: Digest,
+    /// The sites that signed the record.
+    pub sites: SiteSet,
+    /// The residual degrees of freedom of a least-squares fit.
+    freedom: u32,
+    /// The units of each mask that has several, and an estimate.
+    rows: Vec<(Vec<VariantIndex>, RoundedEstimate)>,
+}
+
+impl Masks {
+    /// Returns a record without any mask.
+    pub fn new(scan: Digest, sites: SiteSet, freedom: u32) -> Self {
+        Self { scan, sites, freedom, rows: Vec::new() }
+    }
+
+    /// Adds the mask of these `units`, rounded as a row is.
+    pub fn push(&mut self, units: &[VariantIndex], estimate: Estimate) {
+        self.rows.extend(RoundedEstimate::new(estimate).map(|it| (units.to_vec(), it)));
+    }
+
+    /// Returns whether no mask has an estimate.
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty()
+    }
+
+    /// Returns each mask's published estimate, by its units.
+    pub fn into_estimates(self) -> BTreeMap<Vec<VariantIndex>, Estimate> {
+        self.rows.into_iter().map(|(units, it)| (units, it.expand(self.freedom))).collect()
+    }
+}
+
+impl Stored for Masks {
+    const NAME: &'static str = "a scan's burden masks";
+    const FORMAT: u8 = 1;
+}
+
+impl Signable for Masks {
+    const DOMAIN: &'static str = "cofit masks";
+}
+
+impl JobRecord for Masks {
+    fn sites(&self) -> &SiteSet {
+        &self.sites
+    }
+}
