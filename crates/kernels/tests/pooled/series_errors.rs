@@ -10,7 +10,7 @@ use cofit_regression::{
 use futures::executor::block_on;
 use futures::future::join_all;
 
-use crate::cohort::{CohortShape, PooledCohort};
+use crate::cohort::{CohortShape, PooledCohort, normal};
 use crate::fused::TaskRecorder;
 use crate::sites::{columns_of, store_of};
 
@@ -121,6 +121,24 @@ fn a_far_row_is_seldom_opened_finely_twice() {
     let [once, more] = [1..2, 2..9].map(|it| counts.iter().filter(|&n| it.contains(n)).count());
     // About half of these rows go on to Newton-Raphson from an aim, and have no fine series.
     assert!(once > VARIANTS / 4 && more == 0, "{once} once and {more} more often");
+}
+
+#[test]
+fn a_site_with_few_cases_settles_its_own_columns_without_a_failed_verdict() {
+    let (rng, sizes) = (&mut fastrand::Rng::with_seed(1), &[12_000, 8000, 8000, 600, 500]);
+    let shape = CohortShape { sizes, covariates: 1, case_rate: Some(0.015), site_intercepts: true };
+    let mut cohort = PooledCohort::new(shape, rng);
+    let people = cohort.site.len();
+    cohort.site_covariates = (0..6).map(|_| (0..people).map(|_| normal(rng)).collect()).collect();
+    for _ in 0..VARIANTS {
+        let mut allele = |y: &f64| f64::from(rng.f64() < 0.3 + 0.04 * y);
+        cohort.variants.push(cohort.outcome.iter().map(|y| allele(y) + allele(y)).collect());
+    }
+    let runs = local_sums(5).into_iter().map(|sum| fine_series(&cohort, sum));
+    let counts = block_on(join_all(runs)).remove(0);
+    let [once, more] = [1..2, 2..9].map(|it| counts.iter().filter(|&n| it.contains(n)).count());
+    println!("{once} once and {more} more often");
+    assert!(once > VARIANTS * 9 / 10, "{once} once and {more} more often");
 }
 
 /// This is an open bug: see `journal/bugs/rounds-differ-by-one-sites-error.md`.

@@ -18,13 +18,40 @@ const ESTIMATE_UNIT_SHARE: f64 = 1.0 / 32.0;
 /// An estimate of Γ may cause this many times the error that a worker's shortcuts may. Tuned so that it
 /// fails no verdict.
 const ESTIMATE_SHARE_OF_SLACK: f64 = 1.8;
+/// A verdict is likely to fail once the errors are this many times those. Tuned.
+const VERDICT_SHARE_OF_SLACK: f64 = 2.0;
+/// A site with more than this sum of null weights does not look for such reads. Tuned: it has hardly any.
+const MAX_UNSETTLED_WEIGHT: f64 = 200.0;
 
 /// Returns the points at which the `fits` are to be read again.
 ///
 /// Only a read by the site's own choice is offered an estimate of Γ. After a failed verdict, every site's
 /// error must be in the difference of the two fine totals.
-#[inline(never)]
 pub(super) fn points_of(scan: &Scan, fits: &[&SeriesFit], buffers: &FitBuffers) -> SeriesPoints {
+    next_points(scan, fits, buffers).0
+}
+
+/// Leaves [`SeriesFit::needs_read`] set only where this site's new read would fail the verdict even at its own β.
+///
+/// A read's point takes the own columns' information for the null fit's. At a site with few cases that can be so far off
+/// that they need another step. The site takes it alone, since a failed verdict has every site read again, and opens a
+/// second fine total.
+pub(super) fn keep_unsettled(scan: &Scan, fits: &mut [SeriesFit], buffers: &FitBuffers) {
+    let may_be_unsettled = scan.columns > 0 && scan.basis.weight < MAX_UNSETTLED_WEIGHT;
+    fits.iter_mut().for_each(|fit| fit.needs_read &= may_be_unsettled && !fit.is_aiming);
+    let read = Vec::from_iter(fits.iter().filter(|fit| fit.needs_read));
+    let would_fail = if read.is_empty() { Vec::new() } else { next_points(scan, &read, buffers).1 };
+    let read = fits.iter_mut().filter(|fit| fit.needs_read);
+    read.zip(would_fail).for_each(|(fit, would_fail)| fit.needs_read = would_fail);
+}
+
+/// Returns the fits' points, and whether each one's latest read is too far from its point for a verdict.
+#[inline(never)]
+fn next_points(
+    scan: &Scan,
+    fits: &[&SeriesFit],
+    buffers: &FitBuffers,
+) -> (SeriesPoints, Vec<bool>) {
     vectorised(
         #[inline(always)]
         || {
@@ -32,7 +59,7 @@ pub(super) fn points_of(scan: &Scan, fits: &[&SeriesFit], buffers: &FitBuffers) 
             let (mut lines, mut gradients) =
                 (vec![Lanes::ZERO; 2 * scan.columns], vec![Lanes::ZERO; 3 * scan.columns]);
             let mut numbers = vec![0.0; 3 * scan.columns];
-            let mut points = SeriesPoints::new(scan.columns);
+            let (mut points, mut are_far) = (SeriesPoints::new(scan.columns), Vec::new());
             points.reserve(fits.len());
             for fits in fits.chunks(LANES) {
                 let block = block_of(fits).map(|fit| *fit);
@@ -78,7 +105,7 @@ pub(super) fn points_of(scan: &Scan, fits: &[&SeriesFit], buffers: &FitBuffers) 
                     .each(|factor| factor * rows.scalars.tangent_slack);
                 let u = from_fn(|j| from_fn(|part| u[j][part].sqrt() + lost[j]));
                 let position = Position { t, u, omitted: Default::default(), balance };
-                let mut error = bound::errors(scan, &rows.scalars, &position).1;
+                let (errors, mut error) = bound::errors(scan, &rows.scalars, &position);
                 error.squares = from_fn(|j| (error.squares[j].sqrt() + lost[j]).squared());
                 let [_, in_score, in_information] = error.effects(balance);
                 let mut slack: [Lanes; 3] =
@@ -99,6 +126,10 @@ pub(super) fn points_of(scan: &Scan, fits: &[&SeriesFit], buffers: &FitBuffers) 
                     let score = [rows.scalars.score.0[lane], rows.scalars.phi_sd[1].0[lane]];
                     let point = super::series_point(scan, fit, score);
                     points.push(point, base, tangent);
+                    let [_, first, second] = point.max_slack.each(|it| VERDICT_SHARE_OF_SLACK * it);
+                    are_far.push(
+                        errors[1].bound.0[lane] > first || 0.5 * errors[2].bound.0[lane] > second,
+                    );
                     let [_, first, second] =
                         point.max_slack.each(|limit| ESTIMATE_SHARE_OF_SLACK * limit);
                     let suffices =
@@ -110,7 +141,7 @@ pub(super) fn points_of(scan: &Scan, fits: &[&SeriesFit], buffers: &FitBuffers) 
                     }
                 }
             }
-            points
+            (points, are_far)
         },
     )
 }
