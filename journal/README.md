@@ -118,6 +118,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [series-bytes](series-bytes.md) | Which rows need a second read or the fallback, and where do a row's bytes go? |
 | [workers-fixed-cost](workers-fixed-cost.md) | What does a row cost the smallest site's worker, and what do its designs cost at the start? |
 | [worker-bytes](worker-bytes.md) | How precisely must a worker send its sums, and what do its messages cost? |
+| [weight-slope](weight-slope.md) | Why does a small site read so many rows again, and what spares or cheapens those reads? |
 | [reading-ahead](reading-ahead.md) | What should a worker do while it waits? |
 | [worker-pool](worker-pool.md) | How does a site outlast a slow worker, or a coordinator's restart, at little cost? |
 | [saved-rounds](saved-rounds.md) | How does a job outlast its epoch, without a mask or a key on any disk? |

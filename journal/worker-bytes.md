@@ -7,9 +7,10 @@ Figures are bytes a row at that site, in [the replay](../crates/kernels/examples
 | | before | after | how |
 |---|---|---|---|
 | counts | 24 | 11 | They are packed in bit fields, and the sum of dosages as its codes. Nothing is lost. |
-| first reads | 158 | 91 | The polynomials' units follow from the row's tolerance. A field's header takes 2 to 4 bytes, and not 7. |
+| first reads | 158 | 93 | The polynomials' units follow from the row's tolerance. A field's header takes 2 to 4 bytes, and not 7. |
 | later reads | 31 | 17 | The same. |
 | requests for later reads | about 35 | 14 | Points and estimates are rounded to a share of their own distance and slack, and travel as small integers. |
+| evaluations, and the requests for them | 21; about 7 | 13; 3 | One that repeats the last is sent once, and zeros take a byte. |
 | lists of variants | about 8 | 0.3 | They travel as runs. |
 
 ## Units
@@ -47,3 +48,8 @@ A second mistake was in the guess of a later read's slope. It counted Γ's const
 | Eliminating the site's own columns at the worker | By estimate it leaves 103 bytes of a dense row's 194, where these units leave 97. The worker would also have to keep or repeat each first read for the second. |
 | Rounding the own columns' Γ to ten bits, and moving the difference of the squares into φ | About 130 bytes, by estimate, and a new term in the bound. |
 | Sending a first read's mean only where dosages are missing | It would save 8 bytes. The gateway needs the mean for unpacking, so tasks would have two forms. |
+
+## The attack
+
+Somebody else read the units, the rounded points and the shares for NaN, infinite and zero units, and ran four replayed weeks against the rows of `79573d56`. No status changed, and the worst difference was 1.2e-7. No new hostile input was written.
+Three remarks were taken up. A Γ that is out of range now makes the row NaN too. The noise for a huge weight differs between fields, since it would have shown which groups the site is in. And the test of φ₂ allows only for the packing, and not for all of its slack.

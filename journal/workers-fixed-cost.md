@@ -1,6 +1,6 @@
 # What a row costs the smallest worker
 
-**The problem.** The smallest site has 4,500 people and one core. Its worker took 11 µs a row and its network 3 more, which alone would hold the week to over an hour. The target was 6 together. **It is missed.**
+**The problem.** The smallest site has 4,500 people and one core. Its worker took 11 µs a row and its network 3 more, which alone would hold the week to over an hour. The target was 6 together. **It is missed.** Later changes are in [the worker's bytes](worker-bytes.md) and [its later reads](weight-slope.md).
 
 ## The replay
 

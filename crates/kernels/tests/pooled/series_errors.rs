@@ -137,8 +137,8 @@ fn a_site_with_few_cases_settles_its_own_columns_without_a_failed_verdict() {
     let runs = local_sums(5).into_iter().map(|sum| fine_series(&cohort, sum));
     let counts = block_on(join_all(runs)).remove(0);
     let [once, more] = [1..2, 2..9].map(|it| counts.iter().filter(|&n| it.contains(n)).count());
-    println!("{once} once and {more} more often");
-    assert!(once > VARIANTS * 9 / 10, "{once} once and {more} more often");
+    // Without the repeated read, 32 rows have two. Some series have no number that is large enough to count.
+    assert!(once > 40 && more < 16, "{once} once and {more} more often");
 }
 
 /// This is an open bug: see `journal/bugs/rounds-differ-by-one-sites-error.md`.
