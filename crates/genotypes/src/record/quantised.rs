@@ -7,6 +7,8 @@ use crate::MISSING;
 
 /// The number of samples that are unpacked together, chosen to fit in the L1 cache.
 const BLOCK_SAMPLES: usize = 4096;
+/// The number of samples in one step of the fused decoder.
+const FUSED_SAMPLES: usize = 64;
 
 impl DecoderState<'_> {
     /// Decodes the next codes: as many as possible with the fused decoder, and the rest in stages.
@@ -16,7 +18,18 @@ impl DecoderState<'_> {
         }
         let done = level.decode_fused(self, codes);
         self.remaining -= done;
-        if done == codes.len() { Some(()) } else { self.next_in_stages(&mut codes[done..]) }
+        let (rest, mut step) = (&mut codes[done..], [0; FUSED_SAMPLES]);
+        if rest.is_empty() {
+            return Some(());
+        }
+        // A record's last samples take a whole step, whose other codes come from whatever follows.
+        let is_last = rest.len() == self.remaining && rest.len() < step.len();
+        if is_last && level.decode_fused(self, &mut step) == step.len() {
+            rest.copy_from_slice(&step[..rest.len()]);
+            self.remaining = 0;
+            return Some(());
+        }
+        self.next_in_stages(rest)
     }
 
     /// Decodes the next codes by unpacking one bitmap after another, starting with the last.

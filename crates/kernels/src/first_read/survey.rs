@@ -64,14 +64,17 @@ impl<'a> Survey<'a> {
         buffer.grow::<V>(cutters.len() * PLANE_REGISTERS);
         for start in (0..samples).step_by(SPAN) {
             let end = samples.min(start + SPAN);
-            lacking.retain(|&lane| survey.lacks_carriers(lane));
             for (sweep, lanes) in sweeps::<V>(records.len(), purpose.linear.len()) {
-                let searched = registers_of::<V>(&lacking, &lanes);
-                let records = &mut records[lanes];
+                let records = &mut records[lanes.clone()];
                 span.decode::<V>(records, end - start)?;
                 let fractions = records.iter().any(DenseRecord::has_fractions);
                 let fractions = fractions && !purpose.sets.is_empty();
                 for block in start / BLOCK..end.div_ceil(BLOCK) {
+                    // Most variants have enough carriers after a block or two.
+                    if start == 0 || block == start / BLOCK {
+                        lacking.retain(|&it| !lanes.contains(&it) || survey.lacks_carriers(it));
+                    }
+                    let searched = registers_of::<V>(&lacking, &lanes);
                     let buffers = buffer.view_mut().chunks_exact_mut(PLANE_REGISTERS);
                     for (register, buffer) in sweep.clone().zip(buffers) {
                         let wanted = Wanted { carries: searched.contains(&register), fractions };
