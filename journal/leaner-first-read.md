@@ -36,7 +36,7 @@ Our first version then no longer set their carriers aside, and a test of Σ w h�
 
 ## A leaner recipe for common traits
 
-We first added each option's variance to the stated deviations, and counted the dense rows that the largest site of `borealis` read again, in percent. All lines but the first have the second's dither, and most have two digits of score, which alone give the rare traits 44, 28 and 11.
+[A patch](../experiments/leaner-first-read/added-variances.patch) added each option's variance to the stated deviations, and we counted the dense rows that the largest site of `borealis` read again, in percent. All lines but the first have the second's dither, and most have two digits of score, which alone give the rare traits 44, 28 and 11.
 
 | option | units saved | 5-7% cases | 8-10% | 12-16% | 18-50% | 0.2% | 0.4-0.5% | 0.7-1% | kept |
 |---|---|---|---|---|---|---|---|---|---|
@@ -59,3 +59,41 @@ With shared PCs, traits of about 10% cases or more now take bytes for Σ w h z a
 At 4,500 people those bytes saved 0.1 µs a row on `borealis` and cost 0.2 on `diverse`, so small sites keep their words.
 
 **Lists over whole spans.** A scan of `borealis` leaves out nine people of a block, so converting the list's eleven sums to float64 took as long as computing them. The members' columns now have one step for four blocks, and a list sums as many blocks as an `i32` holds.
+
+## Small steps
+
+The decoder now takes a record's last samples in one whole step, and the search for carriers ends after any of the first four blocks. Together they took the week at 4,500 people from 2.45 to 2.39 µs a row, and a lone scan there from 11.8 to 11.1. The large site gained nothing.
+
+| not kept | result |
+|---|---|
+| Narrow panels keep two sums for each column, to hide the latency | A lone scan's panels took the same time, so they wait for the L2 cache. |
+| Sparse counts prefetch the next scan's marks in order | 74 ms against 77. The gather and the products take the time. |
+| [Groups of whole registers from two chunks](../experiments/leaner-first-read/fill-lanes.patch) | 55.3 to 52.2 µs at 212,000 people, and 308 to 294 for a lone scan, but 2.64 to 2.80 at 4,500. We infer that finishing eight records for each of two tasks costs that. |
+
+**The last line is the largest gain that is left.** It needs a worker to run two chunks at once, in its queue and in reading ahead. That doubles the wait of every later round at the slow site, and only a run at full size can say which matters more.
+
+## Large ideas, and why they fail
+
+These are counts, and only the first was tried.
+
+| idea | what stands in the way |
+|---|---|
+| Sample the people for Σ w'h²z, with a tighter bound | The table above. It pays only from 30% cases on, for about 30 units. |
+| Add people in buckets with random signs (CountSketch) | Its true variance is that of sampling. A bound that is tight for rare variants and outlying PCs needs the Hanson-Wright inequality, which loses about what the trace does. |
+| Take h² less its regression on h as a control variate | The columns of w and w' differ, so it needs a second sampled product. |
+| Sort people by quantised PCs, and multiply each cell's sum once | At a quarter of a deviation it saves 5 of 11 units of one sum, and needs all of a chunk's planes in memory. |
+| Look up few-valued planes with `vpermb`, or count bits | They beat a byte product only with two bits or fewer in a factor. |
+| Two narrow columns in one word | That is the rate of bytes with VNNI, which every machine at full size has. |
+| Skip the zeros of a low-frequency variant | Columns would be in the lanes, with a load for each product. That gains only below a MAF of 10%, and nothing where all dosages are fractional. |
+| One level of Strassen's product | It saves 8 of a block's 64 products, and adds about 4 operations to finish each sum. |
+| Fill missing calls in the planes, and correct for each scan's mean | It saves about 4% of the first read on `borealis`, but the correction needs a slack that the hard week exceeds, and imputed data lack no calls. |
+
+## What stands in the way
+
+Of the slow site's counts and first read, the products now take 56%, and their inner loops 89% of that. On a busy hyperthread those issue about 210 byte products a nanosecond. The week needs about 1,500 units, and no recipe that we tried saves more than a few without costing as much in second reads.
+The rest is flat: sparse records 11%, cutting planes 10%, lists 6%, missing calls 5%, decoding 4%, and starting each panel 3%.
+
+## Second readers
+
+One read the score, the subtracted dither, the draws, the bound on Σ w h⁶ and the lists' limits, and replayed three weeks. They noticed the two digits' cost independently, and found one gap: Σ w'''h⁵ and Γ's last term now share a draw, but the bound took their errors to be independent.
+The deviation could be up to 41% too small. The bound now adds those two.

@@ -144,6 +144,30 @@ fn counts_are_those_of_the_reference_whoever_is_left_out() {
     }
 }
 
+/// Nearly every product with the first component has the same sign and the greatest size.
+#[test]
+fn no_sum_over_a_list_overflows() {
+    let (rng, people) = (&mut Rng::with_seed(11), 6000);
+    let mut site = Site::new(people, 2, rng);
+    site.components[0] = (0..people).map(|_| if rng.bool() { 1.0 } else { -1.0 }).collect();
+    for extremes in [[0, 32_768], [32_768, 0], [0, 32_767]] {
+        let code = |&sign: &f64| extremes[usize::from((sign > 0.0) != (rng.f64() < 0.05))];
+        let codes = site.components[0].iter().map(code).collect();
+        site.variants.push(Dosages::Dense { codes, denominator: 16_384 });
+    }
+    let codes = (0..people).map(|person| if person % 50 == 0 { 0 } else { 32_767 }).collect();
+    site.variants.resize(128, Dosages::Dense { codes, denominator: 16_384 });
+    let chunk = &site.chunks()[0];
+    for (share, components) in [(1.0, 2), (0.7, 2), (0.55, 2), (0.4, 2), (1.0, 0)] {
+        let analysed = site.members.iter().map(|&is| is && rng.f64() < share).collect();
+        let (has_other_covariates, halves_males) = (false, false);
+        let kind = ScanKind { log_odds: None, components, has_other_covariates, halves_males };
+        let mut design = site.design_among(kind, analysed, rng);
+        design.site_covariate_count = components;
+        check_against_reference(chunk, &design);
+    }
+}
+
 #[test]
 fn counts_have_the_same_bits_alone_in_any_company_and_with_any_instructions() {
     let rng = &mut Rng::with_seed(8);

@@ -151,6 +151,8 @@ fn check_row(
         return;
     }
     assert!(h.iter().all(|h| h.abs() <= expansion.largest + 1e-6));
+    // Later reads keep the score, so its rounding must not matter even where SE is near 1.
+    assert!(expansion.phi_sd[1] < 2e-8 * (-2.0 * expansion.phi[2]).sqrt());
 
     let moment = |power: i32| each(&|i| basis.weights[i] * h[i].abs().powi(power));
     let lengths = |terms: &[f64]| {
