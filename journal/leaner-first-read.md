@@ -90,7 +90,7 @@ These are counts, and only the first was tried.
 
 ## What stands in the way
 
-Of the slow site's counts and first read, the products now take 56%, and their inner loops 89% of that. On a busy hyperthread those issue about 210 byte products a nanosecond. The week needs about 1,500 units, and no recipe that we tried saves more than a few without costing as much in second reads.
+Of the slow site's counts and first read, the products now take 56%. The widest panel of bytes spends 89% of its time in its inner loop. On a busy hyperthread the products issue about 210 byte products a nanosecond. The week needs about 1,500 units, and no recipe that we tried saves more than a few without costing as much in second reads.
 The rest is flat: sparse records 11%, cutting planes 10%, lists 6%, missing calls 5%, decoding 4%, and starting each panel 3%.
 
 ## Second readers
