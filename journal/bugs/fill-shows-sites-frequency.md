@@ -1,6 +1,6 @@
 # A site's own fill can show its allele frequency
 
-**Status.** Fixed for scans of the same people. It came with [the fill by each site's own mean](../site-fill.md).
+**Status.** Fixed for scans that have the same people at some site. It came with [the fill by each site's own mean](../site-fill.md).
 
 **Found by.** A second reader of that change.
 
@@ -24,7 +24,10 @@ Two such scans differ in the people whose dosages are filled. So the rule needs 
 That asks one site, once for each set of people, and only where one of its batches lacks variants. Imputed files have no fills, and calls that fail at random at all sites hold nothing. A site that refuses can fill those calls itself.
 Each new record of the history says that its scans fill by site, in a field that earlier releases' padding reads as false. The vote on that shares a round, so a consortium without earlier scans takes no further round.
 
-**What remains.** A scan that leaves out ten people at three sites is not compared. Its `SE` then has those people's noise, which by estimate is about a quarter of the difference in the case above. The two codings of X are not compared either.
+The first version compared only scans of the same people at every site. A reviewer noted that two scans of complementary sites add up to one of everybody, with no noise at all. So equal people at one site are now enough.
+
+**What remains.** A scan that leaves out some people at every site is not compared. Its `SE` then has those people's noise, which by estimate is over a quarter of the difference in the case above. The two codings of X are not compared either.
 
 **Test.** `test_case_frequencies_are_right_and_never_give_one_sites_mean` covers `--case-freq`, and `test_a_repeat_needs_the_consent_of_a_site_that_has_nearly_all_the_fills` the repeat.
 No stored consortium of 0.4.0 has such a site, so that test takes calls from one after the upgrade. It shows the hold, and does not repeat the attack's arithmetic.
+`test_leaving_out_some_people_at_other_sites_does_not_avoid_that_consent` fails on the first version. The fixture has too few sites for two groups, so the sum of two halves is not tested.

@@ -1,7 +1,7 @@
 """Releases up to 0.4.0 filled missing dosages with the mean of all sites, and later ones take their own site's."""
 
 import pytest
-from e2e.cohorts import declare
+from e2e.cohorts import declare, read_phenotypes, write_phenotypes
 
 from .cohorts import PEOPLE_PER_SITE
 from .consortia import stored_consortium
@@ -36,3 +36,18 @@ def test_a_repeat_needs_the_consent_of_a_site_that_has_nearly_all_the_fills(tmp_
                 cluster.approve(repeat)
             assert cluster.outcome(repeat)["state"] == "complete"
             cluster.scan("--pheno", "calcium", "--site-intercepts")
+
+
+def test_leaving_out_some_people_at_other_sites_does_not_avoid_that_consent(tmp_path):
+    with stored_consortium(BUILDS / "0.4.0/standard.tar.xz", tmp_path) as cluster:
+        drop_calls(cluster.data / "sites/c/genotypes.bed", 48)
+        declare(cluster.data / "sites/c", strand="forward")
+        for site in (cluster.data / "sites" / name for name in "abd"):
+            table = read_phenotypes(site)
+            table.loc[:11, "iron"] = None
+            write_phenotypes(site, table)
+        with cluster:
+            cluster.as_approver("freeze", "--variants", cluster.state / "variants.tsv")
+            status = cluster.outcome(cluster.submit("--pheno", "iron", "--site-intercepts"))
+            assert status["state"] == "held" and "mean of all sites" in status["reason"]
+            assert "The sites concerned are c." in status["reason"]

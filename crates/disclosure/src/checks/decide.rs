@@ -240,12 +240,12 @@ impl Decider<'_> {
             return Err(Cause::Reranked { column: name, role, listed });
         } else if pairs.shown_by_cases.contains(&(column, target)) {
             return Err(Cause::WithoutCases { column: name, role, listed });
-        } else if pairs.dominated.contains_key(&(column, target))
+        } else if let Some(dominance) = pairs.dominated.get(&(column, target))
             && !pairs.remainders.contains(&(column, target))
         {
-            return Err(match pairs.pair(column, target).differs {
-                0 if role == Role::Analysed => Cause::OtherFill { column: name, role, listed },
-                _ => Cause::Dominated { column: name, role, listed },
+            return Err(match dominance.is_by_fills {
+                true => Cause::OtherFill { column: name, role, listed },
+                false => Cause::Dominated { column: name, role, listed },
             });
         } else if pairs.close_controls.contains(&(column, target)) {
             return Err(Cause::Controls { column: name, role, listed });

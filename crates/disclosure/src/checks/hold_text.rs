@@ -166,7 +166,7 @@ impl fmt::Display for Explanation<'_> {
             ),
             Cause::OtherFill { column, role, listed } => write!(
                 f,
-                "{}{} is the same as in a scan of release 0.4.0 or earlier{}, which filled missing dosages \
+                "{}{} is at some sites that of a scan of release 0.4.0 or earlier{}, which filled missing dosages \
                  with the mean of all sites. One site has nearly all the missing calls of over 1% of the \
                  variants, so the two scans could give its allele frequencies there. To run it, ask for an \
                  approval, and that site must then consent, once for these people",

@@ -275,9 +275,9 @@ async fn ask_for_consents(
     let totals = count_sites(answers.values().flat_map(|it| it.1).collect(), sum).await;
     let all = answers.into_iter().zip(totals.as_chunks().0);
     for ((pair, (set, [needs_my_consent, _])), &[unconsented, objectors]) in all {
-        found
-            .pairs
-            .extend((unconsented > 0).then_some((pair, Dominance { objectors, needs_my_consent })));
+        found.pairs.extend(
+            (unconsented > 0).then_some((pair, Dominance::new(objectors, needs_my_consent))),
+        );
         // If this set is held, a later one may take its place.
         if let Target::Column(set) = set {
             let is_affected = |&&it: &&usize| {

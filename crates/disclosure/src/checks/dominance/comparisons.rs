@@ -37,7 +37,7 @@ pub(super) enum Kind {
     Values,
     /// Their alleles, whatever the traits. Those of a site's cases and of its controls give its scores too.
     Alleles,
-    /// All but the missing dosages, since the people are the same. Only the earlier scan has filled those with the mean
+    /// All but the missing dosages. Only the earlier scan has filled those with the mean
     /// of all sites, so the standard errors show how far a site's own is from that.
     Fills,
 }
@@ -248,7 +248,8 @@ impl<'a> Scans<'a> {
         candidates.into_iter().map(comparison).collect()
     }
 
-    /// Pairs each new scan with the first one of the same people that had another fill. It takes up to one round.
+    /// Pairs each new scan with those that had another fill, and the same people at some site. Further scans may cancel
+    /// the other sites' people. It takes up to one round.
     pub(super) async fn of_fills(
         &self,
         pairs: &Pairs,
@@ -260,22 +261,33 @@ impl<'a> Scans<'a> {
         let all = self.all.iter().zip(0..).filter(|it| has_intercepts(it.0));
         let (earlier, new): (Vec<_>, Vec<_>) =
             all.partition(|it| matches!(it.0.people, Target::Entry(_)));
-        let candidates = Vec::from_iter(new.into_iter().filter_map(|(scan, at)| {
-            let Target::Column(column) = scan.people else { return None };
-            let &(_, whole) =
-                earlier.iter().find(|it| pairs.pair(column, it.0.people).differs == 0)?;
-            Some(Comparison { whole, subtracted: vec![at], kind: Kind::Fills })
-        }));
-        let flags = candidates.iter().flat_map(|it| {
-            let is_pooled = |at: usize| self.job.view.entries[at].has_pooled_fill;
+        let mut candidates = Vec::new();
+        for (scan, at) in new {
+            let Target::Column(column) = scan.people else { continue };
+            for &(other, whole) in &earlier {
+                if pairs.differing_in_job(column, other.people) < sum.site_count() {
+                    candidates.push((whole, at));
+                }
+                // Any later scan has been compared with these people.
+                if pairs.pair(column, other.people).differs == 0 {
+                    break;
+                }
+            }
+        }
+        let wholes = BTreeSet::from_iter(candidates.iter().map(|it| it.0));
+        let is_pooled = |at: usize| self.job.view.entries[at].has_pooled_fill;
+        let flags = wholes.iter().flat_map(|&whole| {
             [
-                matches!(self.all[it.whole].people, Target::Entry(at) if is_pooled(at)),
+                matches!(self.all[whole].people, Target::Entry(at) if is_pooled(at)),
                 sample.has_gaps(),
             ]
         });
         let totals = count_sites(flags.collect(), sum).await;
-        let all = candidates.into_iter().zip(totals.chunks(2));
-        all.filter(|it| !it.1.contains(&0)).map(|it| it.0).collect()
+        let totals = BTreeMap::from_iter(wholes.into_iter().zip(totals.chunks(2)));
+        candidates.retain(|it| !totals[&it.0].contains(&0));
+        let comparison =
+            |(whole, scan)| Comparison { whole, subtracted: vec![scan], kind: Kind::Fills };
+        candidates.into_iter().map(comparison).collect()
     }
 
     /// Returns whether a comparison could show more of this site than the allele counts of a trait's people, which any

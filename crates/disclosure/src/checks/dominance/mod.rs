@@ -6,7 +6,7 @@
 //! for a scan less the sum of several of its [`strata`]. A trait that is a sum of several is compared with each of them.
 //! Allele counts cancel whatever the traits, so two scans whose
 //! people are equal at some site are compared too, but not for a site that simply lacks one of the traits.
-//! A scan differs from one of the same people under release 0.4.0 or earlier in those whose dosages are filled.
+//! A scan differs from one under release 0.4.0 or earlier in those whose dosages are filled.
 //!
 //! The sites test a fixed [`sample`] of variants. A site is *exposed* at a variant if it has enough carriers and
 //! over 90% of the variance among the people who differ, and if the scans would publish the variant's rows. A site
@@ -64,13 +64,20 @@ pub(crate) struct Dominance {
     pub objectors: usize,
     /// Whether this site is exposed, and the history has no consent of it to that.
     pub needs_my_consent: bool,
+    /// Whether one site has nearly all the dosages that the scans fill differently.
+    pub is_by_fills: bool,
 }
 
 impl Dominance {
+    pub(crate) fn new(objectors: usize, needs_my_consent: bool) -> Self {
+        Self { objectors, needs_my_consent, is_by_fills: false }
+    }
+
     /// Adds the sites that another rule finds exposed by the same pair.
     pub(crate) fn add(&mut self, other: Self) {
         self.objectors += other.objectors;
         self.needs_my_consent |= other.needs_my_consent;
+        self.is_by_fills |= other.is_by_fills;
     }
 }
 
@@ -115,6 +122,8 @@ pub(crate) async fn dominated_pairs(
         published.extend(some.iter().copied().zip(test.published(some, sum).await));
     }
 
+    let of_fills = suspects.iter().filter(|it| it.0.kind == Kind::Fills);
+    let of_fills = BTreeSet::from_iter(of_fills.map(|it| test.pair_of(it.0)));
     let mut exposed = BTreeMap::<_, bool>::new();
     for (comparison, dominated) in suspects {
         let is_shown = |it: &DominatedVariant| {
@@ -136,7 +145,8 @@ pub(crate) async fn dominated_pairs(
     let totals = count_sites(mine.concat(), sum).await;
     let all = exposed.into_keys().zip(mine).zip(totals.chunks(2)).filter(|it| it.1[0] > 0);
     all.map(|((pair, mine), sites)| {
-        (pair, Dominance { objectors: sites[1], needs_my_consent: mine[0] })
+        let is_by_fills = of_fills.contains(&pair);
+        (pair, Dominance { objectors: sites[1], needs_my_consent: mine[0], is_by_fills })
     })
     .collect()
 }

@@ -205,7 +205,7 @@ pub(super) async fn judge(
     let sites = count_sites(answers.concat(), sum).await;
     let all = mine.into_keys().zip(answers).zip(sites.as_chunks().0);
     for ((pair, answer), &[_, objectors, few, many]) in all.filter(|it| it.1[0] > 0) {
-        results.exposing.insert(pair, Dominance { objectors, needs_my_consent: answer[0] });
+        results.exposing.insert(pair, Dominance::new(objectors, answer[0]));
         results.few_people.extend((few > 0 || many == 0).then_some(pair));
     }
     results
