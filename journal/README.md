@@ -155,6 +155,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [copying-the-log](copying-the-log.md) | How does the coordinator copy its log, and whom does it believe? |
 | [keepers](keepers.md) | Which sites keep a scan's rows, and what does that cost? |
 | [ledger-growth](ledger-growth.md) | What may grow with the ledger, and what does a start, a takeover or a backup cost? |
+| [retirement](retirement.md) | How do a complete scan's rows leave the keepers for archives, and come back, without ever being lost? |
 | [standby-gateway](standby-gateway.md) | How does a second gateway take over, without a site ever counting twice? |
 | [long-lists](long-lists.md) | What do thousands of scans cost the page, and 50 million variants a look-up and `scan loci`? |
 | [refilling-the-database](refilling-the-database.md) | How does a coordinator's database heal, and what replaced the code that served damaged copies? |

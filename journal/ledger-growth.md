@@ -72,7 +72,7 @@ Twelve linear scans of 400,000 variants at six sites took 10,166 entries without
 | The whole read of a site's log, at the first start after an upgrade and after an error | entries | 7 s | that site |
 | The count of entries by which a coordinator on PostgreSQL finds lost rows at its start | entries | not measured | that start |
 | The log at each site | entries | 350 MB | |
-| The rows | rows | 700 GB at the coordinator, and five copies at the sites | |
+| The rows | rows | 700 GB at the coordinator, and five copies at the sites, until they are [retired](retirement.md) | |
 | The replay of events at a coordinator's start | scans | 1.2 s | that start |
 
 A gateway that has not yet verified its old entries cannot vouch for a damaged one. Each piece that it sends is checked as it is read, and again against a signed position, and a receipt reads every body that it names.
@@ -80,7 +80,5 @@ A large backup's old part is read again only after one backup for each 256 MB, a
 
 ## What remains
 
-1. **Retirement.** An approver signs a root over a finished scan's digests, with an expiry. The scan becomes one immutable file, which two archives verify, and a keyed event records that. Only then may the coordinator and the keepers drop the bodies,
-   while the entries stay, so every remembered position can still be checked. A recall uploads the file again. Look-ups must say which scans they have skipped. None of this is built.
-2. **An empty database that serves at once.** The leader would sign a summary of each segment of the log, with its events and each scan's count. A refill would check the summaries, serve, and fetch the batches' entries as it now fetches rows.
-3. **Background checks that go on where they stopped,** so that a node which restarts daily still reaches the end of a large copy.
+1. **An empty database that serves at once.** The leader would sign a summary of each segment of the log, with its events and each scan's count. A refill would check the summaries, serve, and fetch the batches' entries as it now fetches rows.
+2. **Background checks that go on where they stopped,** so that a node which restarts daily still reaches the end of a large copy.

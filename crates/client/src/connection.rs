@@ -42,14 +42,26 @@ impl CoordinatorApi for Analyst {
     }
 
     async fn ask(&mut self, request: Request) -> Result<Reply, Error> {
-        if let Some(index) = self.early_replies.iter().position(|it| it.0 == encode(&request)) {
+        match (self.ask_coordinators(&request).await?, request) {
+            (Reply::Retired(notice), Request::Batches { scan, after, .. }) => {
+                self.archived_batches(&scan, after, &notice).await
+            }
+            (reply, _) => Ok(reply),
+        }
+    }
+}
+
+impl Analyst {
+    /// Sends a request until some coordinator answers it, or the time is up.
+    pub(crate) async fn ask_coordinators(&mut self, request: &Request) -> Result<Reply, Error> {
+        if let Some(index) = self.early_replies.iter().position(|it| it.0 == encode(request)) {
             return Ok(self.early_replies.remove(index).1);
         }
         let began = Instant::now();
         (self.failovers, self.is_in_doubt) = (0, false);
         loop {
             let before = self.failovers;
-            let answer = self.ask_once(&request).await;
+            let answer = self.ask_once(request).await;
             // However long one coordinator took to fail, the others are still asked.
             let has_untried = self.failovers > before && self.is_first_round();
             match answer {
@@ -99,6 +111,7 @@ fn is_small(request: &Request) -> bool {
         | Request::ApproveScans(_)
         | Request::ControlScans(_)
         | Request::Confirm
+        | Request::Archive(..)
         | Request::AcceptLoss(..)
         | Request::Batches { .. }
         | Request::Rows { .. }

@@ -19,6 +19,7 @@
 //! ```
 
 mod approver;
+mod archive;
 mod connection;
 mod copied_rows;
 mod evidence;
@@ -27,6 +28,7 @@ mod position;
 mod provenance;
 mod reader;
 mod results;
+mod retirement;
 mod significant;
 mod spool;
 pub mod stepwise;
@@ -97,6 +99,10 @@ pub struct Analyst {
     pub position_file: Option<PathBuf>,
     /// The file of the analyst's key, for the message that the key was turned away.
     pub key_file: Option<PathBuf>,
+    /// The folders to which scans are retired, and in which retired ones are looked for.
+    pub archives: Vec<PathBuf>,
+    /// The retired scan that was last read.
+    open_archive: Option<archive::ArchivedScan>,
     identity: Identity,
     dialer: Arc<dyn Dial>,
     link: Option<Link>,
@@ -153,6 +159,9 @@ pub enum Error {
          `cofit charter accept`, or ask an earlier analyst to"
     )]
     KeyNotAccepted,
+    /// An archive cannot be written, or none has the rows of a retired scan.
+    #[error("{0}")]
+    Archive(String),
     /// A reply has an invalid signature, or is inconsistent with the request.
     #[error("the coordinator's answer cannot be trusted: {0}")]
     Untrusted(String),
@@ -203,6 +212,8 @@ impl Analyst {
             save_charter: None,
             position_file: None,
             key_file: None,
+            archives: Vec::new(),
+            open_archive: None,
             report_unpublished: None,
             link: None,
             is_position_checked: false,

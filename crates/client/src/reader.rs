@@ -70,6 +70,8 @@ pub(crate) async fn ask_with_charter(
         | Reply::WithKey(None)
         | Reply::UsedKeys(_)
         | Reply::LacksRows(_)
+        | Reply::Archive(_)
+        | Reply::Retired(_)
         | Reply::ControlNumbers(_)
         | Reply::ControlNumber(_) => false,
     };
@@ -102,7 +104,7 @@ pub struct ScanReader {
     /// How many of the snapshot's site sets have had their plans read.
     planned: usize,
     /// The ledger sequence number of the last batch that was read.
-    after: u64,
+    pub(crate) after: u64,
     /// The certified tests of heterogeneity, once they have been read.
     pub(crate) heterogeneity: Option<Vec<u8>>,
     /// Whether the burden masks have been read.

@@ -14,6 +14,24 @@ use crate::{
     Analyst, CheckedBatch, CoordinatorApi, Error, ScanReader, freeze, snapshot, untrusted,
 };
 
+/// The variants that have a row, as a bitmap.
+#[derive(Default)]
+pub(crate) struct SeenVariants(Vec<u64>);
+
+impl SeenVariants {
+    /// Adds a variant, and returns whether it is new.
+    pub(crate) fn insert(&mut self, variant: VariantIndex) -> bool {
+        let (index, bit) = (variant as usize / 64, 1 << (variant % 64));
+        self.0.resize(self.0.len().max(index + 1), 0);
+        let word = &mut self.0[index];
+        std::mem::replace(word, *word | bit) & bit == 0
+    }
+
+    pub(crate) fn count(&self) -> u64 {
+        self.0.iter().map(|word| u64::from(word.count_ones())).sum()
+    }
+}
+
 impl Analyst {
     /// Fetches and verifies all rows as [`Analyst::results`] does, but may keep only those of genome-wide
     /// significance, over a list of only their variants. The counts are those of the whole scan.
@@ -39,18 +57,15 @@ impl Analyst {
         let model = outline.model.clone();
         let (mut reader, mut results) =
             ScanReader::over(self, snapshot, Arc::default(), model, Results::new).await?;
-        let mut seen = vec![0_u64; outline.variants.div_ceil(64) as usize];
+        let mut seen = SeenVariants::default();
         let (mut kept, mut indices) = (Vec::new(), Vec::new());
         while reader.missing_rows(&results) > indices.len() as u64 {
             for mut batch in reader.next_batches(self).await? {
                 if batch.may_repeat {
                     return Ok(None);
                 }
-                for &Row { variant, .. } in &batch.rows {
-                    let (word, bit) = (&mut seen[variant as usize / 64], 1 << (variant % 64));
-                    if std::mem::replace(word, *word | bit) & bit != 0 {
-                        return Err(untrusted(DuplicateRow(variant)));
-                    }
+                if let Some(repeated) = batch.rows.iter().find(|row| !seen.insert(row.variant)) {
+                    return Err(untrusted(DuplicateRow(repeated.variant)));
                 }
                 keep_significant(&mut batch, &mut results);
                 indices.extend(batch.rows.iter().map(|row| row.variant));

@@ -45,6 +45,8 @@ pub struct AnalystConfig {
     pub key: PathBuf,
     /// An HTTP proxy's URL, or `none`. By default, `HTTPS_PROXY` and `NO_PROXY` decide.
     pub proxy: Option<String>,
+    /// The folders in which to look for retired scans. An approver retires scans to all of them.
+    pub archives: Option<Vec<PathBuf>>,
 }
 
 /// A coordinator's settings.
@@ -455,6 +457,8 @@ impl AnalystProfile {
         let dialer = TlsDialer::new(identity.clone()).with_proxy(proxy);
         let mut analyst = Analyst::new(charter, identity, Arc::new(dialer));
         analyst.key_file = Some(profile.path(&profile.settings.key));
+        analyst.archives =
+            profile.settings.archives.iter().flatten().map(|it| profile.path(it)).collect();
         analyst.position_file = Some(crate::charter::file::position_path(&path));
         // A charter in a folder that cannot be written is brought up to date by each command anew.
         analyst.save_charter =

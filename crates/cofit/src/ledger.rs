@@ -1,4 +1,4 @@
-//! `cofit ledger` checks, backs up, restores and repairs the ledger, and accepts a loss.
+//! `cofit ledger` checks, backs up, restores and repairs the ledger, accepts a loss, and retires scans.
 
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -12,6 +12,7 @@ use serde_json::json;
 use crate::config::AnalystProfile;
 use crate::output::Printer;
 use crate::private_folders::PrivateFolders;
+use crate::retirement::{self, ScanChoice};
 
 /// What to do about a ledger that is not sound.
 pub(crate) const REMEDY: &str = "a running coordinator refills it from the sites. For what they \
@@ -34,6 +35,10 @@ pub(crate) enum LedgerCommand {
         #[command(flatten)]
         ledger: LedgerArg,
     },
+    /// As an approver, move complete scans' rows to the profile's archives. Run it again to verify and mend those
+    Retire(ScanChoice),
+    /// As an approver, give the ledger the rows of retired scans again
+    Recall(ScanChoice),
     /// As an approver, carry on with a ledger whose newest entries are lost for good
     AcceptLoss {
         /// Why no newer copy exists. It is kept in the ledger, and shown in every report and sidecar
@@ -62,7 +67,7 @@ pub(crate) struct CopyArgs {
     ledger: LedgerArg,
 }
 
-/// Runs one subcommand. Only `accept-loss` needs a profile and a running coordinator.
+/// Runs one subcommand. Only an approver's need a profile and a running coordinator.
 pub(crate) async fn run(
     command: LedgerCommand,
     profile: &AnalystProfile,
@@ -103,6 +108,8 @@ pub(crate) async fn run(
             let (replaced, report) = maintenance::repair(&ledger.url, &source).await?;
             print_report(&report, Some(replaced), output)
         }
+        LedgerCommand::Retire(scans) => retirement::retire(profile.analyst()?, scans, output).await,
+        LedgerCommand::Recall(scans) => retirement::recall(profile.analyst()?, scans, output).await,
         LedgerCommand::AcceptLoss { reason, keep } => {
             let generation = LedgerGeneration(SystemTime::UNIX_EPOCH.elapsed()?.as_secs());
             let mut approver = profile.analyst()?;
@@ -122,7 +129,7 @@ impl LedgerCommand {
             Self::Restore(CopyArgs { ledger, .. }) | Self::Repair { ledger, .. } => {
                 &[ledger.url.as_ref()]
             }
-            Self::Check(_) | Self::AcceptLoss { .. } => &[],
+            Self::Check(_) | Self::Retire(_) | Self::Recall(_) | Self::AcceptLoss { .. } => &[],
         };
         for folder in folders {
             cofit_core::durable::follow_links(&folder.join("ledger.sqlite"))?;

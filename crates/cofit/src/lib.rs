@@ -39,6 +39,7 @@ mod presence;
 mod private_folders;
 mod qc;
 mod reload;
+mod retirement;
 mod reversed_variants;
 pub mod scan;
 mod shown;

@@ -13,6 +13,7 @@ use cofit_protocol::analyst::{
     FreezeSummary, Overview, Reply, Request, RequestError, Response, ScanState, ScanStatus,
     Snapshot,
 };
+use cofit_protocol::retirement::ArchiveRequest;
 use cofit_protocol::site::Job;
 use cofit_protocol::{
     AnnotatedList, DatedPosition, Freeze, FreezeRequest, ScanId, Signable, Signed, TraitsRequest,
@@ -227,12 +228,16 @@ impl RequestHandler<'_> {
                         "those batches are not witnessed yet".into(),
                     ));
                 }
-                let batches = self
-                    .coordinator
-                    .batches(&scan.0, after, upto, MAX_PAGE_BYTES)
-                    .await
-                    .map_err(request_error)?;
-                Reply::Batches(batches.into_iter().map(|(at, body)| (at, body.into())).collect())
+                let read = self.coordinator.batches(&scan.0, after, upto, MAX_PAGE_BYTES);
+                match self.coordinator.unless_retired(&scan, read).await.map_err(request_error)? {
+                    Ok(all) => Reply::Batches(
+                        all.into_iter().map(|(at, body)| (at, body.into())).collect(),
+                    ),
+                    Err(notice) => Reply::Retired(notice),
+                }
+            }
+            Request::Archive(scan, request) => {
+                Reply::Archive(self.coordinator.serve_archive(self.analyst, &scan, request).await?)
             }
             Request::Document(key) => Reply::Document(
                 self.coordinator.view.document(&key).await.map_err(request_error)?.into(),
@@ -282,7 +287,9 @@ impl RequestHandler<'_> {
             Request::ApproveScans(all) => all.iter().try_for_each(|it| self.check_signature(&it.1)),
             Request::Rebuild(signed) => self.check_signature(signed),
             Request::AcceptLoss(signed) => self.check_signature(signed),
+            Request::Archive(_, ArchiveRequest::Retire(signed)) => self.check_signature(signed),
             Request::Overview
+            | Request::Archive(..)
             | Request::PutListPart(_)
             | Request::Status(_)
             | Request::List
@@ -514,6 +521,8 @@ impl RequestHandler<'_> {
         });
         let counts = Some(note.counts).filter(|counts| counts.total() == progress.published);
         let approvals = view.published().registry.approvals_of(&scan);
+        let archives =
+            view.published().registry.archived.get(&scan.id).map(|it| it.archives().into());
         let mut notices = scan.notices.clone();
         notices.extend(note.counts.notices().into_iter().filter(|_| state.has_ended()));
         let why_waiting = || {
@@ -566,6 +575,7 @@ impl RequestHandler<'_> {
             notices: [notices, duplicate_notices].concat(),
             name: request.labels.name.clone(),
             approvals,
+            archives: archives.unwrap_or_default(),
             hold: scan.admission.hold,
             variants_per_second,
             seconds_left: variants_per_second

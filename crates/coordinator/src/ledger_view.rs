@@ -29,6 +29,7 @@ use crate::control::ScanControls;
 use crate::lock;
 use crate::loss::{AcceptedLoss, DecidedLoss, PossibleLoss};
 use crate::published::Published;
+use crate::retirement::{ArchiveEvent, ArchiveState};
 use crate::scan::{SiteWait, WaitGrowth};
 
 /// The longest wait for the sites to store a write. It is short because most of them may be
@@ -84,6 +85,8 @@ pub(crate) enum LedgerEvent {
     SitesReturned(Vec<(ScanId, u64)>),
     /// Each of these scans is now waiting for exactly these sites.
     WaitingTogether(Vec<ScanId>, Vec<SiteWait>),
+    /// A scan's rows have made a step to or from archives.
+    Archive(ArchiveEvent),
 }
 
 /// What an event says about a plan.
@@ -151,6 +154,8 @@ pub(crate) struct ScanRegistry {
     /// The digest of every freeze since release 0.2.0, oldest first.
     pub freezes: Vec<cofit_core::Digest>,
     pub scans: BTreeMap<ScanId, RegisteredScan>,
+    /// The scans that have ever been retired.
+    pub archived: BTreeMap<ScanId, ArchiveState>,
     pub history: HistoryIndex,
     /// The parts of the copy of each site's withdrawals, by the name under which it sent them.
     pub withdrawals: BTreeMap<SiteName, Vec<SealedWithdrawals>>,
@@ -630,6 +635,7 @@ impl ScanRegistry {
                 self.last_withdrawal = sequence;
                 self.withdrawals.entry(site).or_default().push(part)
             }
+            LedgerEvent::Archive(event) => self.apply_archive_event(sequence, event, charter),
             LedgerEvent::Admission(event) => self.apply_admission(sequence, event, charter),
             LedgerEvent::SubmittedAfter(previous, request) => {
                 if self.scans.get(&previous).is_some_and(|scan| scan.submitted + 1 == sequence) {

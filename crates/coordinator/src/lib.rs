@@ -60,6 +60,7 @@ mod relays;
 mod replication;
 mod request_key;
 mod request_limits;
+mod retirement;
 mod returning_sites;
 mod scan;
 mod site_charters;
@@ -234,6 +235,8 @@ impl Coordinator {
         tasks.spawn(admission::check_earlier_holds(self.clone()));
         tasks.spawn(returning_sites::resume_studies(self.clone()));
         tasks.spawn(keepers::run(self.clone()));
+        tasks.spawn(keepers::delete_retired(self.clone()));
+        tasks.spawn(retirement::settle_regularly(self.clone()));
         tasks.spawn(refill::run(self.clone()));
         tasks.spawn(refill::scrub_regularly(self.clone()));
         let rejections = Arc::<incoming::Rejections>::default();

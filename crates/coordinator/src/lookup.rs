@@ -32,7 +32,8 @@ impl Coordinator {
         let rows_of = |id: ScanId| async move {
             let unknown = || RequestError::Unavailable(format!("it has no scan {id}"));
             let scan = self.view.scan(&id).ok_or_else(unknown)?;
-            self.rows(&scan, variants, upto).await.map_err(request_error)
+            let rows = self.unless_retired(&id, self.rows(&scan, variants, upto)).await;
+            rows.map_err(request_error)?.map_err(rejected)
         };
         let found = stream::iter(scans).map(rows_of).buffered(MAX_PARALLEL_SCANS);
         Ok(Reply::Rows(found.try_collect().await?))
@@ -88,7 +89,8 @@ impl Coordinator {
         let upto = self.view.published().upto;
         let batch_of = |(scan, variant): (ScanId, _)| async move {
             let page =
-                self.batches_with(&scan, &[variant], 0, upto).await.map_err(request_error)?;
+                self.unless_retired(&scan, self.batches_with(&scan, &[variant], 0, upto)).await;
+            let page = page.map_err(request_error)?.map_err(rejected)?;
             let (sequence, body) = page.into_iter().flatten().next().ok_or_else(|| {
                 RequestError::Unavailable(format!("it lacks a row of scan {scan}"))
             })?;

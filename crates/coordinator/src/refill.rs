@@ -3,7 +3,7 @@
 //! A background task refills them all. A read does not wait for it, and fetches its own rows first.
 //! Another task searches the whole database for damage that no read has met.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use cofit_core::{SiteName, SiteSet};
 use cofit_ledger::maintenance::{salvage, scrub};
 use cofit_ledger::{LedgerError, MissingBody, RecordFilter};
 use cofit_protocol::analyst::ScanState;
-use cofit_protocol::bundle;
+use cofit_protocol::{ScanId, bundle};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -83,6 +83,20 @@ impl Coordinator {
         Ok(batches)
     }
 
+    /// Runs a `read` of a scan's rows, unless they are retired before it ends. The inner error then says so.
+    pub(crate) async fn unless_retired<T>(
+        &self,
+        scan: &ScanId,
+        read: impl Future<Output = Result<T, LedgerError>>,
+    ) -> Result<Result<T, String>, LedgerError> {
+        if let Some(notice) = self.view.retirement_notice(scan).await? {
+            return Ok(Err(notice));
+        }
+        let outcome = read.await;
+        // Rows that were deleted meanwhile must not pass for lost ones.
+        self.view.retirement_notice(scan).await?.map_or(outcome.map(Ok), |notice| Ok(Err(notice)))
+    }
+
     /// Returns the bodies of a scan's batches, up to the first that only an absent site may have. One
     /// that nobody has is left out.
     pub(crate) async fn bodies_of(
@@ -92,6 +106,10 @@ impl Coordinator {
     ) -> Result<Vec<(u64, Vec<u8>)>, LedgerError> {
         let missing: Vec<_> = page.iter().filter_map(|record| record.missing_body()).collect();
         let Fetched { mut bodies, absent } = self.fetch_bodies(&missing).await;
+        if bodies.len() < missing.len() {
+            // A coordinator that shares the database may have retired them.
+            self.view.catch_up().await?;
+        }
         // The rows are served even if the disk has no room for them.
         self.store_bodies(bodies.clone()).await.ok();
         let mut batches = Vec::new();
@@ -147,7 +165,10 @@ impl Coordinator {
     }
 
     /// Writes bodies to the database, and returns their number.
-    async fn store_bodies(&self, bodies: BTreeMap<u64, Vec<u8>>) -> Result<usize, LedgerError> {
+    pub(crate) async fn store_bodies(
+        &self,
+        bodies: BTreeMap<u64, Vec<u8>>,
+    ) -> Result<usize, LedgerError> {
         let count = bodies.len();
         if count > 0 {
             let filled = self.view.ledger.fill(bodies.into_iter().collect()).await;
@@ -158,6 +179,12 @@ impl Coordinator {
 
     /// Fetches and stores bodies of any scans, and returns how many were not found.
     async fn refill(&self, mut missing: Vec<MissingBody>) -> Result<usize, LedgerError> {
+        // An import marks the bodies of retired scans too.
+        let retired = self.view.retired_scans();
+        let unwanted = missing.extract_if(.., |body| retired.contains(&body.scan));
+        for scan in BTreeSet::from_iter(unwanted.map(|body| ScanId(body.scan))) {
+            self.view.settle_bodies(&scan).await?;
+        }
         missing.sort_by(|a, b| a.scan.cmp(&b.scan));
         let by_scan = missing.chunk_by(|a, b| a.scan == b.scan);
         let pages = by_scan.flat_map(|bodies| {

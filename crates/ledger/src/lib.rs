@@ -11,7 +11,8 @@
 //! - `entries` is one log, numbered from 1, of events, documents such as freezes and plans, and
 //!   batches of one scan's rows. An entry's hash is SHA-256 of the hash before it and a BLAKE3
 //!   digest of its content. Triggers refuse every change but the filling of missing rows. Only
-//!   [`Ledger::drop_tail`] removes entries, and none that is published.
+//!   [`Ledger::drop_tail`] removes entries, and none that is published. Only [`Ledger::settle_bodies`]
+//!   removes rows, and only those that the log says are in archives.
 //! - `body_digests` has the digest of each batch's rows, so that the chain verifies without them.
 //! - `claims` and `claimed_runs` have the variants that each scan has published. The database refuses a
 //!   batch that repeats one.
@@ -34,6 +35,7 @@
 //! # cofit_ledger::Result::<()>::Ok(()) }).unwrap();
 //! ```
 
+mod archive_step;
 mod claims;
 mod error;
 mod file_system;
@@ -52,6 +54,7 @@ use async_trait::async_trait;
 use cofit_core::{Digest, LedgerPosition, LogEntry};
 use serde::{Deserialize, Serialize};
 
+pub use archive_step::{ArchiveStage, ArchiveStep};
 pub use error::{LedgerError, Result};
 pub use file_system::{network_file_system, require_local_disk};
 use maintenance::RestoreMark;
@@ -218,6 +221,16 @@ pub trait Ledger: Send + Sync {
     /// Stores the bodies of the batches with these sequence numbers, in place of missing or damaged
     /// ones. A body that does not have its batch's digest is ignored.
     async fn fill(&self, bodies: Vec<(u64, Vec<u8>)>) -> Result<()>;
+
+    /// Makes a scan's bodies follow its latest `step`, and returns false if it must be called again.
+    ///
+    /// A retired scan's no longer count as [missing](Self::missing_bodies) and, if the caller `deletes`, are
+    /// deleted. After any other step, those that were deleted count as missing again.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`LedgerError::Fenced`] unless the event of `step` is published, and no later one is recorded.
+    async fn settle_bodies(&self, scan: &str, step: ArchiveStep, deletes: bool) -> Result<bool>;
 
     /// Keeps the database under another name, even if it cannot be read, and says where. This handle
     /// then has an empty ledger in term 0, with no leases but `marks`. No crash leaves it without those.

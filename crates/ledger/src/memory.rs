@@ -13,8 +13,8 @@ use tokio::time::Instant;
 use crate::maintenance::RestoreMark;
 use crate::record::{BATCH, EntryColumns, LogPage, bitmap, take_within_bytes};
 use crate::{
-    Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, MissingBody, PublishedCount,
-    RecordFilter, Result,
+    ArchiveStage, ArchiveStep, Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord,
+    MissingBody, PublishedCount, RecordFilter, Result,
 };
 
 /// A ledger in memory, whose disk failures can be simulated. Clones share one ledger.
@@ -285,6 +285,30 @@ impl Ledger for MemoryLedger {
                 }
             }
             Ok(())
+        })
+    }
+
+    async fn settle_bodies(&self, scan: &str, step: ArchiveStep, deletes: bool) -> Result<bool> {
+        self.write(|disk| {
+            let steps =
+                disk.records.iter().filter_map(|it| Some((ArchiveStep::of(it)?, it.position)));
+            let latest = steps.rev().find(|((name, _), _)| *name == scan);
+            if latest.is_none_or(|((_, last), at)| last != step || at.sequence > disk.witnessed) {
+                return Err(LedgerError::Fenced);
+            }
+            let (batches, is_retired) =
+                (RecordFilter::Batches(scan.into()), step.stage() == ArchiveStage::Retired);
+            for record in disk.records.iter_mut().filter(|record| batches.matches(record)) {
+                if is_retired {
+                    disk.missing.remove(&record.position.sequence);
+                    if deletes {
+                        Arc::make_mut(record).content.body = Vec::new();
+                    }
+                } else if record.content.body.is_empty() {
+                    disk.missing.insert(record.position.sequence);
+                }
+            }
+            Ok(true)
         })
     }
 

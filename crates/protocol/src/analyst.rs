@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::history::{Approval, RebuildReport, RebuildRequest};
+use crate::retirement::{ArchiveReply, ArchiveRequest};
 use crate::{
     AnnotatedList, CharterChain, ControlRequest, FreezeRequest, LossDecision, ScanId, ScanRequest,
     Signed,
@@ -106,6 +107,8 @@ pub enum Request {
     ControlScans(Vec<Signed<ControlRequest>>),
     /// Approves several scans in one commit, so that the sites check them together.
     ApproveScans(Vec<(ScanId, Signed<Approval>)>),
+    /// Moves a complete scan's rows to or from archives.
+    Archive(ScanId, ArchiveRequest),
 }
 
 /// A change to a scan that was already submitted.
@@ -169,6 +172,10 @@ pub enum Reply {
     LacksRows(bool),
     /// The number that each scan's next change must have.
     ControlNumbers(Vec<u64>),
+    /// The result of [`Request::Archive`].
+    Archive(ArchiveReply),
+    /// Takes the place of [`Self::Batches`] for a scan whose rows are in archives, and says where.
+    Retired(String),
 }
 
 /// The reason why a coordinator did not carry out a request, with a message for the analyst.
@@ -205,6 +212,9 @@ impl Request {
             | Self::ControlScans(_)
             | Self::ApproveScans(_)
             | Self::AcceptLoss(..) => true,
+            Self::Archive(_, request) => {
+                matches!(request, ArchiveRequest::Retire(_) | ArchiveRequest::Recall)
+            }
             // A part of a list is stored, but nothing uses it until a freeze names it.
             Self::PutListPart(_)
             | Self::Overview
@@ -395,6 +405,8 @@ pub struct ScanStatus {
     pub notices: Vec<String>,
     /// Who has approved the scan, and why.
     pub approvals: Vec<String>,
+    /// The archives to which the scan's rows have been retired. It is empty while the ledger has them.
+    pub archives: Vec<String>,
     /// The digest of the scan's latest hold, which an approval signs.
     pub hold: Option<Digest>,
     /// The throughput over about the last minute of publishing, while all of the scan's sites are

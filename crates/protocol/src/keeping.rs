@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::bundle::Span;
-use crate::{Charter, ScanId};
+use crate::retirement::{BodyList, Retirement};
+use crate::{Charter, ScanId, Signed};
 
 /// How many sites keep a row set. Four may then lose their disks along with the coordinator.
 pub const KEEPERS: usize = 5;
@@ -53,6 +54,8 @@ pub enum KeeperRequest {
     Discard(Discard),
     /// Asks for a new [report](FromKeeper::Report), which a site whose copy is sound sends after its reply.
     Report,
+    /// Asks the site to delete some of the bodies of a retired scan, whose whole list is given.
+    Retire(Box<Signed<Retirement>>, BodyList),
 }
 
 /// A site's signed word that it had some bodies on its disk, after another site had made a challenge.
@@ -149,6 +152,8 @@ pub enum KeeperReply {
     Done,
     /// The site lacks a body that it was to vouch for, or the proof for a deletion.
     Refused,
+    /// The site has deleted some of a retired scan's bodies, and has more.
+    Unfinished,
 }
 
 /// A message from a keeper.

@@ -59,6 +59,7 @@ mod polygenic;
 mod quality;
 mod records;
 mod request;
+pub mod retirement;
 pub mod room;
 mod rounding;
 mod signed;

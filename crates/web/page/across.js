@@ -25,7 +25,7 @@ export async function showAcross(query, id, scans, whyNoGenes) {
     return show(query, `Cannot search: ${api.explain(matches.error)}`);
   }
   shown.unindexed = matches.unindexed;
-  if (!matches.is_found) return show(query, whyNotFound(query, matches, whyNoGenes));
+  if (!matches.is_found) return show(query, whyNotFound(query, matches, whyNoGenes) + retiredNote(matches));
   const byId = new Map(scans.map((scan) => [scan.id, scan]));
   const rows = matches.rows.map((row) => ({ ...row, scan: byId.get(row.scan) })).filter((row) => row.scan);
   rows.sort((a, b) => (b.estimate?.log10p ?? -1) - (a.estimate?.log10p ?? -1));
@@ -72,8 +72,11 @@ function regionStatus({ scan, estimate, gaps: { variants, asked, missing, reduce
   return gaps.length ? gaps : estimate ? "OK" : "No variant has an estimate";
 }
 
-function buildNote({ build, on_other_build: others }) {
-  return others ? ` Scans on another genome build${build ? ` than ${build}` : ""} are left out: ${count(others)}.` : "";
+const retiredNote = ({ retired }) => (retired ? ` Scans that are retired to archives are left out: ${count(retired)}.` : "");
+
+function buildNote({ build, on_other_build: others, ...matches }) {
+  const note = others ? ` Scans on another genome build${build ? ` than ${build}` : ""} are left out: ${count(others)}.` : "";
+  return note + retiredNote(matches);
 }
 
 function showVariant(matches, rows) {

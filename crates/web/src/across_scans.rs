@@ -51,6 +51,8 @@ pub(crate) struct Matches {
     on_other_build: usize,
     /// The number of scans that a region's rows leave out, because they have no index yet.
     unindexed: usize,
+    /// The number of scans that are left out because their rows are in archives.
+    retired: usize,
     is_found: bool,
 }
 
@@ -78,10 +80,12 @@ pub(crate) async fn find(
     query: String,
     id: Option<String>,
 ) -> Result<Matches, HttpError> {
-    let freezes = newest_freezes_first(state, client.clone()).await?;
+    let mut scans = client.clone().list().await?;
+    let retired = scans.extract_if(.., |scan| !scan.archives.is_empty()).count();
+    let freezes = newest_freezes_first(state, &client, scans).await?;
     let gene_region = state.genes.region_of(&query);
     let asked = gene_region.clone().unwrap_or(query);
-    let mut matches = Matches { gene_region, ..Matches::default() };
+    let mut matches = Matches { gene_region, retired, ..Matches::default() };
     let mut meant = None;
     for FreezeScans { digest, build, scans } in &freezes {
         if let Some(conflict) = matches.gene_region.as_ref().and(state.genes.conflict_with(build)) {
@@ -137,11 +141,12 @@ pub(crate) async fn find(
 
 async fn newest_freezes_first(
     state: &AppState,
-    mut client: LocalClient,
+    client: &LocalClient,
+    scans: Vec<ScanStatus>,
 ) -> Result<Vec<FreezeScans>, HttpError> {
     let is_searched = |scan: &ScanStatus| scan.published > 0 || scan.state == ScanState::Incomplete;
     let (mut freezes, mut places) = (Vec::new(), BTreeMap::new());
-    for scan in client.list().await?.into_iter().rev().filter(is_searched) {
+    for scan in scans.into_iter().rev().filter(is_searched) {
         let place = *places.entry(scan.freeze).or_insert(freezes.len());
         if place == freezes.len() {
             let build = state.builds.get(client.clone(), scan.freeze).await?;

@@ -43,7 +43,9 @@ async fn index_newest_first(
     let ids = scans.iter().map(|(status, _)| status.id.clone()).collect();
     let indexes = state.cache.indexes.clone();
     state.compute(move || indexes.keep_only(&ids)).await?;
-    for (status, _) in scans.into_iter().rev().filter(|(_, index)| index.is_none()) {
+    for (status, _) in
+        scans.into_iter().rev().filter(|it| it.1.is_none() && it.0.archives.is_empty())
+    {
         let key = IndexKey::of(&status, &state.coordinator.recorded_losses());
         if let Some(key) = key.filter(|key| !failures.contains_key(key))
             && !index(state, &status.id, key, &client).await?

@@ -32,6 +32,7 @@ impl CoordinatorApi for LocalClient {
         let (coordinator, analyst) = (self.coordinator.clone(), self.analyst());
         // Spawn a task, so that a browser that disconnects cannot cancel a ledger call midway.
         match tokio::spawn(async move { coordinator.answer(&analyst, request).await }).await {
+            Ok(Ok(Reply::Retired(notice))) => Err(Error::Archive(notice)),
             Ok(Ok(reply)) => Ok(reply),
             Ok(Err(RequestError::Rejected(reason) | RequestError::LedgerFault(reason))) => {
                 Err(Error::Rejected(reason))

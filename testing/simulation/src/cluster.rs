@@ -242,7 +242,15 @@ impl Cluster {
     /// Returns an analyst that can reach `only` one coordinator, if that is given.
     pub(crate) fn analyst_at(&self, name: &str, only: Option<&'static str>) -> Analyst {
         let dialer = SimulatedDialer { only, ..self.dialer("analyst", identity(name).into()) };
-        Analyst::new(lock(&self.analysts_charter).clone(), identity(name), Arc::new(dialer))
+        let mut analyst =
+            Analyst::new(lock(&self.analysts_charter).clone(), identity(name), Arc::new(dialer));
+        analyst.archives = self.archives().into();
+        analyst
+    }
+
+    /// Returns the folders to which scans are retired.
+    pub(crate) fn archives(&self) -> [PathBuf; 2] {
+        ["first", "second"].map(|name| self.disks.path().join("archives").join(name))
     }
 
     /// Returns an analyst who has kept the last position that was read, as the command line does.

@@ -209,6 +209,15 @@ impl Ledger for FlakyLedger {
         self.call(self.server().fill(bodies)).await
     }
 
+    async fn settle_bodies(
+        &self,
+        scan: &str,
+        step: cofit_ledger::ArchiveStep,
+        deletes: bool,
+    ) -> Result<bool> {
+        self.call(self.server().settle_bodies(scan, step, deletes)).await
+    }
+
     async fn set_aside(&self, marks: &[RestoreMark]) -> Result<String> {
         self.transmit().await?;
         let place = self.server().set_aside(marks).await?;

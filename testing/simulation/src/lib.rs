@@ -82,11 +82,20 @@ enum Scenario {
     FormerPrimary,
     /// Its sites delete surplus copies of rows. This too must be asked for.
     Surplus,
+    /// Its scan is retired to archives, and recalled. This too must be asked for.
+    Retirement,
 }
 
 impl Scenario {
     fn loses_databases(self) -> bool {
-        matches!(self, Self::LostDisks | Self::DamagedCopies | Self::FormerPrimary | Self::Surplus)
+        matches!(
+            self,
+            Self::LostDisks
+                | Self::DamagedCopies
+                | Self::FormerPrimary
+                | Self::Surplus
+                | Self::Retirement
+        )
     }
 
     /// Draws a scenario, or returns the one in which `bug` shows.
@@ -148,6 +157,8 @@ pub enum InjectedBug {
     CopyNeverMended,
     /// A site deletes one of the last five copies of a batch.
     NeededCopyDeleted,
+    /// The sites delete a scan before any archive has it.
+    DeletedBeforeArchived,
 }
 
 /// The result of running one schedule.
@@ -209,6 +220,15 @@ pub fn simulate_surplus(
     simulate_scenario(dataset, Scenario::Surplus, (seed, Rng::with_seed(seed)), bug)
 }
 
+/// Does what [`simulate`] does, for a schedule in which a scan is retired and recalled.
+pub fn simulate_retirement(
+    dataset: &Arc<Dataset>,
+    seed: u64,
+    bug: Option<InjectedBug>,
+) -> SimulationReport {
+    simulate_scenario(dataset, Scenario::Retirement, (seed, Rng::with_seed(seed)), bug)
+}
+
 /// Does what [`simulate`] does, for a schedule that has only random faults.
 pub fn simulate_faults(
     dataset: &Arc<Dataset>,
@@ -232,6 +252,7 @@ fn simulate_scenario(
             Scenario::DamagedCopies => lost_disks::damaged_copies::run(&cluster, rng).await,
             Scenario::FormerPrimary => lost_disks::former_primary::run(&cluster, rng).await,
             Scenario::Surplus => lost_disks::surplus::run(&cluster, rng).await,
+            Scenario::Retirement => lost_disks::retirement::run(&cluster, rng).await,
             _ => run(&cluster, rng).await,
         };
         if ran.is_err()

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use clap::Parser;
 use cofit_simulation::{
     Dataset, simulate, simulate_damaged_copies, simulate_faults, simulate_former_primary,
-    simulate_lost_disks, simulate_surplus,
+    simulate_lost_disks, simulate_retirement, simulate_surplus,
 };
 use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
@@ -39,6 +39,9 @@ struct Args {
     /// Run the schedules in which sites delete surplus copies of rows
     #[arg(long, conflicts_with_all = ["lost_disks", "damaged_copies", "former_primary"])]
     surplus: bool,
+    /// Run the schedules in which a scan is retired to archives, and recalled
+    #[arg(long, conflicts_with_all = ["lost_disks", "damaged_copies", "former_primary", "surplus"])]
+    retirement: bool,
     /// Run genome-wide scans that test heterogeneity, at nine sites
     #[arg(long)]
     loci: bool,
@@ -99,6 +102,7 @@ fn main() -> ExitCode {
         _ if args.damaged_copies => simulate_damaged_copies,
         _ if args.former_primary => simulate_former_primary,
         _ if args.surplus => simulate_surplus,
+        _ if args.retirement => simulate_retirement,
         (true, _) => simulate_lost_disks,
         (_, true) => simulate_faults,
         _ => simulate,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cofit_simulation::{
     Dataset, InjectedBug, Promise, simulate, simulate_damaged_copies, simulate_faults,
-    simulate_former_primary, simulate_lost_disks, simulate_surplus,
+    simulate_former_primary, simulate_lost_disks, simulate_retirement, simulate_surplus,
 };
 
 fn keeps_every_promise(dataset: &Arc<Dataset>, seeds: std::ops::Range<u64>) {
@@ -130,6 +130,20 @@ fn surplus_copies_are_deleted_and_no_other_is() {
     let violations = simulate_surplus(dataset, 0, Some(InjectedBug::NeededCopyDeleted)).violations;
     assert!(
         violations.iter().any(|it| it.promise == Promise::Kept && it.what.contains("4 copies"))
+    );
+}
+
+#[test]
+fn no_step_of_a_retirement_or_a_recall_loses_a_row() {
+    let dataset = &Dataset::new();
+    for seed in 0..16 {
+        let violations = simulate_retirement(dataset, seed, None).violations;
+        assert!(violations.is_empty(), "seed {seed}: {violations:?}");
+    }
+    let found =
+        simulate_retirement(dataset, 0, Some(InjectedBug::DeletedBeforeArchived)).violations;
+    assert!(
+        found.iter().any(|it| it.promise == Promise::Kept && it.what.contains("both archives"))
     );
 }
 

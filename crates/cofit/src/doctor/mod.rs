@@ -145,7 +145,7 @@ fn membership(
 }
 
 async fn analyst(config: &Loaded<AnalystConfig>, findings: &mut Findings) -> Option<()> {
-    let AnalystConfig { charter, key, proxy } = &config.settings;
+    let AnalystConfig { charter, key, proxy, .. } = &config.settings;
     let member = membership("analyst", &config.path(charter), &config.path(key), findings)?;
     let mut member = member.with_proxy(proxy.as_deref());
     editions::follow(&mut member, findings).await;

@@ -79,6 +79,7 @@ pub(crate) fn init(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<L
             charter: cluster.charter_path(),
             key: cluster.key_path(name),
             proxy: None,
+            archives: None,
         };
         config::write(&cluster.directory.join(format!("{name}.toml")), &profile)?;
     }

@@ -63,6 +63,7 @@ pub(crate) async fn run(
         None => analyst.list().await?,
     };
     scans.retain(|scan| scan.variants > 0);
+    crate::retirement::leave_out_retired(&mut scans, &args.out)?;
     let mut by_freeze = BTreeMap::<_, Vec<_>>::new();
     for scan in scans.iter().filter(|scan| scan.published > 0) {
         by_freeze.entry(scan.freeze).or_default().push(scan.id.clone());

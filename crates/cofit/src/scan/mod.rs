@@ -184,7 +184,7 @@ pub(crate) async fn full_id(analyst: &mut Analyst, start: &str) -> Result<ScanId
 }
 
 /// Does what [`full_id`] does for each of `starts`, with one list of the scans.
-async fn full_ids(analyst: &mut Analyst, starts: &[String]) -> Result<Vec<ScanId>> {
+pub(crate) async fn full_ids(analyst: &mut Analyst, starts: &[String]) -> Result<Vec<ScanId>> {
     if starts.iter().any(String::is_empty) {
         bail!("the scan's id is empty; see `cofit scan list`");
     }

@@ -34,6 +34,7 @@ pub(crate) fn describe(status: &ScanStatus) -> String {
         ("published", Some(progress(status, format!("{published} of {variants} variants")))),
         ("estimates", status.estimates.filter(|_| *published > 0).map(|count| count.to_string())),
         ("withheld", status.withheld.filter(|&count| count > 0).map(withheld)),
+        ("retired to", (!status.archives.is_empty()).then(|| status.archives.join(" and "))),
         ("time left", time_left(status).zip(status.variants_per_second).map(rate)),
         ("priority", (*priority != 0).then(|| priority.to_string())),
         ("refused", (status.refused > 0).then(|| status.refused.to_string())),

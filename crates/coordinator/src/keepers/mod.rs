@@ -3,7 +3,8 @@
 //! The batches of one scan and site set form a *row set*, and have the same keepers. `placement`
 //! chooses them, and `store` gives them a new batch before it is appended to the ledger. `fetch`
 //! gets batches back for a database that lacks them. `reconcile` finds row sets with too few
-//! copies, whatever the cause, and `transfer` copies those. `surplus` deletes further copies.
+//! copies, whatever the cause, and `transfer` copies those. `surplus` deletes further copies,
+//! and `retired` those of scans that are in archives.
 //!
 //! Nothing here is durable. The sites report what they keep whenever they connect, and after a takeover.
 
@@ -11,6 +12,7 @@ mod fetch;
 mod link;
 mod placement;
 mod reconcile;
+mod retired;
 mod store;
 mod surplus;
 #[cfg(test)]
@@ -31,6 +33,7 @@ use tokio::time::Instant;
 
 use self::link::KeeperLink;
 pub(crate) use self::reconcile::run;
+pub(crate) use self::retired::delete_retired;
 pub(crate) use self::store::NewBody;
 use crate::lock;
 

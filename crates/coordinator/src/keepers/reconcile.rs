@@ -268,9 +268,10 @@ impl Reconciler {
     }
 
     fn row_sets(&self) -> Vec<Arc<LedgerRows>> {
-        let mut sets = Vec::new();
+        let (mut sets, retired) = (Vec::new(), self.coordinator.view.retired_scans());
         let registry = self.coordinator.view.registry.borrow();
-        for scan in registry.scans.values().filter(|scan| !scan.request.body.dry_run) {
+        let scans = registry.scans.values().filter(|scan| !retired.contains(&scan.id.0));
+        for scan in scans.filter(|scan| !scan.request.body.dry_run) {
             let earlier = (scan.submitted < self.first_head).then_some(&self.first_head);
             let Some(&upto) = self.newest_batches.get(&scan.id.0).or(earlier) else { continue };
             sets.extend(scan.site_sets.iter().map(|signers| {

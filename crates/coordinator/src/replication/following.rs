@@ -46,6 +46,11 @@ impl Replicator<'_> {
         if view.has_position(target).await? {
             self.following.due = None;
             view.set_following(target.sequence > 0);
+            // It may have added those entries itself, just before it was replaced.
+            let is_unmarked = *view.witnessed.borrow() < target.sequence;
+            if is_unmarked && !view.has_false_watermark.load(SeqCst) {
+                view.publish(target.sequence).await?;
+            }
             return Ok(());
         }
         let due = *self.following.due.get_or_insert_with(|| Instant::now() + FOLLOW_INTERVAL);

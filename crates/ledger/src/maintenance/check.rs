@@ -8,9 +8,10 @@ use super::marks::unfinished_restore;
 use super::set_aside::{SetAside, delete_replaced, set_aside_databases};
 use super::walk::{MAX_PAGE_ENTRIES, Walk};
 use super::{LedgerCopy, require_current};
+use crate::archive_step::LatestSteps;
 use crate::claims::damaged_claims;
 use crate::record::BATCH;
-use crate::{BodyState, Ledger, LedgerError, MissingBody, Result};
+use crate::{ArchiveStage, ArchiveStep, BodyState, Ledger, LedgerError, MissingBody, Result};
 
 /// The most damaged entries that a message lists.
 const MAX_LISTED_ENTRIES: usize = 20;
@@ -144,7 +145,7 @@ async fn check_entries(
     report: &mut CheckReport,
 ) -> Result<BTreeMap<String, u64>> {
     let (mut walk, mut counts) = (Walk::new(copy, report.head.sequence), BTreeMap::new());
-    let mut previous = Some(Digest::default());
+    let (mut previous, mut steps) = (Some(Digest::default()), LatestSteps::default());
     for sequence in 1..=report.head.sequence {
         let record = walk.record(sequence).await?;
         let record = record.filter(|record| previous.is_none_or(|hash| hash == record.previous));
@@ -156,6 +157,7 @@ async fn check_entries(
             }
             continue;
         };
+        steps.note(&record);
         let Some(scan) = record.name().filter(|_| record.content.kind == BATCH) else { continue };
         let missing = record.missing_body();
         if missing.is_some() || record.content.body_digest.is_none() {
@@ -174,7 +176,31 @@ async fn check_entries(
             report.unless_damaged::<()>(Err(damaged_claims(scan)))?;
         }
     }
+    excuse_archived_rows(copy, report, steps).await?;
     Ok(counts)
+}
+
+/// Takes out of `report` the missing bodies that are in archives, given the `steps` up to its head.
+async fn excuse_archived_rows(
+    copy: &LedgerCopy,
+    report: &mut CheckReport,
+    mut steps: LatestSteps,
+) -> Result<()> {
+    if report.missing_bodies.iter().any(|body| !steps.excuse(&body.scan)) && report.is_usable() {
+        // A ledger in use may have retired a scan since its head was read.
+        let head = report.unless_damaged(copy.0.head().await)?.unwrap_or_default().sequence;
+        let mut walk = Walk::new(copy, head);
+        for sequence in report.head.sequence + 1..=head {
+            let Some(record) = walk.record(sequence).await? else { break };
+            if ArchiveStep::of(&record).is_some_and(|it| it.1.stage() == ArchiveStage::Retired) {
+                steps.note(&record);
+            }
+        }
+    }
+    let excused = report.missing_bodies.extract_if(.., |body| steps.excuse(&body.scan));
+    let excused = Vec::from_iter(excused.map(|body| body.sequence));
+    report.bodies_to_note.retain(|body| excused.binary_search(&body.position.sequence).is_err());
+    Ok(())
 }
 
 /// Checks the database of a ledger that is in use, and marks damaged bodies as missing. It

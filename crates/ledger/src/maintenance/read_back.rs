@@ -3,6 +3,7 @@
 //! Each entry is read back once by the backup that copied it. Every backup also reads the next part of the
 //! older entries, so that damage to them is found in time. Any doubt leads to a check of everything.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
@@ -10,9 +11,10 @@ use cofit_core::LedgerPosition;
 
 use super::LedgerCopy;
 use super::walk::Walk;
+use crate::archive_step::LatestSteps;
 use crate::error::unless_damaged;
 use crate::sqlite::{READ_BACK_FILE, database_bytes};
-use crate::{Ledger, Result};
+use crate::{ArchiveStage, ArchiveStep, Ledger, Result};
 
 /// How much of its older part a backup reads again. A smaller one is checked whole. The value is a choice:
 /// it takes about a second.
@@ -50,14 +52,18 @@ impl ReadBack {
         let copy = &LedgerCopy::open_at(crate::Location::Directory(directory)).await?;
         copy.require_its_end().await?;
         let (head, older) = (copy.0.head().await?, self.sound_upto.sequence);
+        let mut found = Findings::default();
         if !copy.contains(self.sound_upto).await?
-            || !backup.missing_bodies(0, 1).await?.is_empty()
-            || verify(copy, older, head.sequence, u64::MAX).await?.is_none()
+            || verify(copy, (older, head.sequence), u64::MAX, &mut found).await?.is_none()
+            || found.has_recall
         {
             return Ok(None);
         }
         let start = if self.reread_upto < older { self.reread_upto } else { 0 };
-        let reread = verify(copy, start, older, MAX_REREAD_BYTES).await?;
+        let reread = verify(copy, (start, older), MAX_REREAD_BYTES, &mut found).await?;
+        if !lacks_only_retired_rows(backup, &found.lacking).await? {
+            return Ok(None);
+        }
         Ok(reread.map(|reread_upto| Self { sound_upto: head, reread_upto }))
     }
 
@@ -78,17 +84,52 @@ impl ReadBack {
     }
 }
 
+/// What the entries that were read say about their rows.
+#[derive(Default)]
+struct Findings {
+    /// The scans of the batches that lack their bodies.
+    lacking: BTreeSet<String>,
+    /// Whether a scan has come back from its archives, so that older entries need their bodies again.
+    has_recall: bool,
+}
+
+/// Returns whether the `lacking` scans are in archives, as are all whose bodies are marked as missing. It
+/// removes those marks.
+async fn lacks_only_retired_rows(backup: &dyn Ledger, lacking: &BTreeSet<String>) -> Result<bool> {
+    if lacking.is_empty() && backup.missing_bodies(0, 1).await?.is_empty() {
+        return Ok(true);
+    }
+    let (steps, mut after) = (LatestSteps::read(backup).await?, 0);
+    while let Some(missing) = backup.missing_bodies(after, 1).await?.pop() {
+        let step = steps.get(&missing.scan).filter(|it| it.stage() == ArchiveStage::Retired);
+        let Some(step) = step else { return Ok(false) };
+        if backup.settle_bodies(&missing.scan, step, false).await.is_err() {
+            return Ok(false);
+        }
+        after = missing.sequence.max(after + 1);
+    }
+    Ok(lacking.iter().all(|scan| steps.excuse(scan)))
+}
+
 /// Verifies the first entries with `after < sequence <= upto` and their rows, until it has read `max_bytes`.
 /// It returns how far it came, or `None` if an entry is damaged.
-async fn verify(copy: &LedgerCopy, after: u64, upto: u64, max_bytes: u64) -> Result<Option<u64>> {
+async fn verify(
+    copy: &LedgerCopy,
+    (after, upto): (u64, u64),
+    max_bytes: u64,
+    found: &mut Findings,
+) -> Result<Option<u64>> {
     let mut previous = copy.record(after).await?.filter(|_| after > 0).map(|it| it.position.hash);
     let (mut walk, mut sequence, mut bytes) = (Walk::new(copy, upto), after, 0);
     while sequence < upto && bytes < max_bytes {
         sequence += 1;
         let Some(record) = walk.record(sequence).await? else { return Ok(None) };
-        if record.previous != previous.unwrap_or_default() || record.content.lacks_body() {
+        if record.previous != previous.unwrap_or_default() {
             return Ok(None);
         }
+        found.lacking.extend(record.missing_body().map(|body| body.scan));
+        found.has_recall |=
+            ArchiveStep::of(&record).is_some_and(|it| it.1.stage() != ArchiveStage::Retired);
         previous = Some(record.position.hash);
         bytes += ENTRY_BYTES + record.content.body.len() as u64;
     }

@@ -6,8 +6,9 @@ use tokio_postgres::types::Type;
 use super::connection::SqlParameter;
 use super::queries::{Queries, column, count, digest, each, position};
 use super::reads::{MAX_STATEMENT_BYTES, MAX_STATEMENT_ROWS, record};
+use crate::archive_step::MAX_DELETED_BODIES;
 use crate::record::{EntryColumns, LogPage, MISSING_BODY_BYTES, expected_bytes, to_sql_integer};
-use crate::{BodyState, MissingBody, Result};
+use crate::{ArchiveStage, ArchiveStep, BodyState, MissingBody, Result};
 
 impl Queries<'_> {
     pub(super) async fn log(
@@ -97,6 +98,24 @@ impl Queries<'_> {
             })
         });
         missing.collect()
+    }
+
+    pub(super) async fn settle_bodies(
+        self,
+        scan: &str,
+        step: ArchiveStep,
+        deletes: bool,
+    ) -> Result<bool> {
+        let most = if deletes { MAX_DELETED_BODIES as u64 } else { 0 };
+        let arguments: [SqlParameter; 5] = [
+            (&scan, Type::TEXT),
+            (&step.key(scan), Type::TEXT),
+            (&step.next().key(scan), Type::TEXT),
+            (&(step.stage() == ArchiveStage::Retired), Type::BOOL),
+            (&to_sql_integer(most), Type::INT8),
+        ];
+        let (_, deleted) = self.write("settle_bodies", &arguments, MAX_STATEMENT_BYTES).await?;
+        Ok(deleted < Some(MAX_DELETED_BODIES as u64))
     }
 
     pub(super) async fn note_bodies(self, bodies: &[BodyState]) -> Result<()> {

@@ -24,8 +24,8 @@ use crate::claims;
 use crate::maintenance::RestoreMark;
 use crate::record::{AcknowledgedPosition, EntryColumns};
 use crate::{
-    BodyState, Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, Location, MissingBody,
-    PublishedCount, RecordFilter, Result,
+    ArchiveStep, BodyState, Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, Location,
+    MissingBody, PublishedCount, RecordFilter, Result,
 };
 use connection::HostConnection;
 pub(crate) use maintenance::PostgresCopy;
@@ -255,6 +255,10 @@ impl Ledger for PostgresLedger {
 
     async fn release(&self, lease: &Lease) -> Result<()> {
         with_connection!(self.writes, release(lease))
+    }
+
+    async fn settle_bodies(&self, scan: &str, step: ArchiveStep, deletes: bool) -> Result<bool> {
+        with_connection!(self.writes, settle_bodies(scan, step, deletes))
     }
 
     async fn note_bodies(&self, bodies: Vec<BodyState>) -> Result<()> {

@@ -96,3 +96,32 @@ BEGIN
     END IF;
     RETURN imported;
 END $$;
+
+-- Deletes some bodies of a retired scan and returns their number, or marks the deleted ones of a recalled
+-- scan as missing. An earlier release's body stays until a check has stored its digest.
+CREATE OR REPLACE FUNCTION cofit.settle_bodies(
+    known bigint, known_hash bytea, wanted text, step_key text, next_key text, is_retired boolean, most bigint
+) RETURNS cofit.answer LANGUAGE plpgsql AS $$
+DECLARE
+    held bigint[];
+BEGIN
+    IF NOT cofit.enter(known, known_hash) THEN RETURN cofit.reply('gone back'); END IF;
+    IF EXISTS (SELECT FROM cofit.entries WHERE kind = 'event' AND name = next_key) OR NOT EXISTS (
+        SELECT FROM cofit.entries, cofit.watermark WHERE kind = 'event' AND name = step_key AND sequence <= witnessed
+    ) THEN
+        RETURN cofit.reply('fenced');
+    END IF;
+    IF NOT is_retired THEN
+        UPDATE cofit.body_digests SET is_missing = true WHERE NOT is_missing AND sequence IN (
+            SELECT sequence FROM cofit.entries WHERE kind = 'batch' AND name = wanted AND length(body) = 0);
+        RETURN cofit.reply('done', 0);
+    END IF;
+    held = ARRAY(
+        SELECT sequence FROM cofit.entries JOIN cofit.body_digests USING (sequence)
+        WHERE kind = 'batch' AND name = wanted AND length(body) > 0 LIMIT most);
+    UPDATE cofit.body_digests SET is_missing = true WHERE sequence = ANY (held);
+    UPDATE cofit.entries SET body = '' WHERE sequence = ANY (held);
+    UPDATE cofit.body_digests SET is_missing = false WHERE is_missing AND sequence IN (
+        SELECT sequence FROM cofit.entries WHERE kind = 'batch' AND name = wanted);
+    RETURN cofit.reply('done', cardinality(held));
+END $$;

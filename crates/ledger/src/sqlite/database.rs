@@ -277,6 +277,9 @@ fn run(db: &Connection, request: SqliteRequest) -> Result<Vec<u8>> {
             encode_ok(log::missing_bodies(db, after, limit)?)
         }
         SqliteRequest::Fill(bodies) => log::fill(db, bodies).map(encode_ok)?,
+        SqliteRequest::SettleBodies { scan, step, deletes } => {
+            encode_ok(log::settle_bodies(db, &scan, step, deletes)?)
+        }
         SqliteRequest::BeginTerm(term) => encode_ok(queries::begin_term(db, term)?),
         SqliteRequest::Term => encode_ok(queries::term(db)?),
         SqliteRequest::Append { fences, contents } => {

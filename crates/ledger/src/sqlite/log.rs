@@ -6,8 +6,9 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OptionalExtension};
 
 use super::{queries, reads};
+use crate::archive_step::MAX_DELETED_BODIES;
 use crate::record::{BATCH, EntryColumns, LogPage, expected_bytes, to_sql_integer};
-use crate::{BodyState, LedgerError, MissingBody, Result};
+use crate::{ArchiveStage, ArchiveStep, BodyState, LedgerError, MissingBody, Result};
 
 pub(super) fn read(
     db: &Connection,
@@ -125,6 +126,49 @@ pub(super) fn fill(db: &Connection, bodies: Vec<(u64, serde_bytes::ByteBuf)>) ->
         }
     }
     Ok(())
+}
+
+pub(super) fn settle_bodies(
+    db: &Connection,
+    scan: &str,
+    step: ArchiveStep,
+    deletes: bool,
+) -> Result<bool> {
+    const BATCHES: &str = "SELECT sequence FROM entries INDEXED BY entries_by_name WHERE kind = 'batch' AND name = ?1";
+    let mut event = db.prepare_cached(
+        "SELECT sequence FROM entries INDEXED BY entries_by_name WHERE kind = 'event' AND name = ?1",
+    )?;
+    let mut find = |step: ArchiveStep| {
+        event.query_row([step.key(scan)], |row| row.get::<_, u64>(0)).optional()
+    };
+    let witnessed = queries::witnessed(db)?;
+    if find(step)?.is_none_or(|sequence| sequence > witnessed) || find(step.next())?.is_some() {
+        return Err(LedgerError::Fenced);
+    }
+    if step.stage() != ArchiveStage::Retired {
+        let mark = format!(
+            "UPDATE body_digests SET is_missing = true WHERE sequence IN ({BATCHES} AND length(body) = 0)"
+        );
+        return Ok(db.execute(&mark, [scan]).map(|_| true)?);
+    }
+    // An earlier release's body has no stored digest until the next check, and its entry needs one or the other.
+    let mut held = db.prepare_cached(&format!(
+        "{BATCHES} AND length(body) > 0 AND sequence IN (SELECT sequence FROM body_digests) LIMIT ?2"
+    ))?;
+    let held =
+        held.query_map((scan, if deletes { MAX_DELETED_BODIES } else { 0 }), |row| row.get(0))?;
+    let held: Vec<u64> = held.collect::<Result<_, _>>()?;
+    for sequence in &held {
+        db.prepare_cached("UPDATE body_digests SET is_missing = true WHERE sequence = ?1")?
+            .execute([sequence])?;
+        db.prepare_cached("UPDATE entries SET body = x'' WHERE sequence = ?1")?
+            .execute([sequence])?;
+    }
+    let unmark = format!(
+        "UPDATE body_digests SET is_missing = false WHERE is_missing AND sequence IN ({BATCHES})"
+    );
+    db.execute(&unmark, [scan])?;
+    Ok(held.len() < MAX_DELETED_BODIES)
 }
 
 pub(super) fn note_bodies(db: &Connection, bodies: Vec<BodyState>) -> Result<()> {

@@ -24,8 +24,8 @@ use crate::claims::{self, StoredClaims};
 use crate::maintenance::RestoreMark;
 use crate::record::{AcknowledgedPosition, BATCH, EntryColumns};
 use crate::{
-    BodyState, Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, Location, MissingBody,
-    PublishedCount, RecordFilter, Result,
+    ArchiveStep, BodyState, Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, Location,
+    MissingBody, PublishedCount, RecordFilter, Result,
 };
 pub(crate) use files::{
     READ_BACK_FILE, database_bytes, finish_replacement, forget_head, record_head,
@@ -63,6 +63,7 @@ enum SqliteRequest {
     Term,
     Checkpoint,
     DropTail { head: LedgerPosition, keep: u64 },
+    SettleBodies { scan: String, step: ArchiveStep, deletes: bool },
 }
 
 impl SqliteRequest {
@@ -88,6 +89,7 @@ impl SqliteRequest {
                 | BeginTerm(_)
                 | Checkpoint
                 | DropTail { .. }
+                | SettleBodies { .. }
         )
     }
 }
@@ -265,6 +267,10 @@ impl Ledger for SqliteLedger {
 
     async fn release(&self, lease: &Lease) -> Result<()> {
         self.call(SqliteRequest::Release(lease.clone())).await
+    }
+
+    async fn settle_bodies(&self, scan: &str, step: ArchiveStep, deletes: bool) -> Result<bool> {
+        self.call(SqliteRequest::SettleBodies { scan: scan.into(), step, deletes }).await
     }
 
     async fn note_bodies(&self, bodies: Vec<BodyState>) -> Result<()> {

@@ -6,9 +6,9 @@ use std::path::Path;
 use cofit_ledger::maintenance::{
     LedgerCopy, backup, check, repair, replay, restore, salvage, scrub,
 };
-use cofit_ledger::{Entry, Ledger, MemoryLedger, RecordFilter, SqliteLedger};
+use cofit_ledger::{ArchiveStep, Entry, Ledger, MemoryLedger, RecordFilter, SqliteLedger};
 
-use crate::conformance::{ALL, batch, batches, event};
+use crate::conformance::{ALL, batch, batches, event, step_of};
 use crate::server::Server;
 
 async fn is_sound(directory: &Path) -> bool {
@@ -282,5 +282,45 @@ async fn a_large_backup_is_read_again_in_parts_and_mended_where_damage_is_found(
     for _ in 0..2 {
         let error = back_up().await.unwrap_err().to_string();
         assert!(error.contains("entry 21"), "{error}");
+    }
+}
+
+/// The large backup is read again only in parts.
+#[tokio::test]
+async fn a_backup_may_lack_a_scans_rows_only_while_they_are_in_archives() {
+    for padding in [0, 9] {
+        let [live, early, late] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let ledger = SqliteLedger::open(live.path()).await.unwrap();
+        let back_up = async |to: &Path| backup(&LedgerCopy::open_directory(live.path())?, to).await;
+        let publish = async |entry| {
+            let head = ledger.append(None, vec![entry]).await.unwrap();
+            ledger.confirm(head.sequence).await.unwrap().head.sequence
+        };
+        let rows_in = async |folder: &Path| {
+            let copy = SqliteLedger::open(folder).await.unwrap();
+            batches(&copy, "a", 0, ALL, usize::MAX).await.unwrap().remove(0).1
+        };
+        for number in 0..=padding {
+            let body = vec![0; if number == 0 { 1 } else { 32 << 20 }];
+            publish(Entry::Document { key: number.to_string(), body }).await;
+        }
+        back_up(late.path()).await.unwrap();
+        let sequence = publish(batch("a", [0], "rows")).await;
+        back_up(early.path()).await.unwrap();
+        publish(step_of("a", 0)).await;
+        ledger.settle_bodies("a", ArchiveStep(0), true).await.unwrap();
+        for folder in [early.path(), late.path(), late.path()] {
+            back_up(folder).await.unwrap();
+            assert!(is_sound(folder).await && is_sound(live.path()).await);
+        }
+        assert!(!rows_in(early.path()).await.is_empty() && rows_in(late.path()).await.is_empty());
+
+        publish(step_of("a", 1)).await;
+        back_up(late.path()).await.unwrap();
+        publish(step_of("a", 2)).await;
+        assert!(!is_sound(live.path()).await && back_up(late.path()).await.is_err());
+        ledger.fill(vec![(sequence, "rows".into())]).await.unwrap();
+        back_up(late.path()).await.unwrap();
+        assert_eq!(rows_in(late.path()).await, rows_in(early.path()).await);
     }
 }

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cofit_core::{LedgerPosition, LogEntry};
+use cofit_ledger::maintenance::scrub;
 use cofit_ledger::maintenance::{LedgerCopy, backup, replay};
 use cofit_ledger::{
-    Entry, Ledger, LedgerError, MemoryLedger, PublishedCount, RecordFilter, Result,
+    ArchiveStep, Entry, Ledger, LedgerError, MemoryLedger, PublishedCount, RecordFilter, Result,
 };
 
 macro_rules! conformance {
@@ -17,7 +18,7 @@ macro_rules! conformance {
             renewing_extends_only_the_leases_that_are_still_held,
             positions_depend_on_the_entries_alone, a_backup_restores_the_same_chain,
             a_log_is_imported_and_filled, repeated_keys_and_variants_are_imported, a_new_term_fences,
-            an_import_publishes_as_far_as_it_reaches,
+            an_import_publishes_as_far_as_it_reaches, only_a_retired_scans_bodies_are_deleted,
             setting_aside_starts_afresh, only_an_unpublished_tail_is_dropped, long_stretches_are_claimed_and_found, batches_are_found_by_their_variants);
     };
     ($fresh:ident: $($check:ident),*) => {$(
@@ -322,6 +323,43 @@ pub(crate) async fn an_import_publishes_as_far_as_it_reaches([one, two]: Handles
     assert_eq!(two.witnessed().await, Ok(3));
 }
 
+pub(crate) fn step_of(scan: &str, number: u64) -> Entry {
+    event(Some(&ArchiveStep(number).key(scan)), "step")
+}
+
+pub(crate) async fn only_a_retired_scans_bodies_are_deleted([one, two]: Handles) {
+    let rows = (0..100).flat_map(|variant| ["a", "b"].map(|scan| batch(scan, [variant], "rows")));
+    one.append(None, rows.collect()).await.unwrap();
+    let log = whole_log(&*one).await;
+    let settle = async |number, deletes| {
+        while !two.settle_bodies("a", ArchiveStep(number), deletes).await? {}
+        let held = async |scan| {
+            let all = batches(&*one, scan, 0, ALL, usize::MAX).await.unwrap();
+            all.iter().filter(|(_, body)| !body.is_empty()).count()
+        };
+        assert_eq!((held("b").await, scrub(&*one).await), (100, Ok(false)));
+        Ok((held("a").await, one.missing_bodies(0, 999).await?.len()))
+    };
+    let take = async |number| one.append(None, vec![step_of("a", number)]).await.unwrap().sequence;
+    assert_eq!(settle(0, true).await, Err(LedgerError::Fenced), "it is not retired");
+    let retired = take(0).await;
+    assert_eq!(settle(0, true).await, Err(LedgerError::Fenced), "that is not published");
+    one.confirm(retired).await.unwrap();
+    assert_eq!(settle(0, false).await, Ok((100, 0)));
+    assert_eq!(settle(0, true).await, Ok((0, 0)));
+    assert_eq!(whole_log(&*one).await[..200], log);
+    assert_eq!(
+        one.append(None, vec![batch("a", [5], "")]).await,
+        Err(LedgerError::AlreadyPublished)
+    );
+
+    let recalling = take(1).await;
+    one.fill(vec![(1, "rows".into())]).await.unwrap();
+    assert_eq!(settle(0, true).await, Err(LedgerError::Fenced), "a recall has begun");
+    one.confirm(recalling).await.unwrap();
+    assert_eq!(settle(1, true).await, Ok((1, 99)));
+}
+
 pub(crate) async fn a_new_term_fences([one, two]: Handles) {
     let old = one.lease("a", "one", LONG).await.unwrap().unwrap();
     let head = one.append(Some(&old), vec![event(None, "")]).await.unwrap();
@@ -361,7 +399,7 @@ pub(crate) async fn long_stretches_are_claimed_and_found([one, two]: Handles) {
         let bits = one.published("a").await.unwrap().iter().map(|it| it.count_ones()).sum::<u32>();
         assert_eq!((bits, one.progress("a", ALL).await.unwrap().published), (27_000, 27_000));
         assert_eq!(one.batch_digests("a", 1, ALL, 40).await.unwrap().len(), 1);
-        assert_eq!(cofit_ledger::maintenance::scrub(&*one).await, Ok(false));
+        assert_eq!(scrub(&*one).await, Ok(false));
 
         // The second turn has the same claims from an import, and has dropped those of the first.
         let log = whole_log(&*one).await;
@@ -389,7 +427,7 @@ pub(crate) async fn only_an_unpublished_tail_is_dropped([one, two]: Handles) {
     assert_eq!(one.append(None, tail("other")).await.unwrap().sequence, 5);
     assert_eq!(two.document("d").await, Ok(Some("other".into())));
     assert_eq!(two.progress("a", ALL).await.unwrap().published, 200);
-    assert_eq!(cofit_ledger::maintenance::scrub(&*one).await, Ok(false));
+    assert_eq!(scrub(&*one).await, Ok(false));
 }
 
 pub(crate) async fn setting_aside_starts_afresh([one, two]: Handles) {

@@ -9,8 +9,9 @@ use cofit_protocol::bundle::{self, Span};
 use cofit_protocol::keeping::{
     FromKeeper, KeeperReply, KeeperRequest, Receipt, RowSet, SentBatch, Space,
 };
+use cofit_protocol::retirement::Retirement;
 use cofit_protocol::site::FromSite;
-use cofit_protocol::{Batch, Certified};
+use cofit_protocol::{Batch, Certified, Signed};
 use cofit_transport::Reservation;
 use metrics::gauge;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -179,6 +180,7 @@ fn answer(site: &GatewayState, requests: Vec<NumberedRequest>) -> Vec<FromKeeper
                     false => KeeperReply::Refused,
                 })
             }
+            KeeperRequest::Retire(retirement, bodies) => delete_retired(site, &retirement, &bodies),
             KeeperRequest::Discard(discard) => {
                 let own = site.identity().public();
                 let is_proven = |challenge| discard.is_proven(challenge, &own, site.charter());
@@ -199,6 +201,24 @@ fn answer(site: &GatewayState, requests: Vec<NumberedRequest>) -> Vec<FromKeeper
         FromKeeper::Reply(number, reply.unwrap_or(KeeperReply::DiskError), space)
     };
     replies.into_iter().map(message).chain(wants_report.then(|| report(site)).flatten()).collect()
+}
+
+/// Deletes some of these `bodies`, if an approver has signed that archives have exactly those.
+fn delete_retired(
+    site: &GatewayState,
+    retirement: &Signed<Retirement>,
+    bodies: &[(u64, Digest)],
+) -> Result<KeeperReply, CopyError> {
+    let Retirement { scan, root, .. } = &retirement.body;
+    if retirement.check(site.charter()).is_err() || Retirement::root_of(scan, bodies) != *root {
+        return Ok(KeeperReply::Refused);
+    }
+    let digests = bodies.iter().map(|&(_, digest)| digest);
+    if !site.settings.ledger_copy.rows.delete_retired(&scan.0, digests)? {
+        return Ok(KeeperReply::Unfinished);
+    }
+    tracing::info!(%scan, approver = %retirement.signer, "keeps no row of a retired scan");
+    Ok(KeeperReply::Done)
 }
 
 /// Adds the records to batches that came without them, and joins the batches of each body. A short request could name one record very
@@ -236,6 +256,7 @@ pub(super) fn describe(message: &FromKeeper) -> String {
             KeeperReply::Challenge(_) => "a random number, for other sites' receipts".into(),
             KeeperReply::Receipt(_) => "a signed receipt for published rows".into(),
             KeeperReply::Done => "that it has deleted copies of rows, or has reported".into(),
+            KeeperReply::Unfinished => "that it has deleted some rows of a retired scan".into(),
             KeeperReply::Refused => "that it will not vouch for some rows, or delete them".into(),
         },
     };

@@ -39,6 +39,10 @@ const SCHEMA: Schema = Schema {
 /// a choice: it is twice the time for which a coordinator waits for them.
 const CHALLENGE_LIFETIME: Duration = Duration::from_secs(120);
 
+/// How much of a retired scan one transaction deletes. The value is a choice: new rows wait meanwhile, and a
+/// nearly full disk must have room for it.
+const MAX_DELETED_BYTES: usize = 8 << 20;
+
 const FORGET_MARKS: &str = "UPDATE row_sets SET sequence = 0, hash = zeroblob(32)";
 
 /// The bodies of the batches that a site keeps, by their digests.
@@ -221,11 +225,40 @@ impl RowStore {
         if !digests.is_empty() && !fresh.is_some_and(|(challenge, _)| is_proven(challenge)) {
             return Ok(false);
         }
-        self.delete(set, digests).map(|()| true)
+        self.delete(&set.scan, Some(set.signers), digests).map(|()| true)
     }
 
-    /// Deletes bodies, and forgets the mark of their row set. Without any, it forgets the row set.
-    fn delete(&self, set: &RowSet, digests: &[Digest]) -> Result<(), CopyError> {
+    /// Deletes the next few of a retired scan's bodies. Once none is left, it forgets the scan and returns true.
+    pub fn delete_retired(
+        &self,
+        scan: &str,
+        digests: impl Iterator<Item = Digest> + Clone,
+    ) -> Result<bool, CopyError> {
+        let next = self.database.read(|connection| {
+            let mut size =
+                connection.prepare_cached("SELECT length(body) FROM bodies WHERE digest = ?1")?;
+            let (mut next, mut bytes) = (Vec::new(), 0);
+            for digest in digests.clone() {
+                let held: Option<u32> = size.query_row([digest.0], |row| row.get(0)).optional()?;
+                next.extend(held.map(|_| digest));
+                bytes += held.unwrap_or(0) as usize;
+                if bytes >= MAX_DELETED_BYTES {
+                    break;
+                }
+            }
+            Ok(next)
+        })?;
+        self.delete(scan, None, &next).map(|()| next.is_empty())
+    }
+
+    /// Deletes bodies, and forgets the marks of their scan's row sets, or of the one with these `signers`.
+    /// Without any bodies, it forgets those row sets.
+    fn delete(
+        &self,
+        scan: &str,
+        signers: Option<Digest>,
+        digests: &[Digest],
+    ) -> Result<(), CopyError> {
         let mut pass = self.pass.lock();
         let forget = match digests.is_empty() {
             true => "DELETE FROM row_sets WHERE".into(),
@@ -235,8 +268,8 @@ impl RowStore {
             // A rebuild reads free pages too, where a deleted body could take a later one's id.
             connection.execute_batch("PRAGMA secure_delete = ON")?;
             let transaction = connection.transaction()?;
-            let forget = format!("{forget} scan = ?1 AND signers = ?2");
-            let has_news = transaction.execute(&forget, params![set.scan, set.signers.0])? > 0;
+            let forget = format!("{forget} scan = ?1 AND signers = coalesce(?2, signers)");
+            let has_news = transaction.execute(&forget, params![scan, signers.map(|it| it.0)])? > 0;
             for digest in digests {
                 // A damaged index must not delete another body.
                 if self.sound_body(&transaction, *digest)?.is_some() {

@@ -7,6 +7,7 @@ use cofit_core::Outcome::Fitted;
 use cofit_core::{Digest, Row, VariantIndex};
 use cofit_masking::{Masked, Offer, Signature};
 use cofit_protocol::history::{Basis, Candidate, HistoryJob, HistoryTask};
+use cofit_protocol::keeping::{FromKeeper, KeeperReply, KeeperRequest};
 use cofit_protocol::site::{
     AnyId, BatchPart, ContextId, EpochId, FromSite, IterationBudget, Job, JobContext, JobId, Reply,
     SealedWithdrawals, SignedRecords, ToSite,
@@ -249,6 +250,21 @@ impl MaliciousCoordinator {
                 _ => {}
             }
         }
+    }
+
+    /// Returns every site's reply to a request about its copy of the ledger.
+    pub(crate) async fn ask_keepers(&mut self, request: KeeperRequest) -> Vec<KeeperReply> {
+        self.send_to(&SITES, &ToSite::Keep(0, request));
+        let mut replies = Vec::new();
+        for link in self.links.values_mut() {
+            replies.push(loop {
+                let message = link.receiver.recv().await.unwrap();
+                if let FromSite::Keep(FromKeeper::Reply(_, reply, _)) = message {
+                    break reply;
+                }
+            });
+        }
+        replies
     }
 
     pub(crate) async fn offer(

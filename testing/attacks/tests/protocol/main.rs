@@ -25,6 +25,7 @@ mod other_releases;
 mod padding;
 mod readers;
 mod relays;
+mod retirement;
 mod saved_rounds;
 mod scan_groups;
 mod scheduling;

@@ -105,6 +105,15 @@ impl Ledger for StallingLedger {
         self.inner.fill(bodies).await
     }
 
+    async fn settle_bodies(
+        &self,
+        scan: &str,
+        step: cofit_ledger::ArchiveStep,
+        deletes: bool,
+    ) -> Result<bool> {
+        self.inner.settle_bodies(scan, step, deletes).await
+    }
+
     async fn set_aside(&self, marks: &[RestoreMark]) -> Result<String> {
         self.inner.set_aside(marks).await
     }

@@ -72,7 +72,8 @@ pub(crate) async fn inject(cluster: &Cluster, mut rng: Rng) {
         | Scenario::LostDisks
         | Scenario::DamagedCopies
         | Scenario::FormerPrimary
-        | Scenario::Surplus => return,
+        | Scenario::Surplus
+        | Scenario::Retirement => return,
         Scenario::Flapping => return flap_beside_a_slow_site(cluster, rng).await,
         Scenario::LostSite => return lost_site::inject(cluster, rng).await,
         Scenario::Faults | Scenario::AmendmentsWithFaults | Scenario::Upgrade => {}

@@ -9,6 +9,7 @@ mod decisions;
 mod disaster;
 mod disks;
 pub(crate) mod former_primary;
+pub(crate) mod retirement;
 mod splits;
 mod storm;
 pub(crate) mod surplus;

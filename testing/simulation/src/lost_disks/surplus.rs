@@ -23,7 +23,7 @@ use crate::dataset::SITES;
 use crate::{InjectedBug, MAX_FAULTY_TIME, MAX_TIME_TO_FINISH, client, lock};
 
 /// How often the copies are counted. A copy that was deleted cannot be made again in less.
-const COUNT_INTERVAL: Duration = Duration::from_millis(20);
+pub(super) const COUNT_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Runs one such schedule.
 ///
@@ -65,7 +65,7 @@ pub(crate) async fn run(cluster: &Cluster, mut rng: Rng) -> Result<(), &'static 
 }
 
 /// Returns how many sites have each of the `bodies`.
-fn count_copies(cluster: &Cluster, bodies: &[Digest]) -> Vec<usize> {
+pub(super) fn count_copies(cluster: &Cluster, bodies: &[Digest]) -> Vec<usize> {
     let mut counts = vec![0; bodies.len()];
     for site in cluster.member_sites() {
         let held = cluster.ledger_copy(site).rows.bodies(bodies, usize::MAX);
@@ -143,35 +143,41 @@ async fn strike_during_deletion(
         };
         timeout(Duration::from_millis(disks.rng.u64(..8000)), deletion).await.ok();
         sleep(Duration::from_millis(disks.rng.u64(..150))).await;
-        let site = disks.rng.choice(cluster.member_sites()).expect("there are sites");
-        let coordinator = disks.rng.usize(..cluster.coordinators().len());
-        match disks.rng.u8(..6) {
-            _ if cluster.bug == Some(InjectedBug::NeededCopyDeleted) => {
-                delete_everywhere(cluster, bodies)
-            }
-            0 => cluster.kill(cluster.coordinators()[coordinator]),
-            1 => {
-                let fault = disks.draw_fault();
-                disks.spoil_database(coordinator, fault).await
-            }
-            2 => {
-                cut(cluster, &[(site, cluster.coordinators()[coordinator])]);
-                sleep(Duration::from_millis(disks.rng.u64(..8000))).await;
-                cut(cluster, &[]);
-            }
-            3 if lost_disks.get() == 0 => {
-                lost_disks.set(1);
-                disks.replace_site_disk(site, false).await
-            }
-            4 if lost_disks.get() == 0 => {
-                lost_disks.set(cluster.member_sites().len().div_ceil(4));
-                Disaster { spares_histories: true, ..Disaster::default() }.strike(disks).await
-            }
-            _ => cluster.kill(site),
+        match cluster.bug {
+            Some(InjectedBug::NeededCopyDeleted) => delete_everywhere(cluster, bodies),
+            _ => strike_once(disks, lost_disks).await,
         }
-        sleep(Duration::from_millis(disks.rng.u64(1..500))).await;
-        cluster.ensure_all_running();
     }
+}
+
+/// Injects one fault, and starts all nodes again. Sites lose their disks only if none of them has yet.
+pub(super) async fn strike_once(disks: &mut Disks<'_>, lost_disks: &Cell<usize>) {
+    let cluster = disks.cluster;
+    let site = disks.rng.choice(cluster.member_sites()).expect("there are sites");
+    let coordinator = disks.rng.usize(..cluster.coordinators().len());
+    match disks.rng.u8(..6) {
+        0 => cluster.kill(cluster.coordinators()[coordinator]),
+        1 => {
+            let fault = disks.draw_fault();
+            disks.spoil_database(coordinator, fault).await
+        }
+        2 => {
+            cut(cluster, &[(site, cluster.coordinators()[coordinator])]);
+            sleep(Duration::from_millis(disks.rng.u64(..8000))).await;
+            cut(cluster, &[]);
+        }
+        3 if lost_disks.get() == 0 => {
+            lost_disks.set(1);
+            disks.replace_site_disk(site, false).await
+        }
+        4 if lost_disks.get() == 0 => {
+            lost_disks.set(cluster.member_sites().len().div_ceil(4));
+            Disaster { spares_histories: true, ..Disaster::default() }.strike(disks).await
+        }
+        _ => cluster.kill(site),
+    }
+    sleep(Duration::from_millis(disks.rng.u64(1..500))).await;
+    cluster.ensure_all_running();
 }
 
 /// Leaves four copies of the first body, as sites that checked no receipt might.

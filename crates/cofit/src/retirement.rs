@@ -1,0 +1,120 @@
+//! `cofit ledger retire` and `cofit ledger recall`, which move complete scans to archives and back.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use cofit_client::Analyst;
+use cofit_protocol::ScanId;
+use cofit_protocol::analyst::{ScanState, ScanStatus};
+use cofit_protocol::retirement::MIN_ARCHIVES;
+use serde_json::json;
+
+use crate::output::Printer;
+
+/// The number by which Linux names a file system in memory.
+const TMPFS: rustix::fs::FsWord = 0x0102_1994;
+
+/// The scans that are to move.
+#[derive(clap::Args)]
+pub(crate) struct ScanChoice {
+    /// The scans' ids or names
+    #[arg(value_name = "SCAN", required_unless_present = "study", conflicts_with = "study")]
+    scans: Vec<String>,
+    /// All complete scans of this study
+    #[arg(long, value_name = "NAME")]
+    study: Option<String>,
+}
+
+impl ScanChoice {
+    async fn ids(&self, approver: &mut Analyst) -> Result<Vec<ScanId>> {
+        let Some(study) = &self.study else {
+            return crate::scan::full_ids(approver, &self.scans).await;
+        };
+        let mut scans = approver.study(study).await?;
+        let others =
+            scans.extract_if(.., |it| it.state != ScanState::Complete || it.variants == 0).count();
+        ensure!(!scans.is_empty(), "study {study} has no complete scan");
+        if others > 0 {
+            eprintln!("notice: {others} scans of the study are not complete, and stay as they are");
+        }
+        Ok(scans.into_iter().map(|scan| scan.id).collect())
+    }
+}
+
+/// Retires the chosen scans, one after the other.
+pub(crate) async fn retire(
+    mut approver: Analyst,
+    choice: ScanChoice,
+    output: &Printer,
+) -> Result<()> {
+    approver.archives = separate_archives(&approver.archives)?;
+    let (ids, mut written) = (choice.ids(&mut approver).await?, 0);
+    for id in &ids {
+        written += approver.retire(id).await.with_context(|| format!("cannot retire scan {id}"))?;
+    }
+    let text = format!(
+        "scans that are retired: {}; files written: {written}. Every archive's files were verified",
+        ids.len()
+    );
+    output.print(&text, &json!({ "retired": ids, "files_written": written }))
+}
+
+/// Brings the chosen scans back, one after the other.
+pub(crate) async fn recall(
+    mut approver: Analyst,
+    choice: ScanChoice,
+    output: &Printer,
+) -> Result<()> {
+    let (ids, mut print) = (choice.ids(&mut approver).await?, crate::waiting::print_once());
+    for id in &ids {
+        let report = |_| {
+            print(
+                "the rows are being copied to their keepers, which must be connected and have room",
+            )
+        };
+        approver.recall(id, report).await.with_context(|| format!("cannot recall scan {id}"))?;
+    }
+    output.print(
+        &format!("scans whose keepers have all rows: {}", ids.len()),
+        &json!({ "recalled": ids }),
+    )
+}
+
+/// Returns the whole paths of `archives`, if they are folders and one failure cannot take them all.
+fn separate_archives(archives: &[PathBuf]) -> Result<Vec<PathBuf>> {
+    let (mut paths, mut devices) = (Vec::new(), std::collections::BTreeSet::new());
+    for archive in archives {
+        let unusable =
+            || format!("the archive {} is no folder; mount or create it", archive.display());
+        let folder = archive.metadata().ok().filter(|it| it.is_dir()).with_context(unusable)?;
+        devices.insert(folder.dev());
+        if rustix::fs::statfs(archive).is_ok_and(|it| it.f_type == TMPFS) {
+            eprintln!(
+                "warning: the archive {} is in memory, and a restart empties it",
+                archive.display()
+            );
+        }
+        paths.push(archive.canonicalize()?);
+    }
+    ensure!(
+        devices.len() >= MIN_ARCHIVES,
+        "retiring needs two folders on different file systems; name them under `archives` in the profile"
+    );
+    Ok(paths)
+}
+
+/// Takes the retired scans out of those that a look-up will write to `out`, and says so.
+pub(crate) fn leave_out_retired(scans: &mut Vec<ScanStatus>, out: &Path) -> Result<()> {
+    let retired = Vec::from_iter(scans.extract_if(.., |scan| !scan.archives.is_empty()));
+    let Some(example) = retired.first() else { return Ok(()) };
+    let notice = format!(
+        "{} scans, such as {}, are retired to archives, and so are not in {}; export them, or have an approver run `cofit ledger recall`",
+        retired.len(),
+        example.id,
+        out.display()
+    );
+    ensure!(!scans.is_empty(), notice);
+    eprintln!("notice: {notice}");
+    Ok(())
+}

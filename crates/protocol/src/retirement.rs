@@ -1,0 +1,96 @@
+//! Defines how an approver moves a complete scan's rows to archives, and brings them back.
+//!
+//! The scan's entries stay in the log, with the digests of their bodies. Only the bodies move.
+
+use cofit_core::Digest;
+use cofit_core::format::Stored;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::{Charter, ScanId, Signable, Signed};
+
+/// The fewest archives that must have a scan's rows before any other copy is deleted.
+pub const MIN_ARCHIVES: usize = 2;
+/// The most bytes that the names of a scan's archives take together. The value is a choice.
+const MAX_NAME_BYTES: usize = 4096;
+
+/// The sequence number and the body's digest of each of a scan's entries of rows, in order.
+pub type BodyList = Vec<(u64, Digest)>;
+
+/// An approver's word that archives have all of a scan's rows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Retirement {
+    /// The scan.
+    pub scan: ScanId,
+    /// How many steps to and from archives the scan has made before, so that none is made twice.
+    pub step: u64,
+    /// The [digest](Self::root_of) of the list of its bodies.
+    pub root: Digest,
+    /// Where the approver has verified them.
+    pub archives: Vec<String>,
+}
+
+impl Stored for Retirement {
+    const NAME: &'static str = "a scan's retirement";
+    const FORMAT: u8 = 1;
+}
+
+impl Signable for Retirement {
+    const DOMAIN: &'static str = "cofit retirement";
+}
+
+impl Retirement {
+    /// Returns the digest that stands for all of a scan's rows.
+    pub fn root_of(scan: &ScanId, bodies: &[(u64, Digest)]) -> Digest {
+        Digest::of("cofit retired rows", &(scan, bodies))
+    }
+}
+
+impl Signed<Retirement> {
+    /// Checks that this allows a keeper to delete rows now.
+    ///
+    /// # Errors
+    ///
+    /// Says why it does not.
+    pub fn check(&self, charter: &Charter) -> Result<(), &'static str> {
+        if !self.analyst(charter).is_ok_and(|name| charter.is_approver(name)) {
+            return Err("only an approver may retire a scan");
+        }
+        let names = std::collections::BTreeSet::from_iter(&self.body.archives);
+        let bytes: usize = self.body.archives.iter().map(|name| name.len() + 1).sum();
+        if names.len() < MIN_ARCHIVES || bytes > MAX_NAME_BYTES {
+            return Err("a retirement must name two archives, in at most 4,096 bytes");
+        }
+        self.check_expiry()
+    }
+}
+
+/// A request about a complete scan's place in archives.
+#[derive(Serialize, Deserialize)]
+pub enum ArchiveRequest {
+    /// Asks for an [`ArchiveReply::List`].
+    List,
+    /// Asks for the next bodies after the entry with this sequence number, as the ledger stores them.
+    Bodies(u64),
+    /// Retires the scan, or renews the retirement of one that is retired.
+    Retire(Box<Signed<Retirement>>),
+    /// Begins a recall, or takes it as far as it can go now.
+    Recall,
+    /// Gives the bodies that an [`ArchiveReply::Lacks`] has asked for.
+    Upload(Vec<(u64, ByteBuf)>),
+}
+
+/// The answer to an [`ArchiveRequest`].
+#[derive(Serialize, Deserialize)]
+pub enum ArchiveReply {
+    /// The request is carried out, and published if it is an event.
+    Done,
+    /// The scan's bodies, and the step with which it can be retired, unless a recall is unfinished.
+    List(BodyList, Option<u64>),
+    /// Some bodies, with their sequence numbers.
+    Bodies(Vec<(u64, ByteBuf)>),
+    /// The sequence numbers of some bodies that a recall needs.
+    Lacks(Vec<u64>),
+    /// A recall waits for its keepers, of which this many lack rows.
+    Copying(usize),
+}

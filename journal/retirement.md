@@ -1,0 +1,55 @@
+# How do a scan's rows leave the keepers, and come back?
+
+Nothing could be deleted up to 0.4.0. By [the growth of the ledger](ledger-growth.md), the sites' default quotas were full after about 2,400 genome-wide scans, which is one large freeze.
+Rows are nearly all of that: 450 MB a scan, against 0.2 MB of log. So only bodies move, and the entries stay. Every remembered position can then still be checked.
+
+## The order of the steps
+
+| step | what is true afterwards | if everything dies here |
+|---|---|---|
+| 1. The approver writes both files, reads them back past the page cache, and verifies every batch | two more copies | the command starts again, and keeps a file that is whole |
+| 2. The approver signs the root, and the event `archive/SCAN/0` is published | readers are sent to the archives | every coordinator finds the event, and goes on |
+| 3. Databases and keepers delete, 25 and 8 MB at a time | only the archives have the rows | the same |
+| 4. `archive/SCAN/1` is published | nobody deletes any more | readers still use the archives |
+| 5. The approver uploads what the database lacks, and the usual repair copies it to five keepers | | the command asks again what is lacking |
+| 6. `archive/SCAN/2` is published | the scan is like any other | |
+
+## Decisions
+
+**The log says which rows may be absent.** A flag in each database would have had to be carried by refills, backups and restores, and no hash would cover it. The event's key has the scan and a number, so the ledger's crate can read it without knowing the event.
+The key's uniqueness also makes each step a compare-and-swap. The database itself refuses to delete unless that step is published and no later one is recorded.
+
+**A recall has two events.** With one at its end, a second coordinator could delete rows while they are uploaded. With one at its start, an interrupted recall would look like lost rows, and fail every check and backup.
+
+**Keepers check the approver's signature,** as they check receipts for a surplus copy. They do not look in their own logs, which have no index by key. So a coordinator can show an old signature after a recall, and the signature expires after 30 days to bound that.
+Signing afresh is what `retire` does anyway when it verifies the archives again.
+
+**The approver's client verifies the files as an export would.** A coordinator could otherwise list half of a scan, or add another scan's digests to have those deleted. The list is signed only if every body in it has batches of this scan, and they cover all of its variants.
+
+**An archive is a folder, and no member.** Archives that sign receipts would take the trust off the approver, and could watch their own files. They would also need a new kind of node, with keys, links and an operator, for disks that are meant to be cold.
+So a dishonest approver can destroy complete scans, and [the threat model](../docs/threat-model.md#what-a-dishonest-coordinator-can-do) says so.
+
+**A file has no index and no signature.** The log has both. Each body has its digest before it, by which a reader finds it after any damage, so two files that are damaged in different bodies still give the scan. A file's name has the root, so that the scan of another history never replaces it.
+
+**Only complete scans are retired,** since any other may be resumed.
+
+## What the tests found
+
+`cofit-simulation --retirement` retires and recalls a scan while coordinators and sites are killed, and lose or damage their disks. It damages an archive too, and destroys both after each recall.
+Two of its first 600 schedules failed. Neither lost a row, but both left retired rows on a disk for good:
+
+- A replaced leader gave rows to a sixth site, which had already reported to the new leader. All sites now report again 30 s after the last retirement or takeover.
+- A leader was replaced just after it had added the retirement. As a standby it had every entry, so it never marked that one as published. It now does.
+
+An outside tester retired and recalled the stored scans of three earlier builds, revoked the approver after a retirement, and added both commands to [the recorded load](promises-under-change.md).
+One run had 70 faults, 311 scans, 29 retirements and 27 recalls, of which 12 were interrupted, and kept all 25 checks. The tester found three faults, which are fixed:
+
+- A link to the other archive's file passed for a second copy.
+- One damaged length hid all later bodies of its file.
+- An archive in memory was accepted without a word. It now gets a warning.
+
+## What remains
+
+- No disk has been measured before and after the retirement of a genome-wide scan.
+- A backup that runs during a retirement may fail once.
+- The log still grows by 0.2 MB a scan.
