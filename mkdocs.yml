@@ -47,6 +47,7 @@ nav:
       - Exports and reports: results.md
       - When a scan is held: held-scans.md
       - Signals, credible sets and colocalisation: fine-mapping.md
+      - Fits and polygenic scores: scores.md
       - The web page: web.md
       - Python: python.md
   - For a site's operator:

@@ -23,6 +23,7 @@ mod archive;
 mod connection;
 mod copied_rows;
 mod evidence;
+mod fit;
 mod look_up;
 mod position;
 mod provenance;
@@ -50,6 +51,7 @@ use cofit_transport::{Dial, Link};
 
 pub use copied_rows::{checked_rows, copied_rows};
 pub use evidence::{Evidence, EvidenceError, ProvenExport, SignedEvidence, prove};
+pub use fit::fit;
 pub use look_up::{FoundVariants, genome_build};
 pub use provenance::provenance;
 pub use reader::{

@@ -22,6 +22,7 @@ pub mod config;
 mod demo;
 mod doctor;
 mod exporter;
+mod fit;
 mod genotype_settings;
 mod genotypes;
 mod history;
@@ -42,6 +43,7 @@ mod reload;
 mod retirement;
 mod reversed_variants;
 pub mod scan;
+mod score;
 mod shown;
 mod site;
 mod site_check;
@@ -95,6 +97,12 @@ enum Command {
     /// Submit, approve, follow and export a table of scans as one
     #[command(subcommand)]
     Study(study::StudyCommand),
+    /// Fit a model without a variant, and write each covariate's estimate
+    #[command(after_help = fit::EXAMPLE)]
+    Fit(Box<fit::FitArgs>),
+    /// Prepare a polygenic score for the charter, or check a prepared one
+    #[command(subcommand)]
+    Score(score::ScoreCommand),
     /// Write the published rows of some variants in every scan
     Lookup(lookup::LookupArgs),
     /// Write one trait's strata side by side, with the tests between them
@@ -194,6 +202,8 @@ fn run(command: Command, profile: &AnalystProfile, output: &Printer) -> Result<(
         Command::Demo(args) => block_on(demo::run(args, output)),
         Command::Scan(command) => block_on(scan::run(command, profile, output)),
         Command::Study(command) => block_on(study::run(command, profile, output)),
+        Command::Fit(args) => block_on(fit::run(*args, profile, output)),
+        Command::Score(command) => block_on(score::run(command, profile, output)),
         Command::Lookup(args) => block_on(lookup::run(args, profile, output)),
         Command::Compare(args) => block_on(combine::compare::run(args, profile, output)),
         Command::Meta(args) => block_on(combine::meta::run(args, profile, output)),

@@ -33,6 +33,7 @@ fn consortium(address: &str) -> TempDir {
     let charter = Charter {
         name: "test".into(),
         registered: Vec::new(),
+        scores: Vec::new(),
         approvers: Vec::new(),
         groups: vec![["a", "b", "c"].into_iter().map(Into::into).collect()],
         rules: DisclosureThresholds::default(),

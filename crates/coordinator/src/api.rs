@@ -553,6 +553,7 @@ impl RequestHandler<'_> {
             state,
             unconfirmed: false,
             reason,
+            dry_run: request.dry_run,
             variants,
             people: cohort.as_ref().map(|cohort| cohort.people),
             cases: cohort.as_ref().and_then(|cohort| cohort.cases),

@@ -94,8 +94,8 @@ impl Coordinator {
             let freeze = newest.filter(|freeze| freeze.digest == request.freeze);
             let freeze =
                 freeze.ok_or_else(|| rejected("there is a newer freeze; submit the scan again"))?;
-            if request.variants.count() == 0 || !request.variants.is_within(freeze.variants) {
-                return Err(rejected("the scan selects no variants of the freeze"));
+            if !request.variants.is_within(freeze.variants) {
+                return Err(rejected("the scan selects variants that are not in the freeze"));
             }
         }
         Ok(())

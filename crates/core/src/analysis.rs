@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Coding, Condition, Expression, Filter, ModelOptions, VariantIndex};
+use crate::{Coding, Condition, Expression, Filter, ModelOptions, VariantIndex, decile_argument};
 
 /// The most names and segments that an analysis may hold, which is far above any real model.
 ///
@@ -142,8 +142,9 @@ impl Analysis {
             time: _,
             entry: _,
         } = self.options;
-        let labels = self.categorical.iter().chain(self.selecting_columns());
-        self.shared_terms().flat_map(|text| inputs(text)).chain(labels.map(String::as_str))
+        let categorical = self.categorical.iter().map(|it| decile_argument(it).unwrap_or(it));
+        let labels = categorical.chain(self.selecting_columns().map(String::as_str));
+        self.shared_terms().flat_map(|text| inputs(text)).chain(labels)
     }
 
     /// Returns the columns that are read as numbers rather than as labels.
@@ -152,6 +153,7 @@ impl Analysis {
             !matches!(filter.condition, Condition::Equal(_) | Condition::NotEqual(_))
         });
         let inputs = self.expressions().flat_map(|(_, expression)| expression.columns());
+        let inputs = inputs.chain(self.categorical.iter().filter_map(|it| decile_argument(it)));
         inputs.chain(compared.map(|filter| filter.column.as_str())).collect()
     }
 
@@ -190,6 +192,7 @@ impl Analysis {
         !(self.site_covariates.is_empty() && self.site_categorical.is_empty())
             || self.options.site_pcs > 0
             || self.expressions().any(|(_, expression)| expression.has_rint())
+            || self.categorical.iter().any(|it| decile_argument(it).is_some())
             || self.options.rint_residuals
             || self.options.polygenic
             || self.is_cox()

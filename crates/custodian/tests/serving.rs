@@ -54,6 +54,7 @@ impl Fixture {
         let charter = Arc::new(CharterChain::from(Charter {
             name: "test".into(),
             registered: Vec::new(),
+            scores: Vec::new(),
             approvers: Vec::new(),
             groups: Vec::new(),
             rules: Default::default(),

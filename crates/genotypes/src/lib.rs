@@ -37,6 +37,7 @@ mod input;
 mod omission;
 mod overlap;
 mod record;
+mod score;
 mod simd_level;
 mod store;
 mod text_table;
@@ -62,6 +63,7 @@ pub use input::bgzf;
 pub use omission::Omission;
 pub use overlap::{Overlap, alleles_clash, unlikely_gap};
 pub use record::{FloatDecoder, QuantisedDecoder};
+pub use score::{SCORE_FREQUENCIES, ScoreWeights, WEIGHTS_EXTENSION, Weight};
 pub use simd_level::SimdLevel;
 pub use store::{
     Chunk, EncodedChunk, IMPORTER_VERSION, Inventory, RoughFrequency, Shard, Store, StoreRepair,

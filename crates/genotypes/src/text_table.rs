@@ -123,6 +123,11 @@ impl Header {
         names.iter().map(|name| key(name)).find_map(|it| self.keys.iter().position(|k| *k == it))
     }
 
+    /// Returns the names as the file has them.
+    pub fn names(&self) -> &[String] {
+        &self.names
+    }
+
     /// Returns a column's name as the file has it.
     pub fn name(&self, column: usize) -> &str {
         &self.names[column]

@@ -11,13 +11,14 @@ use cofit_core::{Analysis, Condition, Expression, Filter, expand_column_range};
 use serde::{Deserialize, Serialize};
 
 use crate::coding::TraitCoding;
+use crate::deciles::{covariate_labels, fixed_levels};
 use crate::definitions::{self, Definition};
 use crate::dictionary_lines::{DictionaryLines, ShortDigest};
 use crate::evaluate::{evaluate, meets};
 use crate::limits::{MAX_LEVELS, MAX_SITE_LEVEL_VALUES, MAX_SITE_LEVELS, MIN_SAMPLES};
 use crate::model::{has_values, indicator, values};
 use crate::table::TableErrorKind;
-use crate::{PhenotypeTable, TableError, offsets};
+use crate::{PhenotypeTable, RegisteredScore, TableError, offsets};
 
 /// The share of a site's people with the trait who may lack one covariate without a notice.
 const MAX_INCOMPLETE_SHARE: f64 = 0.2;
@@ -39,6 +40,8 @@ pub(crate) struct ColumnReport {
     pub definitions: Vec<Definition>,
     /// A digest of the shared columns' lines in the dictionary, if the site has one.
     pub dictionary: Option<ShortDigest>,
+    /// The columns that are registered scores in the site's edition of the charter.
+    pub scores: Vec<RegisteredScore>,
     pub coding: TraitCoding,
     /// The levels of each shared categorical covariate that several of the site's people have. A
     /// column of ids, dates or notes therefore never leaves the site.
@@ -74,6 +77,13 @@ impl ColumnReport {
         if let Some(name) = table.names().iter().find(|name| is_expanded_in(analysis, name)) {
             return Err(table.error(TableErrorKind::NamedLikeRange(name.clone())));
         }
+        if let Some(name) = table.selecting_score(analysis) {
+            let problem = format!(
+                "a bound or a label of a score could name one person. Give it as a trait, as a \
+                 covariate, or as --cat-covar 'decile({name})'"
+            );
+            return Err(table.error(TableErrorKind::Score { name: name.into(), problem }));
+        }
         if let Some(problem) = table.value_problem(samples, analysis) {
             return Err(problem.to_error());
         }
@@ -108,6 +118,11 @@ impl ColumnReport {
         }
         let mut levels = Vec::new();
         for name in &analysis.categorical {
+            if let Some(fixed) = fixed_levels(name) {
+                private.levels.push(fixed.iter().cloned().collect());
+                levels.push(fixed);
+                continue;
+            }
             let counts = label_counts(table, samples, name)?;
             let is_named =
                 |&(_, &count): &(_, &usize)| count >= MIN_SAMPLES && counts.len() <= MAX_LEVELS;
@@ -151,7 +166,8 @@ impl ColumnReport {
             notices.extend(notice_of_gaps(name, is_missing.collect(), &outcome));
         }
         for name in analysis.categorical.iter().chain(&analysis.site_categorical) {
-            let is_missing = table.labels(name, samples)?.into_iter().map(|label| label.is_none());
+            let labels = covariate_labels(table, name, samples, &[])?;
+            let is_missing = labels.into_iter().map(|label| label.is_none());
             notices.extend(notice_of_gaps(name, is_missing.collect(), &outcome));
         }
         let derived =
@@ -171,7 +187,9 @@ impl ColumnReport {
         let definitions = definitions::of(table, analysis);
         let dictionary =
             table.has_dictionary().then(|| DictionaryLines::of(table, analysis).digest());
-        Ok((Self { lacking, definitions, dictionary, coding, levels, notices }, private))
+        let scores = BTreeSet::from_iter(analysis.columns()).into_iter();
+        let scores = scores.filter_map(|name| table.score(name)).collect();
+        Ok((Self { lacking, definitions, dictionary, scores, coding, levels, notices }, private))
     }
 }
 

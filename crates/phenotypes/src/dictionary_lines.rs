@@ -20,6 +20,7 @@ impl<'a> DictionaryLines<'a> {
     /// Looks up the lines, whether or not the site has their columns.
     pub(crate) fn of(table: &'a PhenotypeTable, analysis: &'a Analysis) -> Self {
         let names = analysis.required_columns().flat_map(|name| table.with_inputs(name));
+        let names = names.filter(|name| table.score(name).is_none());
         Self(names.map(|name| (name, table.dictionary_line(name).map(short_digest))).collect())
     }
 

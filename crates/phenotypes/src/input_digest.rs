@@ -2,6 +2,7 @@
 
 use cofit_core::{Columns, Digest};
 
+use crate::deciles::covariate_labels;
 use crate::{PhenotypeTable, ResolvedModel, TableError};
 
 /// Returns a digest of `columns`, which [`columns`](crate::columns) built from the other arguments.
@@ -38,7 +39,7 @@ pub fn input_digest(
     let numeric = covariates.iter().take(model.analysis.covariates.len());
     parts.extend(numeric.chain(offsets.values()).map(|it| Digest::of("cofit input column", it)));
     for name in &model.analysis.categorical {
-        let labels = table.labels(name, samples)?.into_iter().zip(analysed);
+        let labels = covariate_labels(table, name, samples, analysed)?.into_iter().zip(analysed);
         let labels: Vec<_> = labels.filter(|&(_, &is)| is).map(|(label, _)| label).collect();
         parts.push(Digest::of("cofit input labels", &labels));
     }

@@ -35,6 +35,7 @@
 mod coding;
 mod column_levels;
 mod column_report;
+mod deciles;
 mod definitions;
 mod dictionary_lines;
 mod error;
@@ -56,7 +57,7 @@ pub use column_report::label_counts;
 pub use error::ModelError;
 pub use files::{
     CopyStatus, GenotypedSamples, PhenotypeFiles, WithdrawalCopy, WithdrawalDoubt, WithdrawalList,
-    Withdrawn, find_table,
+    Withdrawn, find_beside, find_table,
 };
 pub use input_digest::input_digest;
 pub use model::{
@@ -66,6 +67,8 @@ pub use model::{
 pub use offsets::OffsetsCopy;
 pub use own_components::is_principal_component;
 pub use resolve::{resolve_model, resolve_model_again, resolve_model_counting_sites};
-pub use table::{PhenotypeTable, TableCopy, TableError, ValueProblem};
+pub use table::{
+    PhenotypeTable, RegisteredScore, ScoreSource, TableCopy, TableError, ValueProblem,
+};
 pub use text::decode as decode_text;
 pub use traits::{OwnTraits, TraitKind, TraitSummary, list_traits};

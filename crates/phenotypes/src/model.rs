@@ -8,6 +8,7 @@ use cofit_core::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::deciles::covariate_labels;
 use crate::definitions::recorded_formula;
 use crate::evaluate::{evaluate, level_if_constant, meets};
 use crate::resolve::ANALYSES_NOBODY;
@@ -242,7 +243,8 @@ fn build(
     let offsets = offsets::read(table, samples, analysis, has_values(&outcome))?.by_chromosome;
     let shared = analysis.covariates.iter().map(numbers).collect::<Result<Vec<_>, _>>()?;
     let own = analysis.site_covariates.iter().map(numbers).collect::<Result<Vec<_>, _>>()?;
-    let shared_labels = analysis.categorical.iter().map(labels).collect::<Result<Vec<_>, _>>()?;
+    let unranked = analysis.categorical.iter().map(|it| covariate_labels(table, it, samples, &[]));
+    let mut shared_labels = unranked.collect::<Result<Vec<_>, _>>()?;
     let own_labels = analysis.site_categorical.iter().map(labels).collect::<Result<Vec<_>, _>>()?;
     let male = analysis.males.as_ref().map(|males| indicator(table, samples, males)).transpose()?;
 
@@ -288,6 +290,11 @@ fn build(
         expression if expression.has_rint() => evaluate(&expression, table, samples, &analysed),
         _ => Ok(level_if_constant(unranked, &analysed)),
     };
+    for (name, labels) in analysis.categorical.iter().zip(&mut shared_labels) {
+        if cofit_core::decile_argument(name).is_some() {
+            *labels = covariate_labels(table, name, samples, &analysed)?;
+        }
+    }
     let outcome = finish(&analysis.phenotype, outcome)?;
     let mut covariates = Vec::new();
     for (name, values) in analysis.covariates.iter().zip(shared) {

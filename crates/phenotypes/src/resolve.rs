@@ -8,6 +8,7 @@ use cofit_core::defence::Defence;
 use cofit_core::{Analysis, Expression, Firth, SecureSum, SiteName};
 
 use crate::column_report::{ColumnReport, PrivateCounts, excluded_labels};
+use crate::deciles::fixed_levels;
 use crate::dictionary_lines::DictionaryLines;
 use crate::limits::{MAX_COLUMNS, MAX_LEVELS, MAX_MESSAGE_BYTES, MAX_SEGMENTS, MIN_SAMPLES};
 use crate::offsets::is_plain_name;
@@ -17,7 +18,7 @@ use crate::{ModelError, PhenotypeTable, ResolvedModel, coding, definitions, own_
 const TOO_LARGE: &str = "the model has too many columns. Use fewer covariates or categories";
 
 /// The length of a site's name and its report, unless that has notices, levels, formulas or many units.
-const USUAL_REPORT_BYTES: usize = 101;
+const USUAL_REPORT_BYTES: usize = 102;
 
 /// The end of the notice that a site lacks a column which the scan needs.
 pub(crate) const ANALYSES_NOBODY: &str = "it analyses nobody";
@@ -116,6 +117,7 @@ async fn resolve(
 
     let defined = Vec::from_iter(reports.iter().map(|(site, own)| (site, &own.definitions[..])));
     let mut notices = definitions::agree(&defined)?;
+    notices.extend(agree_on_scores(&reports)?);
     notices.extend(notices_of_lacking_columns(analysis, &reports)?);
     let dictionaries = Vec::from_iter(reports.iter().map(|(site, own)| (site, own.dictionary)));
     DictionaryLines::of(table, analysis).agree(&dictionaries, sum).await?;
@@ -154,7 +156,9 @@ async fn resolve(
         return Err(ModelError::Unsupported(TOO_LARGE.into()));
     }
     notices.extend(on_components?);
-    let levels = levels.into_iter().map(Vec::from_iter).collect();
+    let in_order =
+        |(name, levels): (&String, _)| fixed_levels(name).unwrap_or(Vec::from_iter(levels));
+    let levels = analysis.categorical.iter().zip(levels).map(in_order).collect();
     let with_trait = codings.iter().filter(|(_, own)| *own != coding::TraitCoding::Empty).count();
     Ok((ResolvedModel { analysis: analysis.clone(), family, levels, notices }, with_trait))
 }
@@ -177,6 +181,8 @@ fn check(analysis: &Analysis) -> Result<(), ModelError> {
     let is_coded = analysis.options.coding != cofit_core::Coding::Additive;
     let problem = if columns > MAX_COLUMNS || analysis.segments.len() > MAX_SEGMENTS {
         TOO_LARGE
+    } else if analysis.columns().any(|name| cofit_core::decile_argument(name).is_some()) {
+        "decile(COLUMN) takes a plain column, and goes in --cat-covar"
     } else if analysis.columns().any(|name| name == "IID" || name == "FID") {
         "IID and FID name people, so they cannot be in a model: choose another column"
     } else if !analysis.offsets.as_deref().is_none_or(is_plain_name) {
@@ -210,6 +216,29 @@ fn has_finely_tuned_ranks(expression: &Expression, is_ranked: bool) -> bool {
         }
         Expression::Product(all) => all.iter().any(|it| has_finely_tuned_ranks(it, is_ranked)),
     }
+}
+
+/// Fails unless the scores are the same at every site. Returns a notice for each that was trained here.
+fn agree_on_scores(reports: &[(SiteName, ColumnReport)]) -> Result<Vec<String>, ModelError> {
+    let all = Vec::from_iter(reports.iter().flat_map(|(_, report)| &report.scores));
+    for (site, report) in reports {
+        if let Some(score) = all.iter().find(|score| !report.scores.contains(score)) {
+            return Err(ModelError::Unsupported(format!(
+                "site {site} has other weights for the score {} than another site, or none. Submit \
+                 the scan again once every site has accepted the newest charter",
+                score.name
+            )));
+        }
+    }
+    let scores = reports.iter().take(1).flat_map(|(_, report)| &report.scores);
+    Ok(Vec::from_iter(scores.filter_map(|score| {
+        Some(format!(
+            "the score {} was trained on scan {}, so it predicts far too well in that scan's people; \
+             leave them out with --keep-if",
+            score.name,
+            score.trained_on.as_ref()?
+        ))
+    })))
 }
 
 /// Returns a notice for each site that lacks a column without which it analyses nobody. Fails if no

@@ -367,7 +367,9 @@ pub struct ScanStatus {
     pub cases: Option<u32>,
     /// The number of controls among them, if the model is logistic.
     pub controls: Option<u32>,
-    /// The number of variants that the scan covers.
+    /// Whether only the sites' verdict was asked for.
+    pub dry_run: bool,
+    /// The number of variants that the scan covers, which is zero for a dry run and for a fit.
     pub variants: u64,
     /// The number of variants whose rows are in the ledger.
     pub published: u64,
@@ -436,8 +438,12 @@ impl ScanStatus {
     /// file or report could be taken for a scan that found nothing.
     pub fn why_not_exportable(&self) -> Option<String> {
         let Self { id, state, published, refused, variants, reason, .. } = self;
-        if *variants == 0 {
+        if self.dry_run {
             return Some(format!("scan {id} is a dry run, so it has no results"));
+        } else if *variants == 0 {
+            return Some(format!(
+                "scan {id} has no variants; write it with `cofit fit --scan {id}`"
+            ));
         }
         let has_rows =
             published + refused > 0 || matches!(state, ScanState::Queued | ScanState::Running);

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use cofit_core::defence::Defence;
 use cofit_core::{Digest, DisclosureThresholds, SiteName, SiteSet};
 use cofit_masking::PublicKey;
+use cofit_phenotypes::RegisteredScore;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +37,9 @@ pub struct Charter {
     /// The node that serves the imputation model, if sites impute their genotypes from arrays.
     #[serde(default)]
     pub custodian: Option<Custodian>,
+    /// The polygenic scores that analysts may name as columns. No request carries weights.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub scores: Vec<RegisteredScore>,
 }
 
 /// The charter's entry for a site or an analyst.
@@ -206,6 +210,20 @@ impl Charter {
                     .into(),
             );
         }
+        let mut names = BTreeSet::new();
+        let is_valid = |score: &RegisteredScore| {
+            let is_scan = |id: &String| id.bytes().all(|byte| byte.is_ascii_hexdigit());
+            Self::is_score_name(&score.name)
+                && is_digest(&score.digest)
+                && score.trained_on.iter().all(is_scan)
+        };
+        if let Some(score) = self.scores.iter().find(|it| !is_valid(it) || !names.insert(&it.name))
+        {
+            return Err(format!(
+                "the score {:?} is listed twice, or not as `cofit charter add --score` writes it",
+                score.name
+            ));
+        }
         cofit_disclosure::check_groups(&self.groups, &self.site_set(), &self.rules)
             .map_err(|e| e.to_string())
     }
@@ -215,6 +233,17 @@ impl Charter {
     /// Keys and analysts are left out, so that they can change without a new freeze.
     pub fn terms(&self) -> Digest {
         Digest::of("cofit terms", &(&self.name, &self.groups, &self.rules))
+    }
+
+    /// Returns whether a score may have this name, which is also that of a column and of a file.
+    pub fn is_score_name(name: &str) -> bool {
+        name.starts_with(|it: char| it.is_ascii_alphabetic())
+            && name.chars().all(|it| it.is_ascii_alphanumeric() || "_-.".contains(it))
+    }
+
+    /// Returns whether `analysis` reads a registered score.
+    pub fn has_score_of(&self, analysis: &cofit_core::Analysis) -> bool {
+        self.scores.iter().any(|score| analysis.columns().any(|name| name == score.name))
     }
 
     /// Returns the digest of the imputation model, if the charter has a custodian.

@@ -185,6 +185,7 @@ mod tests {
             coordinators: Vec::new(),
             custodian: None,
             registered: Vec::new(),
+            scores: Vec::new(),
             approvers: Vec::new(),
         };
         let [challenge, body, other] = [1, 2, 3].map(|byte| Digest([byte; 32]));

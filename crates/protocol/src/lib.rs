@@ -17,7 +17,7 @@
 //!     analysts: vec![Member::new("ada", ada.public())],
 //!     // The other fields are left out here.
 //! #   groups: vec![], rules: Default::default(), sites: vec![], coordinators: vec![],
-//! #   custodian: None, registered: vec![], approvers: vec![],
+//! #   custodian: None, scores: vec![], registered: vec![], approvers: vec![],
 //! };
 //!
 //! let request = FreezeRequest { nonce: [7; 16], ..FreezeRequest::default() };
@@ -36,6 +36,7 @@ mod charter;
 mod charter_policy;
 mod control;
 mod definition;
+mod fit;
 mod following;
 mod forks;
 pub mod format1;
@@ -72,8 +73,10 @@ mod witness;
 pub use batch::{Batch, BatchHeader, BatchOutline};
 pub use chain::{CharterChain, Edition, Endorsement};
 pub use charter::{Charter, CharterError, Coordinator, Custodian, Member, parse_toml};
+pub use cofit_phenotypes::RegisteredScore;
 pub use control::ControlRequest;
 pub use definition::FitDefinition;
+pub use fit::Fit;
 pub use health::HealthReport;
 pub use heterogeneity::{Heterogeneity, OfferedLeads};
 pub use job_tree::MerklePath;

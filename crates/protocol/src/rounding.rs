@@ -186,6 +186,11 @@ pub fn published_frequency(alt_frequency: f64) -> f64 {
         .alt_frequency
 }
 
+/// Rounds an estimate as a row's is. Returns `None` if it has no decimal form.
+pub(crate) fn rounded_estimate(estimate: Estimate, freedom: u32) -> Option<Estimate> {
+    Some(RoundedEstimate::new(estimate)?.expand(freedom))
+}
+
 /// Returns the power of ten of the last of so many significant digits of `value`. It stays within
 /// the range of a double, even for zero.
 fn last_digit(value: f64, digits: i16) -> i16 {

@@ -28,6 +28,7 @@ fn first() -> CharterChain {
         name: "test".into(),
         groups: vec![set("abc"), set("def")],
         registered: Vec::new(),
+        scores: Vec::new(),
         approvers: vec!["y".into()],
         rules: DisclosureThresholds { min_group_size: 3, ..Default::default() },
         sites: members("abcdef"),

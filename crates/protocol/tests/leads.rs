@@ -38,6 +38,7 @@ fn is_accepted(leads: &[u32], plan: Digest, signer: [u8; 32]) -> bool {
         coordinators: vec![],
         custodian: None,
         registered: vec![],
+        scores: Vec::new(),
         approvers: vec![],
     };
     let offered = OfferedLeads {

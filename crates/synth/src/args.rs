@@ -22,7 +22,8 @@ pub struct SynthArgs {
     /// Add a trait ldl whose effects depend on sex, age and smoking, and an outside cohort's results for it
     #[arg(long, conflicts_with = "arrays")]
     pub strata: bool,
-    /// Add the trait `biomarker`, which shares half of the causal variants of `disease`
+    /// Add the trait `biomarker`, which shares half of the causal variants of `disease`, and write a
+    /// scoring file for each trait in the PGS Catalog's format
     #[arg(long, conflicts_with = "arrays")]
     pub biomarker: bool,
     /// Make half of the variants rare ones of sequenced genes, with REGENIE's files for those, and add a trait apob

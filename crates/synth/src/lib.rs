@@ -199,6 +199,10 @@ pub fn run(args: SynthArgs) -> Result<SynthSummary, SynthError> {
     if let Some(out) = &args.out {
         let format = (!args.no_genotypes && args.store.is_none()).then_some(args.format);
         write_folder(&consortium, &numbers, &chosen, format, out)?;
+        if args.biomarker {
+            make_dir(&out.join("scores"))?;
+            write::tables::scores(&consortium, &out.join("scores"))?;
+        }
     }
     if let Some(store) = &args.store {
         write::store(&consortium.site(numbers[0]), args.shard.unwrap_or(Shard::WHOLE), store)?;

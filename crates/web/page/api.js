@@ -63,6 +63,7 @@ export const variant = async (id, number) => (await ofScan(id, "/variant", { num
 export const search = async (id, query) => (await ofScan(id, "/search", { query })).json();
 export const signals = async (id, locus) => (await ofScan(id, "/signals", { locus })).json();
 export const coloc = async (id, locus, other) => (await ofScan(id, "/coloc", { locus, other })).json();
+export const terms = async (id) => (await ofScan(id, "/terms")).json();
 export const points = async (id, view) => (await ofScan(id, "/points", view)).arrayBuffer();
 
 /** Starts a download, with a one-time token because a navigation cannot carry the session token. */

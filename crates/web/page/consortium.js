@@ -27,7 +27,7 @@ export function showScans(scans, chosen) {
 function entry(scan, isChosen) {
   const facts = [
     scan.name && scan.name !== scan.phenotype && scan.phenotype,
-    scan.variants ? scan.analyst : "dry run",
+    scan.dry_run ? "dry run" : scan.analyst,
     scan.seconds_left == null ? scan.id : `${duration(scan.seconds_left)} left`,
     isOpen(scan) && scan.priority && `priority ${scan.priority}`,
   ];
@@ -37,7 +37,7 @@ function entry(scan, isChosen) {
     element("div", { className: "row" }, element("b", {}, scan.name ?? scan.phenotype), stateBadge(scan)),
     !scan.name && element("div", {}, element("small", {}, briefModel(scan))),
     element("small", {}, facts.filter(Boolean).join(" · ")),
-    scan.state === "running" && element("progress", { max: scan.variants, value: scan.published }),
+    scan.state === "running" && element("progress", { max: scan.variants || 1, value: scan.published }),
   );
 }
 

@@ -39,7 +39,7 @@ function showView({ scans: all, shown, why_no_genes: whyNoGenes }) {
   const [id, query, isTraits] = [given.get("scan"), given.get("find"), given.has("traits")];
   const isScan = !query && !isTraits;
   // There can be dozens of dry runs and of steps towards signals, which are of no interest once they end.
-  const isLasting = (scan) => scan.variants && (!scan.is_step || scan.state === "held");
+  const isLasting = (scan) => !scan.dry_run && (!scan.is_step || scan.state === "held");
   const listed = scans.filter((scan) => isLasting(scan) || isOpen(scan) || scan.id === id);
   const chosen = isScan && (id ? scans.find((scan) => scan.id === id) : listed.find((scan) => !scan.is_step));
   if (!chosen) hideScan();

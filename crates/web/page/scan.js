@@ -6,6 +6,7 @@ import { showGenes, whyNoGenes } from "./genes.js";
 import { acrossLink, fragment, fragmentOf, geneLinks, placeOf, variantName, whyNotFound } from "./links.js";
 import { Plot } from "./plot.js";
 import { hideSignals, showSignals } from "./signals.js";
+import { showTerms } from "./terms.js";
 import { byId, count, duration, element, fill, pValue, real, stateBadge, table } from "./text.js";
 
 const CAVEATS = { FewerSites: "Run on fewer sites", Refused: "Refused", Pending: "Not in yet" };
@@ -43,6 +44,7 @@ export async function showScan(status, stepStates) {
   }
   const scan = shown;
   showStatus(status);
+  showTerms(status);
   if (!status.published && !status.refused) return;
   Object.assign(scan, await api.scan(scan.id));
   if (scan !== shown) return;
@@ -109,9 +111,9 @@ function figures(status, results) {
   const { published, variants, refused, seconds_left, variants_per_second } = status;
   const { people, cases, controls, estimates } = status;
   const withheld = status.withheld ?? results?.tally.withheld;
-  if (!variants) return [["Dry run", status.state === "complete" ? "The sites would admit it" : status.state]];
+  if (status.dry_run) return [["Dry run", status.state === "complete" ? "The sites would admit it" : status.state]];
   return [
-    ["Variants published", count(published) + (published < variants ? ` of ${count(variants)}` : "")],
+    variants > 0 && ["Variants published", count(published) + (published < variants ? ` of ${count(variants)}` : "")],
     seconds_left != null && ["Time left", duration(seconds_left)],
     variants_per_second && ["Variants a second", count(variants_per_second)],
     isOpen(status) && bottleneck(status),

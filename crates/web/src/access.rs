@@ -162,6 +162,7 @@ mod tests {
         let charter = Charter {
             name: "test".into(),
             registered: Vec::new(),
+            scores: Vec::new(),
             approvers: Vec::new(),
             groups: Vec::new(),
             rules: Default::default(),

@@ -46,6 +46,7 @@ pub(crate) fn routes() -> Router<Arc<AppState>> {
         .route("/api/scans/{id}/search", get(search_one))
         .route("/api/scans/{id}/signals", get(signals))
         .route("/api/scans/{id}/coloc", get(coloc))
+        .route("/api/scans/{id}/terms", get(terms))
         .route("/download/{id}/{file}", get(download::send))
 }
 
@@ -136,6 +137,7 @@ fn listed_fields(scan: &ScanStatus) -> Map<String, Value> {
         "state": scan.state,
         "unconfirmed": scan.unconfirmed,
         "priority": scan.priority,
+        "dry_run": scan.dry_run,
         "variants": scan.variants,
         "people": scan.people,
         "cases": scan.cases,
@@ -236,6 +238,13 @@ struct LocusQuery {
 
 async fn signals(scan: ScanView, Query(LocusQuery { locus }): Query<LocusQuery>) -> ApiResult {
     Ok(Json(scan.signals(locus).await?))
+}
+
+/// Returns the name and the estimate of each covariate.
+async fn terms(mut client: LocalClient, Path(id): Path<String>) -> ApiResult {
+    let scan = cofit_client::snapshot(&mut client, &ScanId(id)).await?;
+    let fit = cofit_client::fit(&mut client, &scan).await?;
+    Ok(Json(json!(fit.ok_or_else(|| HttpError::not_found("the scan has no fit"))?.terms)))
 }
 
 #[derive(Deserialize)]

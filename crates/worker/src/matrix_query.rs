@@ -34,7 +34,7 @@ pub struct MatrixPart {
     pub chunk: PinnedChunk,
     /// Their indices in the variant list.
     pub variants: Vec<VariantIndex>,
-    /// Each variant's weight in each vector of [`MatrixWork::Combinations`].
+    /// Each variant's weight in each vector of [`MatrixWork::Combinations`], or its two of [`MatrixWork::Score`].
     pub weights: Vec<f64>,
 }
 
@@ -49,6 +49,9 @@ pub enum MatrixWork {
     Combinations(usize),
     /// Each variant's dosages at these samples.
     Dosages(Vec<u32>),
+    /// The sum of w (d − m) over the variants that each sample has a dosage d of, which is not rounded to steps.
+    /// A variant's weights are w and m, and each term is rounded to a whole number.
+    Score,
 }
 
 /// The answer to a [`MatrixQuery`].
@@ -73,6 +76,7 @@ impl MatrixQuery {
             MatrixWork::Totals => (variants, 0),
             MatrixWork::Products(_) => (variants * self.vector_count(), 0),
             MatrixWork::Combinations(count) => (self.people.len() * count, 0),
+            MatrixWork::Score => (self.people.len(), 0),
             MatrixWork::Dosages(samples) => (0, variants * samples.len()),
         };
         (answer.covered.len(), answer.covered.first()) == (self.parts.len(), Some(&true))
@@ -85,6 +89,7 @@ impl MatrixQuery {
         match &*self.work {
             MatrixWork::Products(values) => values.len() / self.people.len().max(1),
             MatrixWork::Combinations(count) => *count,
+            MatrixWork::Score => 1,
             MatrixWork::Totals | MatrixWork::Dosages(_) => 0,
         }
     }
@@ -107,6 +112,7 @@ impl MatrixQuery {
         }
         let (mut rows, mut weights) = (DosageRows::new(samples), Vec::new());
         let (mut answer, mut decoded) = (MatrixAnswer::default(), Dosages::default());
+        let mut exact = Vec::new();
         for (index, part) in self.parts.iter().enumerate() {
             let read = || source.read(part.chunk, &part.variants);
             // A damaged chunk comes first in a later query, whose failure then has it repaired.
@@ -116,6 +122,15 @@ impl MatrixQuery {
             };
             answer.covered.push(records.is_some());
             let Some(records) = records else { continue };
+            if let MatrixWork::Score = *self.work {
+                answer.sums.resize(samples, 0.0);
+                for (&variant, pair) in part.variants.iter().zip(part.weights.as_chunks().0) {
+                    records.decode(variant, &mut decoded)?;
+                    decoded.to_f64(&mut exact);
+                    add_score_terms(&mut answer.sums, &exact, *pair);
+                }
+                continue;
+            }
             weights.extend(&part.weights);
             for &variant in &part.variants {
                 records.decode(variant, &mut decoded)?;
@@ -152,6 +167,7 @@ impl MatrixQuery {
                 weights.drain(..used.len());
                 rows.add_to(vectors, used);
             }
+            MatrixWork::Score => {}
             MatrixWork::Dosages(samples) => {
                 for row in rows.iter() {
                     for &sample in samples {
@@ -162,5 +178,15 @@ impl MatrixQuery {
         }
         rows.clear();
         Ok(())
+    }
+}
+
+/// Adds one variant's terms of a [`MatrixWork::Score`], each of which must be below 2⁵¹ in size.
+fn add_score_terms(sums: &mut [f64], dosages: &[f64], [weight, mean]: [f64; 2]) {
+    // Adding this leaves no fraction. Unlike `round`, that vectorises on every processor.
+    const ROUNDER: f64 = (3u64 << 51) as f64;
+    for (sum, dosage) in sums.iter_mut().zip(dosages) {
+        let term = (weight * (dosage - mean) + ROUNDER) - ROUNDER;
+        *sum += if term.is_nan() { 0.0 } else { term };
     }
 }

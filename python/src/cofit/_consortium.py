@@ -87,6 +87,25 @@ class Consortium:
         )
         return Scan(self._program, self._program.run("scan", "submit", *words, *extra_args)["id"])
 
+    def fit(self, pheno: str, **options: Option) -> "pandas.DataFrame":
+        """Fits a model without a variant, and returns a row for each shared covariate.
+
+        The `options` are those of `cofit fit`, such as `covar=["age", "rint(PGS000018)"]`.
+        """
+        return self._program.table("fit", *_words(pheno=pheno, **options))
+
+    def prepare_score(
+        self, file: StrPath, *, scan: Scan | str, out: StrPath, trained_on: str | None = None
+    ) -> dict[str, str | int]:
+        """Matches a scoring file of the PGS Catalog to the variant list, and writes its weights.
+
+        Returns the score's `name` and `digest`, and how many `variants` were `matched` and `kept`.
+        The organiser then registers it with `cofit charter add --score`.
+        """
+        id = scan if isinstance(scan, str) else scan.id
+        words = _words(scan=id, out=out, trained_on=trained_on)
+        return self._program.run("score", "prepare", *words, "--", os.fspath(file))
+
     def submit_by(self, pheno: str, by: str, *, name: str, **options: Option) -> Study:
         """Submits a study with a scan for each level or band of a column, such as "age:50,60".
 

@@ -36,6 +36,7 @@ class ScanStatus:
     reason: str | None
     people: int | None
     cases: int | None
+    dry_run: bool
     variants: int
     published: int
     refused: int

@@ -155,6 +155,10 @@ class Scan:
             words = ("scan", "genes", self.id, f"--out={folder}/genes.tsv")
             return self._program.table(*words, option="--masks-out")
 
+    def fit(self) -> pandas.DataFrame:
+        """Waits for the scan, and returns its covariates' estimates in the model without a variant."""
+        return self._program.table("fit", f"--scan={self.id}")
+
     def to_arrow(self, *, partial: bool = False) -> pyarrow.Table:
         """Returns a row for each variant, in genome order. `partial` is as in `export`."""
         require("pyarrow")

@@ -24,7 +24,7 @@ class StudyNotComplete(CofitError):
     def __str__(self) -> str:
         return "\n".join(
             f"{name} is {state_of(status)}: {status.reason or 'see `cofit study status`'}"
-            if status.variants
+            if not status.dry_run
             else f"{name} has had only a dry run"
             for name, status in self.statuses.items()
         )
@@ -91,7 +91,7 @@ class Study:
 
         tables, others = {}, {}
         for name, status in self._unread_status().items():
-            if has_all_rows(status):
+            if has_all_rows(status) and status.variants:
                 tables[name] = Scan(self._program, status.id).loci(genes=genes, stepwise=stepwise)
             else:
                 others[name] = status
@@ -114,6 +114,13 @@ class Study:
         options += [f"--report={os.fspath(report)}"] if report else []
         return self._program.table("compare", f"--study={self.name}", *options)
 
+    def fits(self) -> "pandas.DataFrame":
+        """Waits for the study, and returns the covariates' estimates of each scan.
+
+        With `no_variants=True` and a score among the covariates, that is the score's PheWAS.
+        """
+        return self._program.table("fit", f"--study={self.name}")
+
     def export(
         self, folder: StrPath, *, format: Literal["tsv", "ssf", "parquet"] = "tsv"
     ) -> dict[str, Path]:
@@ -128,7 +135,7 @@ class Study:
 
 def has_all_rows(status: ScanStatus) -> bool:
     """Returns whether a scan is complete and no dry run."""
-    return status.state == "complete" and status.variants > 0
+    return status.state == "complete" and not status.dry_run
 
 
 def by_name(statuses: list[dict[str, object]]) -> dict[str, ScanStatus]:

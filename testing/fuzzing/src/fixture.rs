@@ -107,6 +107,7 @@ pub(crate) fn charter() -> Charter {
     Charter {
         name: "fuzzed".into(),
         registered: Vec::new(),
+        scores: Vec::new(),
         approvers: vec!["analyst".into()],
         groups: vec![site_set()],
         rules: DisclosureThresholds { min_carriers: 6, ..DisclosureThresholds::default() },

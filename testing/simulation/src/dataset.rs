@@ -317,6 +317,7 @@ impl Dataset {
         Charter {
             name: "simulated".into(),
             registered: Vec::new(),
+            scores: Vec::new(),
             approvers: vec!["analyst".into()],
             groups: first_groups.chunks(3).chain([last_group]).map(site_set).collect(),
             rules: DisclosureThresholds {

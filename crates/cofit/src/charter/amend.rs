@@ -19,7 +19,7 @@ pub(crate) struct AddArgs {
     #[command(flatten)]
     pub target: AmendOptions,
     /// A new analyst and their public key
-    #[arg(long, value_name = "NAME,KEY", required_unless_present_any = ["site", "coordinator", "approver", "register"])]
+    #[arg(long, value_name = "NAME,KEY", required_unless_present_any = ["site", "coordinator", "approver", "register", "score"])]
     analyst: Vec<String>,
     /// A new site, its public key and roughly how many participants it has. Where there are
     /// several privacy groups, new sites form their own if they are enough, and otherwise join the smallest
@@ -31,6 +31,9 @@ pub(crate) struct AddArgs {
     /// More covariates to register
     #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
     register: Vec<String>,
+    /// A polygenic score from `cofit score prepare`, which becomes a column of its file's name
+    #[arg(long, value_name = "NAME.weights")]
+    score: Vec<PathBuf>,
     /// A new coordinator, its public key and its address
     #[arg(long, value_name = "NAME,KEY,HOST:PORT")]
     coordinator: Vec<String>,
@@ -78,6 +81,9 @@ pub(crate) struct RemoveArgs {
     /// Coordinators that are shut down
     #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
     coordinator: Vec<String>,
+    /// Polygenic scores that may no longer be used
+    #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
+    score: Vec<String>,
 }
 
 /// The options of `cofit charter amend`.
@@ -241,6 +247,12 @@ pub(crate) fn remove(args: &RemoveArgs, charter: &mut Charter) -> Result<()> {
     {
         require(charter, role, names)?;
     }
+    if let Some(name) =
+        args.score.iter().find(|name| charter.scores.iter().all(|it| it.name != **name))
+    {
+        bail!("the charter has no score {name}; check the name");
+    }
+    charter.scores.retain(|score| !args.score.contains(&score.name));
     charter.analysts.retain(|member| !analyst.contains(&member.name));
     charter.approvers.retain(|name| !analyst.contains(name) && !approver.contains(name));
     charter.coordinators.retain(|member| !coordinator.contains(&member.name));
@@ -310,6 +322,7 @@ pub(crate) fn add(args: &AddArgs, charter: &mut Charter) -> Result<()> {
         charter.coordinators.push(coordinator(option)?);
     }
     charter.registered.extend(crate::scan::expand_ranges(&args.register));
+    args.score.iter().try_for_each(|path| crate::score::register(charter, path))?;
     let joining = args.site.iter().map(|option| site(option)).collect::<Result<_>>()?;
     charter.change_sites(joining, &SiteSet::default());
     add_approvers(charter, &args.approver)

@@ -58,7 +58,7 @@ pub(crate) enum CharterCommand {
         #[arg(long, value_name = "FILE")]
         against: Option<PathBuf>,
     },
-    /// Add sites, analysts, approvers, coordinators or registered covariates
+    /// Add sites, analysts, approvers, coordinators, registered covariates or scores
     Add(amend::AddArgs),
     /// Give members new keys. A node's old key works until it uses the new one
     Rotate(amend::RotateArgs),
@@ -199,6 +199,7 @@ fn init(args: &InitArgs) -> Result<Charter> {
         name,
         groups: args.groups.form(&sizes, &rules)?,
         registered: args.rules.registered(),
+        scores: Vec::new(),
         approvers: Vec::new(),
         rules,
         sites,

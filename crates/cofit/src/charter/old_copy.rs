@@ -142,6 +142,7 @@ fn by_subject(
         analysts: _,
         coordinators: _,
         custodian,
+        scores,
         approvers: _,
         sites: _,
     } = charter;
@@ -152,6 +153,7 @@ fn by_subject(
         ("the privacy groups".into(), format!("{groups:?}")),
     ]);
     said.extend(registered.iter().map(|it| (format!("registered covariate {it}"), String::new())));
+    said.extend(scores.iter().map(|it| (format!("score {}", it.name), it.digest.clone())));
     let rules = toml::Table::try_from(rules).expect("rules are plain data");
     said.extend(rules.iter().map(|(rule, value)| (format!("rule {rule}"), value.to_string())));
     let fields = custodian.iter().flat_map(toml::Table::try_from).flatten();

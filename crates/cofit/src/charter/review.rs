@@ -106,6 +106,14 @@ impl Review {
                  `cofit charter accept`. {restart}"
             ));
         }
+        if self.changes.iter().any(|change| change.starts_with("+ score ")) {
+            lines.push(
+                "Weights that somebody has chosen can single out a person. So each site first runs \
+                 `cofit score check` on a score's file, and puts that in a folder `scores` beside its \
+                 phenotype file."
+                    .into(),
+            );
+        }
         if !self.needs_acceptance_of_leaving.is_empty() {
             lines.push(format!(
                 "More than half of the sites leave, so {} must accept it too, while their gateways \
@@ -218,12 +226,17 @@ fn clauses(charter: &Charter) -> BTreeSet<String> {
         rules,
         coordinators,
         custodian,
+        scores,
         sites: _,
         analysts: _,
     } = &charter;
     let mut clauses = BTreeSet::from([format!("consortium {name:?}")]);
     clauses.extend(groups.iter().map(|group| format!("group {group}")));
     clauses.extend(registered.iter().map(|covariate| format!("registered covariate {covariate}")));
+    clauses.extend(scores.iter().map(|score| {
+        let trained = score.trained_on.iter().map(|scan| format!(", trained on scan {scan}"));
+        format!("score {}, weights {}{}", score.name, score.digest, String::from_iter(trained))
+    }));
     clauses.extend(approvers.iter().map(|approver| format!("approver {approver}")));
     let rules = toml::to_string(rules).expect("rules are plain data");
     clauses.extend(rules.lines().map(|rule| format!("rule {rule}")));

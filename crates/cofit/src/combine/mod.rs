@@ -72,6 +72,10 @@ impl CombinedArgs {
             let name =
                 scan.status.name.as_deref().map_or(id.to_string(), |it| format!("{it} ({id})"));
             ensure!(!scan.request.body.dry_run, "scan {name} is only a dry run; submit it first");
+            ensure!(
+                !scan.request.body.is_fit(),
+                "scan {name} has no variants; see `cofit fit --help`"
+            );
             let state = scan.status.state;
             ensure!(
                 state == ScanState::Complete,

@@ -49,6 +49,7 @@ pub(crate) fn init(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<L
         name: "local".into(),
         groups: args.groups.form(&sizes, &rules)?,
         registered: args.rules.registered(),
+        scores: Vec::new(),
         approvers: vec!["approver".into()],
         rules,
         sites: Vec::new(),
@@ -69,6 +70,7 @@ pub(crate) fn init(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<L
         let threads = args.threads.unwrap_or(threads.max(1) as u32);
         charter.sites.push(cluster.add_site(site, &mut ports, args.workers, threads)?);
     }
+    crate::score::register_folder(&mut charter, &cluster.node_list.data.join("scores"))?;
     charter.check()?;
 
     let unfinished = cluster.directory.join(UNFINISHED_NODE_LIST);

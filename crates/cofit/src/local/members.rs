@@ -37,6 +37,24 @@ impl LocalCluster {
         self.retain_sites(&members)
     }
 
+    /// Amends the charter to register the scores in the data. It stops the cluster if that is a change.
+    pub(super) fn follow_scores(&self) -> Result<()> {
+        let mut is_amended = false;
+        file::update(&self.charter_path(), |chain| {
+            let mut charter = Charter::clone(chain);
+            crate::score::register_folder(&mut charter, &self.node_list.data.join("scores"))?;
+            is_amended = charter != **chain;
+            if !is_amended {
+                return Ok(chain.clone());
+            }
+            chain.check_policy_is_chosen().map_err(anyhow::Error::msg)?;
+            let names = Vec::from_iter(charter.scores.iter().map(|score| score.name.as_str()));
+            eprintln!("the charter now has the scores {}", names.join(","));
+            Ok(chain.amended(charter)?)
+        })?;
+        if is_amended { self.stop() } else { Ok(()) }
+    }
+
     fn change_sites(&mut self, present: &SiteSet, known: &SiteSet, args: &UpArgs) -> Result<()> {
         let data = self.node_list.data.clone();
         // A removal needs no genotype files, which the other sites may have deleted.

@@ -213,6 +213,7 @@ pub(crate) async fn up(args: &UpArgs) -> Result<LocalCluster> {
         cluster.warn_of_unused_rules(args)?;
         cluster.require_same_panel()?;
         cluster.update_sites(args)?;
+        cluster.follow_scores()?;
         cluster.follow_genes()?;
         cluster.follow_genotypes()?;
         cluster

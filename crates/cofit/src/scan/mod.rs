@@ -22,7 +22,7 @@ use cofit_client::{Analyst, Error};
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanControl, ScanState, ScanStatus};
 
-pub(crate) use self::model::{GenomeBuild, segments};
+pub(crate) use self::model::{GenomeBuild, ModelArgs, segments};
 pub(crate) use self::submit::parse_timeout;
 pub(crate) use follow::follow;
 pub(crate) use list_file::ListFile;
@@ -199,7 +199,7 @@ fn is_whole_id(start: &str) -> bool {
 
 /// A dry run has no variants, and has the name of the scan that it tried out.
 fn is_meant(scan: &ScanStatus, start: &str) -> bool {
-    scan.id.has_prefix(start) || (scan.name.as_deref() == Some(start) && scan.variants > 0)
+    scan.id.has_prefix(start) || (scan.name.as_deref() == Some(start) && !scan.dry_run)
 }
 
 fn find_id(scans: &[ScanStatus], start: &str) -> Result<ScanId> {

@@ -270,6 +270,22 @@ impl ModelArgs {
         Ok(analysis)
     }
 
+    /// Names an option that is set, and that affects only the variants' fits.
+    pub(super) fn option_for_variants(&self) -> Option<&'static str> {
+        let options = [
+            ("--offsets", self.offsets.is_some()),
+            ("--polygenic", self.polygenic),
+            ("--coding", !matches!(self.coding, CodingArg::Additive)),
+            ("--firth", self.firth.is_some_and(|it| it != Firth::Off)),
+            ("--x-males", self.x_males == MaleCoding::Single),
+            ("--info", self.info),
+            ("--case-freq", self.case_freq),
+            ("--heterogeneity", self.heterogeneity),
+            ("--masks", self.masks),
+        ];
+        options.into_iter().find(|it| it.1).map(|it| it.0)
+    }
+
     /// Asks the sites which of the options' ranges are in fact a column's name.
     ///
     /// The answer costs a pass over every site's table, so it is not sought for principal components,

@@ -30,6 +30,9 @@ pub(crate) struct SelectionArgs {
     /// Only the variants that this file lists, by ID or as CHR:POS:REF:ALT
     #[arg(long, value_name = "FILE")]
     extract: Option<ListFile>,
+    /// None at all: fit only the covariates, whose table `cofit fit --scan` or `--study` writes
+    #[arg(long, conflicts_with_all = ["region", "extract"])]
+    pub(super) no_variants: bool,
 }
 
 /// One value of `--region`.
@@ -122,7 +125,9 @@ impl SelectionArgs {
         analyst: &mut Analyst,
         freeze: FreezeSummary,
     ) -> Result<Selection> {
-        if self.region.is_empty() && self.extract.is_none() {
+        if self.no_variants {
+            return Ok(Selection::default());
+        } else if self.region.is_empty() && self.extract.is_none() {
             return Ok(Selection::all(freeze.variants));
         }
         let spans = Vec::from_iter(self.region.iter().map(Region::span));

@@ -55,7 +55,11 @@ fn cases_and_controls(status: &ScanStatus) -> String {
 }
 
 fn progress(status: &ScanStatus, counts: String) -> String {
-    if status.variants == 0 { "(a dry run)".into() } else { counts }
+    match status.variants {
+        _ if status.dry_run => "(a dry run)".into(),
+        0 => "(a fit)".into(),
+        _ => counts,
+    }
 }
 
 /// Prints a table with a row for each scan.

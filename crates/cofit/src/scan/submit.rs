@@ -335,6 +335,13 @@ async fn requests_on(
     freeze: FreezeSummary,
     sites: SiteSet,
 ) -> Result<Vec<ScanRequest>> {
+    if args.selection.no_variants {
+        let reduces = matches!(args.on_site_loss, SiteLossArg::Reduce);
+        let option = args.model.option_for_variants().or(reduces.then_some("--on-site-loss"));
+        if let Some(option) = option {
+            bail!("{option} concerns a scan's variants, and a fit has none; leave it out");
+        }
+    }
     let variants = args.selection.resolve(analyst, freeze).await?;
     let analysis = args.model.resolve(analyst, freeze.digest, &variants).await?;
     let options = args.freeze_dependent_options()?;
@@ -366,6 +373,17 @@ async fn requests_on(
 }
 
 impl SubmitArgs {
+    /// Returns the options of a scan of no variants.
+    pub(crate) fn of_fit(
+        pheno: String,
+        sites: Vec<String>,
+        name: Option<String>,
+        model: ModelArgs,
+    ) -> Self {
+        let usual = <Self as clap::Parser>::parse_from(["fit", "--pheno=any", "--no-variants"]);
+        Self { pheno: vec![pheno], sites, name, model, ..usual }
+    }
+
     /// Returns a digest of the options whose effect depends on the freeze.
     fn freeze_dependent_options(&self) -> Result<Digest> {
         let sites = self.sites_among(SiteSet::default());

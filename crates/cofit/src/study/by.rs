@@ -93,7 +93,7 @@ pub(crate) async fn run(
         _ => levels(analyst, &whole, by).await.with_context(|| format!("--by {}", by.column))?,
     };
     all.iter().try_for_each(|it| it.analysis.check_size()).map_err(anyhow::Error::msg)?;
-    let is_new = analyst.scans_of_study(name).await?.iter().all(|scan| scan.variants == 0);
+    let is_new = analyst.scans_of_study(name).await?.iter().all(|scan| scan.dry_run);
     analyst.request_lifetime = Some(args.expires_in);
     if is_new && !whole.dry_run {
         try_out(analyst, name, &all).await?;

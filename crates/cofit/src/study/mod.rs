@@ -100,7 +100,7 @@ pub(crate) async fn run(
             scans.iter().try_for_each(crate::scan::require_confirmed)
         }
         StudyCommand::Wait(StudyName { name }) => {
-            let scans = status::follow(analyst, &name, |scan| scan.state.has_ended()).await?;
+            let scans = wait_for_all(analyst, &name).await?;
             note_shown(analyst, &name, &scans);
             show(&name, &scans)?;
             require_whole_study(&name, &scans)?;
@@ -123,6 +123,11 @@ pub(crate) async fn run(
     }
 }
 
+/// Returns a study's scans once each is held or has ended.
+pub(crate) async fn wait_for_all(analyst: &mut Analyst, study: &str) -> Result<Vec<ScanStatus>> {
+    status::follow(analyst, study, |scan| scan.state.has_ended()).await
+}
+
 /// Resumes or cancels every scan of a study that this applies to, and returns them all as they then are.
 async fn control(
     analyst: &mut Analyst,
@@ -143,7 +148,7 @@ async fn control(
 /// Fails if the `scans` of a study are dry runs.
 fn require_more_than_dry_run(study: &str, scans: &[ScanStatus]) -> Result<()> {
     ensure!(
-        scans.iter().all(|scan| scan.variants > 0),
+        scans.iter().all(|scan| !scan.dry_run),
         "study {study} has had only a dry run; its analyst must submit it first"
     );
     Ok(())
@@ -159,7 +164,7 @@ fn submitted(study: &str, scans: Vec<ScanStatus>) -> Result<Vec<ScanStatus>, cof
 
 /// Returns whether a scan has all its rows. A dry run has none.
 fn is_complete(scan: &ScanStatus) -> bool {
-    scan.state == ScanState::Complete && scan.variants > 0
+    scan.state == ScanState::Complete && !scan.dry_run
 }
 
 /// Exports the complete scans. A partial file would be easy to overlook among the others.
@@ -185,7 +190,8 @@ async fn export_all(
         let exported = async {
             StudyRow::check_name(name).map_err(anyhow::Error::msg)?;
             ensure!(!files.contains_key(name), "another scan of the study has this name");
-            ensure!(scan.variants > 0, "it is a dry run");
+            ensure!(!scan.dry_run, "it is a dry run");
+            ensure!(scan.variants > 0, "it has no variants; write it with `cofit fit --study`");
             let snapshot = cofit_client::snapshot(analyst, &scan.id).await?;
             ensure!(is_complete(scan), "it is {}, so it was not exported", scan.state);
             export(analyst, snapshot, &folder.join(format!("{name}.{extension}")), format).await

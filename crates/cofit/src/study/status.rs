@@ -21,8 +21,8 @@ pub(super) fn name(scan: &ScanStatus) -> &str {
 
 /// Returns a scan's state. A dry run that is complete has only been admitted.
 fn state(scan: &ScanStatus) -> String {
-    match (scan.state, scan.variants) {
-        (ScanState::Complete, 0) => "admissible".into(),
+    match (scan.state, scan.dry_run) {
+        (ScanState::Complete, true) => "admissible".into(),
         (state, _) => state.to_string(),
     }
 }
@@ -87,7 +87,7 @@ pub(super) fn describe(study: &str, scans: &[ScanStatus]) -> String {
         let names = if is_of_all { "all scans".into() } else { names.join(", ") };
         text += &format!("\n{names} ({label}): {remark}\n");
     }
-    if scans.iter().any(|scan| scan.state == ScanState::Held && scan.variants > 0) {
+    if scans.iter().any(|scan| scan.state == ScanState::Held && !scan.dry_run) {
         let flag = if scans.iter().any(concerns_few_people) { " --few-people" } else { "" };
         text += &format!(
             "\nFor all held scans at once, an approver runs `cofit study approve {study} --reason \

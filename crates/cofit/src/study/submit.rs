@@ -135,7 +135,7 @@ pub(super) async fn earlier_freeze(analyst: &mut Analyst, study: &str) -> Result
         return Ok(None);
     }
     let scans = analyst.scans_of_study(study).await?;
-    match scans.first().filter(|scan| scan.variants > 0) {
+    match scans.first().filter(|scan| !scan.dry_run) {
         Some(scan) if scan.freeze != analyst.current_freeze().await?.digest => {
             require_whole_study(study, &scans)?;
             Ok(Some(scan.freeze))

@@ -54,6 +54,7 @@ pub(super) fn consortium(sites: usize) -> (Keepers, SiteSet) {
         coordinators: Vec::new(),
         custodian: None,
         registered: Vec::new(),
+        scores: Vec::new(),
         approvers: Vec::new(),
     };
     let signers = charter.site_set();

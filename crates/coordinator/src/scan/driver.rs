@@ -349,7 +349,7 @@ impl ScanDriver {
 
     fn may_reduce_to(&self, left: &SiteSet) -> bool {
         let request = self.request();
-        request.on_site_loss == OnSiteLoss::Reduce && !request.dry_run && !left.is_empty()
+        request.on_site_loss == OnSiteLoss::Reduce && self.has_batches() && !left.is_empty()
     }
 
     /// Returns whether rows that `left` compute could be published, which takes half of all sites as
@@ -384,7 +384,7 @@ impl ScanDriver {
         // A site that was away may know of a cancel, and not of the resume that followed it.
         self.coordinator.show_latest_control(&self.scan.id);
         let schedulers = &self.coordinator.scans.schedulers;
-        let registration = (!self.request().dry_run).then(|| schedulers.reserve(self, sites));
+        let registration = self.has_batches().then(|| schedulers.reserve(self, sites));
         let plan = match self.plan(sites).await? {
             Ok(plan) => plan,
             Err(status) => return Ok(Some(status)),
@@ -406,7 +406,15 @@ impl ScanDriver {
         }
     }
 
+    /// Returns whether anything follows the plan, which is all that a dry run or a fit gets.
+    fn has_batches(&self) -> bool {
+        !self.request().dry_run && !self.request().is_fit()
+    }
+
     async fn has_all_results(&self) -> Result<bool, LedgerError> {
+        if self.request().variants.count() == 0 {
+            return Ok(false);
+        }
         Ok(self.count_published().await? == self.request().variants.count()
             && !self.lacks_heterogeneity().await?
             && !self.lacks_masks().await?)

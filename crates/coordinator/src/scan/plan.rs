@@ -73,10 +73,13 @@ impl ScanDriver {
         Ok(obstacle.map(|reason| ended(ScanState::Incomplete, reason)))
     }
 
-    /// Returns the context of a scan whose principal components this one's admission needs. The dry runs
+    /// Returns the context of a scan whose principal components or scores this one's admission needs. The dry runs
     /// of a study are admitted together, so each waits for those of the others.
     fn context_with_pcs(&self) -> Option<Arc<SharedJobContext>> {
-        let has_pcs = |request: &ScanRequest| request.analysis.options.site_pcs > 0;
+        let charter = self.coordinator.charter();
+        let has_pcs = |request: &ScanRequest| {
+            request.analysis.options.site_pcs > 0 || charter.has_score_of(&request.analysis)
+        };
         if has_pcs(self.request()) {
             return Some(self.context.clone());
         }

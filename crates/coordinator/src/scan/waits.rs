@@ -135,8 +135,8 @@ impl fmt::Display for SiteWait {
             ),
             WaitCause::Computing => write!(
                 f,
-                "site {site} is computing its principal components, polygenic offsets or a survey of \
-                 its genotypes, which does not count towards its timeout"
+                "site {site} is computing its principal components, polygenic offsets, a score or a \
+                 survey of its genotypes, which does not count towards its timeout"
             ),
             WaitCause::Declined { reason, .. } => write!(f, "site {site} declined: {reason}"),
             WaitCause::Expired { .. } => write!(f, "site {site} declined: {REQUEST_EXPIRED}"),

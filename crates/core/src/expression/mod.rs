@@ -165,6 +165,11 @@ impl<'a> Expression<'a> {
     }
 }
 
+/// Returns the column of a categorical covariate that is written `decile(COLUMN)`.
+pub fn decile_argument(covariate: &str) -> Option<&str> {
+    Some(covariate.strip_prefix("decile(")?.strip_suffix(')')?.trim())
+}
+
 fn split_outside_brackets(text: &str, separator: char) -> Vec<&str> {
     let mut depth = 0i32;
     let is_separator = |c| {

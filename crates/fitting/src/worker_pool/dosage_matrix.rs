@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cofit_core::{CHUNK_VARIANTS, VariantIndex};
+use cofit_genotypes::Weight;
 use cofit_kernels::{DosageRows, STEPS_PER_ALLELE};
 use cofit_protocol::Freeze;
 
@@ -120,6 +121,36 @@ impl DosageMatrix {
             }
         }
         products
+    }
+
+    /// Returns each sample's polygenic score from the unrounded dosages. Each term is rounded to a multiple of
+    /// 2⁻⁴⁹ of the sum of the weights' sizes, so that the total is exact in any order.
+    pub async fn score(
+        pool: &WorkerPool,
+        manifest: &Arc<SiteManifest>,
+        weights: &[Weight],
+    ) -> Vec<f64> {
+        let variant = |it: &Weight| MatrixVariant { index: it.variant, mean: 2.0 * it.frequency };
+        let (variants, people) =
+            (weights.iter().map(variant).collect(), vec![true; manifest.samples.len()]);
+        let matrix = Self {
+            pool: pool.clone(),
+            manifest: manifest.clone(),
+            people: people.into(),
+            variants,
+        };
+        let total: f64 = weights.iter().map(|it| it.weight.abs()).sum();
+        let unit = (total / (1u64 << 49) as f64).max(f64::MIN_POSITIVE);
+        let pairs = [
+            weights.iter().map(|it| it.weight / unit).collect(),
+            matrix.variants.iter().map(|it| it.mean).collect(),
+        ];
+        let mut sums = vec![0.0; manifest.samples.len()];
+        let add = |_: &[usize], answer: MatrixAnswer| {
+            sums.iter_mut().zip(answer.sums).for_each(|(sum, part)| *sum += part);
+        };
+        matrix.ask(0..weights.len(), MatrixWork::Score, &pairs, add).await;
+        sums.into_iter().map(|sum| sum * unit).collect()
     }
 
     /// Returns the rounded dosages of these `columns` at some `samples`. They are not standardised.

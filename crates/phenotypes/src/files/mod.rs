@@ -299,7 +299,7 @@ impl PhenotypeFiles {
     pub fn paths(&self) -> Vec<PathBuf> {
         let (mut all, recode) = paths(&self.path);
         let offsets = crate::offsets::files(cofit_core::durable::folder_of(&self.path));
-        all.extend(recode.into_iter().chain(find_dictionary(&self.path, DICTIONARY_NAME)));
+        all.extend(recode.into_iter().chain(find_beside(&self.path, DICTIONARY_NAME)));
         all.extend(offsets.into_iter().flat_map(|files| files.into_values().flatten()));
         all
     }
@@ -342,19 +342,20 @@ fn paths(path: &Path) -> (Vec<PathBuf>, Option<PathBuf>) {
 ///
 /// It fails if there is none, but a valid one has a name that a spreadsheet gives it.
 fn read_dictionary(path: &Path) -> Result<Option<FileContents>, TableError> {
-    if let Some(found) = find_dictionary(path, DICTIONARY_NAME) {
+    if let Some(found) = find_beside(path, DICTIONARY_NAME) {
         return read(found).map(Some);
     }
     let names =
         ["dictionary.txt", "dictionary.csv", "dictionary.tsv.txt", "Dictionary.tsv"].into_iter();
-    let mut others = names.filter_map(|name| read(find_dictionary(path, name)?).ok());
+    let mut others = names.filter_map(|name| read(find_beside(path, name)?).ok());
     match others.find_map(|(other, bytes)| Dictionary::read(&other, bytes).ok()) {
         Some(other) => Err(TableError::new(&other.path, TableErrorKind::MisnamedDictionary)),
         None => Ok(None),
     }
 }
 
-fn find_dictionary(path: &Path, name: &str) -> Option<PathBuf> {
+/// Finds a file of the consortium beside the phenotype file at `path`, or else in the data folder above `sites`.
+pub fn find_beside(path: &Path, name: &str) -> Option<PathBuf> {
     let sites = path.ancestors().nth(2).filter(|folder| folder.ends_with("sites"));
     let mut paths = [path].into_iter().chain(sites).map(|it| it.with_file_name(name));
     paths.find(|path| is_there(path))

@@ -39,7 +39,7 @@ impl PhenotypeTable {
         // This only saves passes over the file. The columns that hold text are read again below.
         self.parse_numbers(&analysis.numeric_columns()).ok();
         let names = analysis.columns().flat_map(|name| self.with_inputs(name));
-        for name in names.filter(|&name| !sound().contains(name)) {
+        for name in names.filter(|&name| !sound().contains(name) && self.score(name).is_none()) {
             let numbers =
                 self.numbers(&[name], &matches.samples).ok().and_then(|mut all| all.pop());
             match self.problem_in(name, &matches, numbers.as_deref()) {

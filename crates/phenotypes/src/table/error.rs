@@ -53,6 +53,8 @@ pub(crate) enum TableErrorKind {
     OtherHeader { line: usize },
     #[error("line {line} has a duplicate IID, that of line {first}. Keep one line per person")]
     DuplicateId { line: usize, first: usize },
+    #[error("cannot have the score {name}, because {problem}")]
+    Score { name: String, problem: String },
     #[error("line 1 has two columns named {0}. Rename one")]
     DuplicateColumn(String),
     #[error(

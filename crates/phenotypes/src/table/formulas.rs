@@ -82,6 +82,10 @@ impl PhenotypeTable {
             let kind = TableErrorKind::NamedLikeArithmetic { name: name.into(), column };
             return Err(self.error(kind));
         }
+        if let Some(score) = formula.inputs().into_iter().find(|it| self.score(it).is_some()) {
+            let problem = format!("the formula of {name} reads it. Remove that formula");
+            return Err(self.error(TableErrorKind::Score { name: score.into(), problem }));
+        }
         self.parse_numbers(&formula.inputs())?;
         evaluate(&formula.expression(), self, samples, &[]).map(Some)
     }

@@ -14,11 +14,12 @@ mod likely_codes;
 mod numbers;
 mod problem;
 mod recode;
+mod scores;
 mod separators;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError, RwLock};
 
 use cofit_core::people::Matches;
 pub(crate) use cofit_core::people::ids;
@@ -33,6 +34,7 @@ pub(crate) use self::file::TableFile;
 pub(crate) use self::labels::differ_in_decimal_mark;
 pub use self::problem::ValueProblem;
 pub(crate) use self::recode::{Recodings, Replacements};
+pub use self::scores::{RegisteredScore, ScoreSource};
 use crate::coding::TraitCoding;
 use crate::text;
 
@@ -67,6 +69,7 @@ pub struct PhenotypeTable {
     is_copy: bool,
     /// The offsets that were kept with that copy.
     kept_offsets: Option<crate::OffsetsCopy>,
+    scores: RwLock<Option<Arc<dyn ScoreSource>>>,
     parsed: numbers::ParsedColumns,
     last_matches: Mutex<Option<Arc<SampleMatches>>>,
 }
@@ -112,6 +115,7 @@ impl PhenotypeTable {
             recode,
             families,
             ids_are_sound: files.iter().try_for_each(TableFile::check_ids),
+            scores: RwLock::default(),
             parsed: numbers::ParsedColumns::default(),
             last_matches: Mutex::default(),
             files,
@@ -143,7 +147,7 @@ impl PhenotypeTable {
 
     /// Returns what the dictionary says about the named column.
     pub(crate) fn entry(&self, name: &str) -> Option<&Entry> {
-        self.dictionary.entry(name).filter(|_| self.has(name))
+        self.dictionary.entry(name).filter(|_| self.has(name) && self.score(name).is_none())
     }
 
     /// Returns the dictionary's entry for the named column, even if the site lacks that column.
@@ -207,9 +211,9 @@ impl PhenotypeTable {
         &self.names
     }
 
-    /// Returns whether there is a column with this name.
+    /// Returns whether there is a column or a registered score with this name.
     pub fn has(&self, name: &str) -> bool {
-        self.names.iter().any(|known| known == name)
+        self.names.iter().any(|known| known == name) || self.score(name).is_some()
     }
 
     /// Returns the number of people that the phenotype file has a line for.
@@ -293,6 +297,9 @@ impl PhenotypeTable {
         let matches = self.matches(samples);
         let cache = || matches.numbers.lock().unwrap_or_else(PoisonError::into_inner);
         let numbers = |&name: &&str| {
+            if let Some(values) = self.score_values(name, &matches.samples)? {
+                return Ok(values);
+            }
             let cached = cache().get(name).cloned();
             if let Some(values) = cached {
                 return Ok(values.to_vec());

@@ -144,17 +144,21 @@ pub async fn compare_columns(
 /// Returns the columns of the files whose values must mean the same at every site.
 ///
 /// That leaves out site covariates, a Cox model's times and ranked columns, which are only compared within
-/// a site. Principal components are exempt, since a site of another ancestry truly differs in them.
+/// a site. Principal components and scores are exempt, since a site of another ancestry truly differs in them.
 fn compared_columns<'a>(analysis: &'a Analysis, table: &'a PhenotypeTable) -> BTreeSet<&'a str> {
     let unranked = |text: &'a String| {
         Expression::parse(text).map(|it| unranked_columns(&it)).unwrap_or_default()
     };
     let outcome = Some(&analysis.phenotype).filter(|_| !analysis.options.rint_residuals);
-    let labels = analysis.categorical.iter().chain(analysis.selecting_columns());
+    let categorical =
+        analysis.categorical.iter().filter(|it| cofit_core::decile_argument(it).is_none());
+    let labels = categorical.chain(analysis.selecting_columns());
     let others = analysis.covariates.iter().flat_map(unranked).chain(labels.map(String::as_str));
     let others = others.filter(|name| !is_principal_component(name));
     let read = outcome.into_iter().flat_map(unranked).chain(others);
-    let is_written = |name: &&str| table.with_inputs(name).all(|input| input == *name);
+    let is_written = |name: &&str| {
+        table.with_inputs(name).all(|input| input == *name) && table.score(name).is_none()
+    };
     read.flat_map(|name| table.with_inputs(name)).filter(is_written).collect()
 }
 

@@ -31,6 +31,9 @@ pub struct CoxNull {
     /// Whether some site has such extreme values that every round must be full, and every fit go on longer.
     #[n(3)]
     has_extremes: Option<bool>,
+    /// The negative partial log-likelihood, which releases up to 0.4.0 did not keep.
+    #[n(4)]
+    pub(crate) loss: Option<f64>,
 }
 
 /// The reason why a Cox model has no null fit. Every site reaches the same one.
@@ -107,14 +110,15 @@ impl CoxNull {
             }
             let slack = |i, j| MAX_INFORMATION_SHARE * pooled[(i, j)] - part[(i, j)];
             let dominates = PackedTriangle::from_fn(shared, slack).cholesky().is_none();
-            let mine = site.with(|site| {
+            let (mine, starting_loss) = site.with(|site| {
                 let mut point = site.fit(&climb.point(), &whitener).expect("it was fitted above").0;
                 point.remix(&elimination.inverse_factor(&whiten));
-                [
+                let faults = [
                     !site.is_resolved(columns, &point),
                     must_be_shared && dominates,
                     !site.suits_light_rounds(&point),
-                ]
+                ];
+                (faults, site.starting_loss)
             });
             return match sum.sum_i64(mine.map(i64::from).into()).await[..] {
                 [0, 0, extreme] => Ok(Self {
@@ -122,12 +126,25 @@ impl CoxNull {
                     information: pooled.into(),
                     whitener: Some(whitener.into()),
                     has_extremes: Some(extreme != 0),
+                    loss: Some(loss + add(sum, vec![starting_loss]).await[0]),
                 }),
                 [0, ..] => Err(CoxError::NotShared),
                 _ => Err(CoxError::NoMaximum),
             };
         }
         Err(CoxError::NoMaximum)
+    }
+
+    /// Returns the coefficients, and the triangle A for which A'A is their covariance.
+    pub(crate) fn coefficients_and_covariance_root(&self) -> (&[f64], PackedTriangle) {
+        let information = PackedTriangle::try_from(self.information.clone()).ok();
+        let factor = information.and_then(|it| it.cholesky()).expect("the fit has factored it");
+        (&self.coefficients, factor.inverse().compose(&self.whitener()))
+    }
+
+    fn whitener(&self) -> PackedTriangle {
+        let whitener = self.whitener.clone().and_then(|packed| packed.try_into().ok());
+        whitener.unwrap_or_else(|| PackedTriangle::identity(self.coefficients.len()))
     }
 
     /// Returns whether some site has extreme values.
@@ -141,9 +158,7 @@ impl CoxNull {
     ///
     /// Panics if they are other columns.
     pub(crate) fn design(&self, columns: &Columns, design: &[Vec<f64>]) -> CoxDesign {
-        let shared = self.coefficients.len();
-        let whitener = self.whitener.clone().and_then(|packed| packed.try_into().ok());
-        let whitener = whitener.unwrap_or_else(|| PackedTriangle::identity(shared));
+        let (shared, whitener) = (self.coefficients.len(), self.whitener());
         let sets = limiting_sets(columns).expect("a Cox model's columns have times");
         let site = Profile::new(columns, sets, design.into(), shared);
         let fitted = site.fit(&self.coefficients, &whitener).expect("the null fit did the same");

@@ -41,7 +41,8 @@ pub(super) struct Profile {
     sizes: Vec<f64>,
     /// The point at which everybody has the same hazard.
     start: Point,
-    starting_loss: f64,
+    /// The loss there, from which the losses of a fit are counted.
+    pub starting_loss: f64,
 }
 
 /// A predictor, and the columns that suit it.

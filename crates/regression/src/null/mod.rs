@@ -23,6 +23,7 @@ mod separation;
 mod sharing;
 mod site_differences;
 mod site_model;
+mod terms;
 
 use cofit_core::{Analysis, Columns, Family, Firth, SecureSum, Test};
 use serde::{Deserialize, Serialize};

@@ -239,7 +239,13 @@ impl ContextCache {
         if !request.variants.is_within(freeze.record.eligibility.variants()) {
             return Err("the scan's variants are not in its freeze".into());
         }
-        let kind = if request.dry_run { "dry run" } else { "scan" };
+        let kind = if request.dry_run {
+            "dry run"
+        } else if request.is_fit() {
+            "fit"
+        } else {
+            "scan"
+        };
         let ScanRequest { analysis, sites, .. } = &request;
         let description = format!("{kind} {} by {analyst} on {sites}: {analysis}", request.id());
         let (digest, link) = (request.digest(), sender.link.clone());

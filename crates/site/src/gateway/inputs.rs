@@ -74,6 +74,7 @@ impl GatewayState {
         let _read = self.reads.begin();
         let table = self.input_files.phenotypes.read(cohort(manifest), &withdrawn.flags);
         let table = table.map_err(|error| format!("its phenotypes cannot be used yet: {error}"))?;
+        table.set_scores(super::scores::source(self, manifest));
         Ok(Inputs { table, withdrawn })
     }
 

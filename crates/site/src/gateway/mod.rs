@@ -13,6 +13,7 @@
 //!   scan's columns;
 //! - `ledger_withdrawals`, which keeps a copy of the withdrawals in the ledger, and `withdrawn_scans`,
 //!   which deletes the columns that a withdrawal affects;
+//! - `scores`, which computes and keeps the registered polygenic scores;
 //! - `site_pcs`, which computes and keeps the site's own principal components;
 //! - `quality`, which keeps what the checks of the site's data need between jobs;
 //! - `store_upkeep`, which imports the genotypes if their store is lost or out of date;
@@ -47,6 +48,7 @@ mod polygenic;
 mod quality;
 mod reversed_variants;
 mod rounds;
+mod scores;
 mod session;
 mod site_pcs;
 mod store_upkeep;
@@ -161,6 +163,7 @@ struct GatewayState {
     sample_sexes: jobs::column_comparison::SampleSexCache,
     null_fits: null_fits::NullFits,
     site_pcs: site_pcs::SitePcCache,
+    scores: Arc<scores::ScoreCache>,
     computing: computing::LongComputations,
     missing_calls: jobs::missing_calls::PatternCache,
     variant_sample: jobs::variant_sample::SampleCache,
@@ -255,6 +258,7 @@ impl Gateway {
             saved_rounds: RoundStore::new(&self.state_dir, self.peer_memory_bytes).into(),
             null_fits: null_fits::NullFits::new(&self.state_dir),
             site_pcs: site_pcs::SitePcCache::new(&self.state_dir),
+            scores: scores::ScoreCache::new(&self.state_dir),
             computing: Default::default(),
             reads: Default::default(),
             coordinators_memory: Arc::default(),

@@ -89,6 +89,7 @@ impl Sweeper {
         let Some(manifest) = site.pool.known_manifest() else { return };
         let Ok(withdrawn) = site.withdrawn_samples(&manifest) else { return };
         site.site_pcs.delete_outdated(&manifest, &withdrawn.0);
+        site.scores.delete_outdated(&manifest);
         let now = (manifest.digest, withdrawn.0);
         if self.withdrawn != now {
             *self = Self { withdrawn: now, compared: BTreeSet::new() };

@@ -1,5 +1,6 @@
 //! Writes the tab-separated files: the variant list, the true loci and each site's phenotypes.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::Path;
 
@@ -54,6 +55,35 @@ pub(crate) fn true_loci(consortium: &SyntheticConsortium, path: &Path) -> Result
             }
         }
         Ok(())
+    })
+}
+
+/// Writes the file `TRAIT.txt` in `folder` for each trait. It has the causal variants with their true effects, in
+/// the PGS Catalog's format.
+pub(crate) fn scores(consortium: &SyntheticConsortium, folder: &Path) -> Result<(), SynthError> {
+    consortium.traits.iter().try_for_each(|t| {
+        create(&folder.join(format!("{}.txt", t.name)), |out| {
+            let effects = BTreeMap::from_iter(t.loci.iter().copied());
+            writeln!(
+                out,
+                "###PGS CATALOG SCORING FILE\n#format_version=2.0\n#pgs_id=SYN_{}",
+                t.name
+            )?;
+            writeln!(out, "#genome_build=NR\n#variants_number={}", effects.len())?;
+            writeln!(
+                out,
+                "rsID\tchr_name\tchr_position\teffect_allele\tother_allele\teffect_weight"
+            )?;
+            effects.into_iter().try_for_each(|(index, effect)| {
+                let variant = consortium.genome.variant(index);
+                let (locus, id) = (variant.locus, variant_id(index));
+                let mut alleles = [locus.alternate, locus.reference];
+                alleles.rotate_left(variant.alternate_is_major.into());
+                let (place, alleles) =
+                    (format!("{}\t{}", locus.chromosome, locus.position), alleles.join("\t"));
+                writeln!(out, "{id}\t{place}\t{alleles}\t{:.4}", t.unit() * effect)
+            })
+        })
     })
 }
 

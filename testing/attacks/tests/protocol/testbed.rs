@@ -124,6 +124,7 @@ impl Testbed {
         let charter = Charter {
             name: "target".into(),
             registered: Vec::new(),
+            scores: Vec::new(),
             approvers: vec!["approver".into()],
             groups: SITES.chunks(3).map(site_set).collect(),
             rules: DisclosureThresholds { min_group_size: 3, ..rules },

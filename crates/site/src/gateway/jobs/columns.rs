@@ -19,7 +19,7 @@ use crate::gateway::failed_read::FailedRead;
 use crate::gateway::inputs::Inputs;
 use crate::gateway::site_pcs::{SitePcSource, SitePcs};
 use crate::gateway::worker_pool::SiteManifest;
-use crate::gateway::{kept_columns, kept_tables, withdrawn_scans};
+use crate::gateway::{kept_columns, kept_tables, scores, withdrawn_scans};
 
 /// All that this site's columns are computed from, as it was at one moment.
 pub(super) struct SiteData {
@@ -71,8 +71,9 @@ impl SiteData {
         for columns in pinned.iter().filter_map(|&it| kept_columns::load(site, scan.digest, it)) {
             site.check_consent(&manifest, &columns.counted())?;
         }
-        let table = table.for_people(&manifest.samples, &withdrawn.flags).into();
-        Ok(Self::new(site, Inputs { table, withdrawn }, manifest))
+        let table = table.for_people(&manifest.samples, &withdrawn.flags);
+        table.set_scores(scores::source(site, &manifest));
+        Ok(Self::new(site, Inputs { table: table.into(), withdrawn }, manifest))
     }
 
     fn new(site: &GatewayState, inputs: Inputs, manifest: Arc<SiteManifest>) -> Self {
@@ -122,13 +123,14 @@ impl SiteData {
     }
 
     /// Has the workers read the recipe's conditioning variants, unless it counts them in another variant
-    /// list. It also gets the principal components, for the first recipe that has any.
+    /// list. It also gets its scores, and the principal components for the first recipe that has any.
     pub(super) async fn fetch_genotypes(
         &mut self,
         site: &GatewayState,
         recipe: &Recipe,
     ) -> Result<(), DeclineReason> {
         let (manifest, analysis) = (&self.manifest, recipe.model.analysis());
+        scores::compute(site, manifest, analysis).await;
         if analysis.options.site_pcs > 0 && self.site_pcs.is_none() {
             let source = SitePcSource { site, manifest, withdrawn: self.withdrawn(), analysis };
             self.site_pcs = Some(source.get().await?);
@@ -282,6 +284,7 @@ impl SiteData {
 /// they cannot be checked once for all scans.
 pub(super) fn is_registered(registered: &[String], covariate: &str) -> bool {
     registered.iter().any(|name| name == covariate)
+        && cofit_core::decile_argument(covariate).is_none()
         && !Expression::parse(covariate).is_ok_and(|expression| expression.has_rint())
 }
 

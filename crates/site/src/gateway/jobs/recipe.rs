@@ -53,6 +53,7 @@ pub(super) async fn for_scan(
     let analysis = &super::site_pcs::analysis_of(site, scan).map_err(Rejection::Refused)?;
     check_charter(site, analysis).map_err(Rejection::Refused)?;
     scan.request.check_masks().map_err(Rejection::Refused)?;
+    crate::gateway::scores::check_use(site, &scan.request).map_err(Rejection::Refused)?;
     scan.request.check_heterogeneity(&scan.freeze.record).map_err(Rejection::Refused)?;
     let policy = site.charter().rules.policy;
     scan.request.check_polygenic(&scan.freeze.record, policy).map_err(Rejection::Refused)?;
@@ -122,6 +123,7 @@ async fn resolve_counting_sites(
     is_new: bool,
     sum: &mut impl SecureSum,
 ) -> Result<(Recipe, Option<usize>), String> {
+    crate::gateway::scores::compute(site, &data.manifest, analysis).await;
     let samples = data.samples_with_values();
     let (table, name) = (&data.inputs.table, &site.name);
     let model = if is_new {

@@ -1,4 +1,4 @@
-//! The job that waits for the site's principal components before a scan's admission, where the wait would
+//! The job that waits for the site's principal components and scores before a scan's admission, where the wait would
 //! hold up other scans. It takes no round, and any later job computes the components if they are lacking.
 
 use std::sync::Arc;
@@ -32,7 +32,7 @@ impl SiteJob for SitePcsJob {
 
 impl std::fmt::Display for SitePcsJob {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "the principal components for scan {:.12}", self.0.digest)
+        write!(f, "the principal components or scores for scan {:.12}", self.0.digest)
     }
 }
 
@@ -40,6 +40,16 @@ async fn prepare(site: &GatewayState, scan: &VerifiedScan) -> Result<(), Decline
     site.check_not_cancelled(scan.digest)?;
     // The next job reports a refusal.
     let Ok(analysis) = &analysis_of(site, scan) else { return Ok(()) };
+    if site.charter().has_score_of(analysis)
+        && crate::gateway::scores::check_use(site, &scan.request).is_ok()
+    {
+        crate::gateway::scores::compute(
+            site,
+            &frozen_genotypes(site, &scan.freeze).await?,
+            analysis,
+        )
+        .await;
+    }
     if analysis.options.site_pcs > 0 {
         let manifest = &frozen_genotypes(site, &scan.freeze).await?;
         let withdrawn = &site.withdrawn(manifest)?.flags;

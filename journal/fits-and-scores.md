@@ -1,0 +1,61 @@
+# Fits without a variant, and registered scores
+
+## A fit
+
+| option | why not, or why |
+|---|---|
+| A new job, whose table the sites sign | It would repeat the admission, the null fit and the record, and each would need attacking again. |
+| **A scan of no variants, whose table is read from the signed plan** | The plan holds the coefficients, the whitened basis and the loss, so the table takes no round. Queues, holds, studies and restarts work as for any scan. |
+
+So every complete scan without offsets has a table too, also one of an earlier release. A status needed `dry_run`, because no variants used to mean a dry run.
+
+The one new total is a Cox model's loss without any covariate. The sites had added their losses as differences from it, so the first version wrote 166.66 where statsmodels had −9926.32.
+
+The AUC is the one that the odds ratio implies for a normal score. The usual Φ(β/√2) takes the variance within cases and controls for one, and was 0.005 too high with a third of the people cases, which the test caught. The formula now takes out the variance between them.
+
+## A score
+
+Weights that are one person's genotypes make that person's score extreme, and a scan of it then shows their rare variants. Ranking does not help, since two ranked scores can be subtracted. So the defence is where weights come from.
+
+| rule | what it prevents |
+|---|---|
+| The charter names the digest, and a request only the name. | An analyst choosing weights. |
+| `score check` prepares the weights again, offline, from the public file and the scan's signed rows. | Whoever prepares them doing so, or leaving out the variants that disagree with one person. The first version compared only the weights that were there. |
+| A score goes only in a fit without `--condition`. | A score of one variant being a conditioning variant without its rules. |
+| `prepare` refuses a scan that is partial, conditioned or coded. | Choosing the variants, and so the weights' pattern, through the scan. |
+| Variants need an estimate and a frequency of 1%. | A fit, less the published rows, being a withheld row. |
+| The frequencies are in the file, and a missing call adds nothing. | One person's score depending on the others, so that a withdrawal would change them all. |
+| A score is no filter, stratum, label, time or part of a formula. | Whoever has a genome knows its score to the last digit. Two bounds around it differ in that person alone, so a hold would show that they take part. |
+| The sites compare the digests in each scan. | A fit of two editions' weights while an amendment spreads. |
+
+A site computes a score once for its genotypes, with the same bits on any processor, and keeps it in a file whose loss costs only time.
+
+## The attack
+
+Somebody who had not written it registered a score of one variant, of which the PGS Catalog has several. A near copy of that variant differed from it in one person. `--condition` gave the copy no row, but the score as a covariate gave that person's residual to six digits, and the score as the trait gave the two variants' linkage.
+A limit on one variant's share of a score would leave pairs of scores open. So the sites now refuse a score in any request that has variants. That costs scans which are adjusted for a score, and `--polygenic` covers their usual purpose.
+
+## Checks
+
+Linear, logistic and Cox fits equal statsmodels' within 1e-6, Mendelian randomisation equals two-stage least squares, and a score's fit equals that of `plink2 --score`. plink2's `center` gives a missing call its uncentred mean, so the test leaves that option out.
+
+Of the 26 files in the tests of the PGS Catalog's own Python package, 15 were read. The other 11 were refused with their cause: they are not additive, lack positions, are cut short, or are no scoring file.
+Of 62 ways to save a scoring file again, none was misread. One was refused with a wrong cause, a chromosome written `2.0`, and is now read.
+
+`bench/null_fits.py` fits a score to traits that do not depend on it, in 8,000 people at five sites, under the default policy.
+
+| model | tests | mean chi-square | p below 0.05 | Kolmogorov-Smirnov p |
+|---|---|---|---|---|
+| linear | 200 | 0.98 | 4.0% | 0.99 |
+| logistic | 200 | 1.08 | 5.5% | 0.45 |
+| Cox | 200 | 1.11 | 6.0% | 0.52 |
+| Mendelian randomisation, with a confounder | 200 | 0.99 | 4.5% | 0.72 |
+
+A mean's standard error is 0.10. The first 600 fits were one study, which took 38 s on a busy machine. Each randomisation after them took about 5 s, since it is admitted alone against that history.
+
+## What remains
+
+- A score's variants are common in the whole consortium. In a stratum some may be withheld, and the score's fit there, less the published rows, is one weighted sum of them. Two scores that differ in one such variant would give its row.
+- Weights that were trained in the consortium have no public file, so a site can only trust whoever trained them.
+- A site that lacks many of a score's variants has a score of less variance, and nothing says so beyond the freeze's warning.
+- The exact AUC needs ranks across the sites.
