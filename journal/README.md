@@ -28,6 +28,8 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [transport](transport.md) | Why frames over TLS, and not gRPC? |
 | [flagging-credible-sets](flagging-credible-sets.md) | What can be said of a set whose causal variant may be withheld, or absent at some sites? |
 | [finishing-fine-mapping](finishing-fine-mapping.md) | How does a search go on past withheld rows, polygenic offsets, uncalled leads and withdrawals? |
+| [fits-and-scores](fits-and-scores.md) | Why is a fit a scan of no variants, and why can no analyst choose a score's weights? |
+| [study-report](study-report.md) | What does a study's report hold in memory, replace and leave out? |
 | [private-folders](private-folders.md) | How are people's data kept from a machine's other users, in existing installations too? |
 | [operating](operating.md) | How do keys rotate, and what may the doctor and the metrics touch? |
 | [python-package](python-package.md) | Why does the Python package run the program, and how is the wheel built? |

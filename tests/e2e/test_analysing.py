@@ -48,14 +48,15 @@ def test_the_guide_ends_in_a_manhattan_plot(tmp_path):
 def test_the_worked_example_ends_in_a_papers_tables(tmp_path):
     follow(blocks("studies.md"), tmp_path)
     names = {"disease", "disease-women", "height"}
-    assert {file.name for file in tmp_path.glob("catalog/*.gz")} == {f"{n}.tsv.gz" for n in names}
+    deposit = {file.name for file in tmp_path.glob("paper/catalog/*.gz")}
+    assert deposit == {f"{name}.tsv.gz" for name in names}
     rows, loci, known = (
         pd.read_csv(tmp_path / file, sep="\t")
-        for file in ("results/disease.tsv", "loci.tsv", "known.tsv")
+        for file in ("results/disease.tsv", "paper/loci.tsv", "known.tsv")
     )
     assert rows.ID[rows.LOG10P.idxmax()] in set(loci.ID)
     assert len(known) == 9 and set(known.NAME) == names
-    assert (tmp_path / "figure1-qq.png").read_bytes().startswith(b"\x89PNG")
+    assert (tmp_path / "paper/figures/disease-qq.png").read_bytes().startswith(b"\x89PNG")
 
 
 @pytest.fixture(scope="module")
@@ -94,3 +95,11 @@ def test_the_example_of_fine_mapping_has_the_output_that_it_shows(tmp_path):
     )
     found = pd.read_csv(tmp_path / "coloc.tsv", sep="\t")[shown.columns].round(3)
     pd.testing.assert_frame_equal(found, shown)
+
+
+def test_the_example_of_scores_has_the_output_that_it_shows(tmp_path):
+    follow(blocks("scores.md"), tmp_path)
+    for name, text in zip(["plain", "score", "causal"], blocks("scores.md", "text"), strict=True):
+        shown = pd.read_csv(io.StringIO(text), sep=r"\s+")
+        found = pd.read_csv(tmp_path / f"{name}.tsv", sep="\t")[shown.columns]
+        pd.testing.assert_frame_equal(found, shown, check_dtype=False, rtol=0.02, atol=0)

@@ -46,6 +46,7 @@ pub use export::{
     require_replaceable, safe_destination, sidecar_path, stream_bgzipped_tsv, write_export,
     write_plain_table, write_table, write_turned_table,
 };
+pub use export::{export_cells, export_columns, write_deposit};
 pub use genes::{Gene, Genes};
 pub use page::{Page, Report, rounded};
 pub use plot::{Axis, Figure};

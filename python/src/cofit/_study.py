@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Literal
 
 from ._extras import require
-from ._program import CofitError, Program, StrPath, warn
+from ._program import CofitError, Program, StrPath, numeric_options, warn
 from ._records import ScanStatus, parse, state_of
 from ._scan import Scan
 
@@ -120,6 +120,27 @@ class Study:
         With `no_variants=True` and a score among the covariates, that is the score's PheWAS.
         """
         return self._program.table("fit", f"--study={self.name}")
+
+    def report(
+        self,
+        folder: StrPath,
+        *,
+        genes: StrPath | None = None,
+        stepwise: bool = False,
+        coloc: bool = False,
+        assembly: str | None = None,
+        **thresholds: float,
+    ) -> dict[str, Path]:
+        """Waits for the study, writes its tables, figures and deposit, and returns the tables' paths.
+
+        The `thresholds` are those of `Scan.loci`. Raises `CofitError` afterwards if a scan is left out.
+        """
+        options = [f"--out={os.fspath(folder)}", *numeric_options(thresholds)]
+        options += [f"--genes={os.fspath(genes)}"] if genes else []
+        options += [f"--assembly={assembly}"] if assembly else []
+        options += ["--stepwise"] * stepwise + ["--coloc"] * coloc
+        tables = self._program.run("study", "report", *options, "--", self.name)["tables"]
+        return {name: Path(table["out"]) for name, table in tables.items()}
 
     def export(
         self, folder: StrPath, *, format: Literal["tsv", "ssf", "parquet"] = "tsv"

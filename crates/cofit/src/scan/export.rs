@@ -35,6 +35,13 @@ pub(crate) struct FormatArgs {
     /// By default tsv, or parquet for a file that ends in .parquet
     #[arg(long, value_enum)]
     pub format: Option<ExportFormat>,
+    #[command(flatten)]
+    metadata: MetadataArgs,
+}
+
+/// The options that say what no scan records.
+#[derive(clap::Args)]
+pub(crate) struct MetadataArgs {
     /// The genome build of the consortium's positions, such as GRCh38, for the metadata. It must be
     /// the one to which the variant list is anchored
     #[arg(long, value_name = "BUILD")]
@@ -124,7 +131,24 @@ pub(crate) struct Exported {
     pub problem: Option<String>,
 }
 
-/// Fails unless `stated` names the build to which the list of this freeze is anchored, if that is known.
+impl MetadataArgs {
+    /// Fails if `--assembly` is not the build to which the list of this freeze is anchored.
+    pub(crate) async fn check(&self, analyst: &mut Analyst, freeze: Digest) -> Result<()> {
+        match &self.assembly {
+            Some(stated) => check_assembly(analyst, freeze, stated).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Adds the fields of GWAS-SSF's metadata to the `results` of an analysis, whose list may have a known `build`.
+    pub(crate) fn add_to(&self, results: &mut Results, analysis: &Analysis, build: Option<String>) {
+        let sex = only_sex(analysis, self.male_code.as_deref()).map(String::from);
+        let fields = [("assembly", self.assembly.clone().or(build)), ("sex", sex)];
+        let known = fields.into_iter().filter_map(|(name, value)| Some((name.into(), value?)));
+        results.provenance.fields.extend(known);
+    }
+}
+
 async fn check_assembly(analyst: &mut Analyst, freeze: Digest, stated: &str) -> Result<()> {
     match cofit_client::genome_build(analyst, freeze).await? {
         Some(build) if usual_build_name(stated) != Some(&build) => bail!(
@@ -173,20 +197,18 @@ pub(crate) async fn export(
     analyst: &mut Analyst,
     snapshot: Snapshot,
     asked: &Path,
-    FormatArgs { format, assembly, male_code }: &FormatArgs,
+    FormatArgs { format, metadata }: &FormatArgs,
 ) -> Result<Exported> {
     let id = &snapshot.request.id();
-    if let Some(stated) = assembly {
-        check_assembly(analyst, snapshot.request.body.freeze, stated).await?;
-    }
-    let sex = match *format == Some(ExportFormat::Ssf) {
-        true => only_sex(&snapshot.request.body.analysis, male_code.as_deref()),
-        false => None,
-    };
+    let (assembly, analysis) = (&metadata.assembly, snapshot.request.body.analysis.clone());
+    metadata.check(analyst, snapshot.request.body.freeze).await?;
     let (mut results, evidence, missing) = analyst.results_as_of(snapshot).await?;
     print_notices(&results, id);
-    results.provenance.fields.extend(assembly.clone().map(|build| ("assembly".into(), build)));
-    results.provenance.fields.extend(sex.map(|sex| ("sex".into(), sex.into())));
+    if *format == Some(ExportFormat::Ssf) {
+        metadata.add_to(&mut results, &analysis, None);
+    } else {
+        results.provenance.fields.extend(assembly.clone().map(|build| ("assembly".into(), build)));
+    }
     let (published, refused) = (results.published(), results.refused());
     let by_name =
         if extension(asked) == "parquet" { ExportFormat::Parquet } else { ExportFormat::Tsv };

@@ -4,6 +4,7 @@ mod approve;
 pub(crate) mod by;
 mod file;
 mod options;
+mod report;
 mod rerun;
 mod status;
 mod submit;
@@ -65,6 +66,8 @@ pub(crate) enum StudyCommand {
         #[command(flatten)]
         format: FormatArgs,
     },
+    /// Write a paper's tables and figures, and a deposit for the GWAS Catalog
+    Report(report::ReportArgs),
 }
 
 /// The argument that names a study.
@@ -117,6 +120,7 @@ pub(crate) async fn run(
             show(&name, &control(analyst, &name, ScanControl::Cancel).await?)
         }
         StudyCommand::Rerun(args) => rerun::run(analyst, args, output).await,
+        StudyCommand::Report(args) => report::run(analyst, &args, output).await,
         StudyCommand::Export { study, out, format } => {
             export_all(analyst, &study.name, &out, &format, output).await
         }

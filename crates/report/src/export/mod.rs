@@ -9,6 +9,7 @@ mod earlier;
 mod footer;
 mod last_copy;
 mod layout;
+mod named_cells;
 mod other_schemas;
 mod output;
 mod pages;
@@ -29,6 +30,7 @@ pub use compare::{Checked, Mismatch, compare, has_column};
 pub use last_copy::{exported_scans, has_contents, require_replaceable, safe_destination};
 pub(crate) use layout::method_name;
 use layout::{InfoLayout, Layout, NativeLayout};
+pub use named_cells::{export_cells, export_columns};
 use output::OutputFiles;
 pub(crate) use output::write_atomically;
 pub use sidecar::{EncodedEvidence, Sidecar, read_provenance, read_sidecar, sidecar_path};
@@ -75,6 +77,18 @@ pub fn write_export<E: EncodedEvidence>(
         Format::Parquet => parquet::write_table(results, &mut files).map(|()| all),
     }?;
     sidecar::write(results, &mut files, evidence)?;
+    files.commit().map(|()| rows)
+}
+
+/// Writes [`Format::Ssf`] for the public, and so without the sidecar, which has every row and may name an
+/// approver. Returns the number of rows.
+///
+/// # Errors
+///
+/// Fails as [`write_export`] does.
+pub fn write_deposit(results: &Results, path: &Path) -> io::Result<u64> {
+    let mut files = OutputFiles::new(path);
+    let rows = ssf::write(results, &mut files)?;
     files.commit().map(|()| rows)
 }
 

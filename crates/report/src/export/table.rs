@@ -126,7 +126,7 @@ pub fn p_text(log10p: f64) -> String {
     printed(Cell::p_value(log10p))
 }
 
-fn printed(cell: Cell) -> String {
+pub(super) fn printed(cell: Cell) -> String {
     let mut bytes = Vec::new();
     text::print::<NativeLayout>(&cell, &mut bytes);
     String::from_utf8_lossy(&bytes).into()

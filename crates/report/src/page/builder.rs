@@ -44,6 +44,21 @@ impl Page {
         self.body += &html::table(headings, rows.into_iter().map(|row| row.map(|c| escape(&c))));
     }
 
+    /// Adds a paragraph of links, each with its text and the relative path of its file.
+    pub fn links(&mut self, links: impl IntoIterator<Item = (String, String)>) {
+        let link = |(text, path): (String, String)| {
+            let is_plain = |it: u8| it.is_ascii_alphanumeric() || b"/.-_".contains(&it);
+            let byte = |it| if is_plain(it) { char::from(it).into() } else { format!("%{it:02X}") };
+            format!(
+                "<a href=\"{}\">{}</a>",
+                String::from_iter(path.bytes().map(byte)),
+                escape(&text)
+            )
+        };
+        self.body +=
+            &format!("<p>{}</p>\n", Vec::from_iter(links.into_iter().map(link)).join(" · "));
+    }
+
     /// Adds figures side by side, in as many rows as they need.
     pub fn figures(&mut self, figures: impl IntoIterator<Item = Figure>) {
         let figures: String = figures.into_iter().map(|figure| figure.svg).collect();
