@@ -98,6 +98,8 @@ def test_colocalisation_is_that_of_the_pooled_fits(cluster, tmp_path, priors):
 def test_a_scan_is_not_colocalised_with_itself(cluster, tmp_path):
     with pytest.raises(Failed, match="name two different scans"):
         coloc(cluster, tmp_path, "y", cluster.ids["y"])
+    with pytest.raises(Failed, match="--p12 is above"):
+        coloc(cluster, tmp_path, "y", "ill", "--p12", "0.5")
 
 
 def test_the_page_and_python_have_the_same_pairs(cluster, tmp_path):

@@ -68,6 +68,11 @@ pub(super) async fn run(analyst: &mut Analyst, args: ColocArgs, output: &Printer
         second: args.p2.unwrap_or(usual.second),
         both: args.p12.unwrap_or(usual.both),
     };
+    ensure!(
+        priors.both <= priors.first.min(priors.second),
+        "--p12 is above --p1 or --p2, which would make a variant likelier to affect both traits than \
+         one; lower it"
+    );
     let ids = full_ids(analyst, &[args.first, args.second]).await?;
     ensure!(ids[0] != ids[1], "both arguments name scan {}; name two different scans", ids[0]);
     let mut results = Vec::new();
