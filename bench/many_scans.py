@@ -14,6 +14,7 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
@@ -58,6 +59,7 @@ def run_wave(cluster: Cluster, traits: list[str]) -> tuple[list[str], str]:
     names.write_text("\n".join(traits))
     model = ("--covar", ",".join(COVARIATES), "--site-intercepts")
     checks, stages, slowest_list = count_checks(gateway) + len(traits), {}, 0.0
+    rows_first_seen: dict[int, float] = {}
     with Meter(nodes) as meter:
         start = time.monotonic()
         done = cluster.run("scan", "submit", "--traits", names, *model, "--json")
@@ -69,9 +71,11 @@ def run_wave(cluster: Cluster, traits: list[str]) -> tuple[list[str], str]:
             scans = json.loads(cluster.run("scan", "list", "--json").stdout)["scans"]
             slowest_list = max(slowest_list, time.monotonic() - asked)
             states = Counter(scan["state"] for scan in scans if scan["id"] in wanted)
+            rows = sum(scan["published"] for scan in scans if scan["id"] in wanted)
+            rows_first_seen.setdefault(rows, asked)
             reached = {
                 "admitted": count_checks(gateway) >= checks,
-                "first row": any(scan["published"] for scan in scans if scan["id"] in wanted),
+                "first row": rows > 0,
                 "planned": not states["queued"],
                 "ended": not states["queued"] + states["running"],
             }
@@ -79,12 +83,14 @@ def run_wave(cluster: Cluster, traits: list[str]) -> tuple[list[str], str]:
                 stages.setdefault(stage, asked - start)
             time.sleep(0 if "ended" in stages else POLL_INTERVAL_S)
     assert states == {"complete": len(ids)}, states
+    arrivals = [at for rows, at in rows_first_seen.items() if rows]
+    pause = max((after - before for before, after in pairwise(arrivals)), default=0)
     times = ", ".join(f"{stage} {seconds:.1f}" for stage, seconds in stages.items())
     cpu = ", ".join(f"{role} {1000 * used / len(ids):.0f}" for role, used in meter.cpu.items())
     memory = ", ".join(f"{role} {peak / 1e6:.0f}" for role, peak in meter.peak.items())
     return ids, (
         f"{times} s; slowest list {slowest_list:.2f} s; CPU ms a scan: {cpu}; peak MB: {memory}; "
-        f"workers read {meter.read / 1e6:.0f} MB"
+        f"workers read {meter.read / 1e6:.0f} MB; longest wait for more rows {pause:.1f} s"
     )
 
 
