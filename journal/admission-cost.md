@@ -2,7 +2,7 @@
 
 The target is 2,500 traits of 620,000 people in ten CPU minutes at the largest site. `bench/admission.py` measures it, with a site of 207,000.
 
-**It is missed.** These are single runs on a machine with a load of 100 to 450, and the first column is of an incremental build.
+**The first attempt missed it.** These are single runs on a machine with a load of 100 to 450, and the first column is of an incremental build.
 
 | traits decided | CPU seconds before | after |
 |---|---|---|
@@ -22,6 +22,26 @@ The target is 2,500 traits of 620,000 people in ten CPU minutes at the largest s
 A first version of the third sampled the first 512 people, and ignored the largest difference. It could have changed a verdict, since people are often sorted by batch and small differences do not count beside a large one.
 
 **What is left.** A trait costs 0.21 s at first and about 0.5 s at the end, since it is compared with every earlier one. Of the first figure, parsing takes a quarter, the report on the columns a fifth, and separation a fifth.
+
+## A second attempt
+
+**It is still missed, by 6%.** This is one run, under a load average of about 250 on 32 cores.
+
+| traits decided | 250 | 1,000 | 1,967 | 2,500 |
+|---|---|---|---|---|
+| before, from above | 78 | 260 | 621 | 875 |
+| with [cheaper null fits](starting-a-week.md#fewer-passes-over-the-people) | 58 | 222 | not run | not run |
+| with the changes below too | 57 | 189 | 445 | 638 |
+
+On a quiet machine the first 250 took 60 to 63 s at `79573d56`, and 41 to 43 s now, in three runs each. So the whole would probably meet the target there, but we did not run it.
+
+The changes were not timed one by one, and none is meant to alter a verdict.
+
+- The sample that shows whether one trait follows another is summed as it is read, and the sketches' votes have no branches.
+- A remainder's largest terms are selected instead of sorted, and a column's digest reuses the order of its people.
+- The search for separation tries its sample first, and a wide table's columns are read ahead once for all threads.
+
+After 2,000 traits the profile has 12% in that sample, for pairs of a rare and a quantitative trait, and 8% in the largest difference of two quantitative ones. Both grow with the square of the traits.
 
 **The widest model.** Its 498 nearly collinear covariates make the checks refit without single people, and each refit read and hashed every column's file. A job now keeps 8 MB of them. The test with twelve such scans took 185 s before and 168 s after, under a higher load, so the gain is not established.
 It has its usual limit again. The refits themselves remain.

@@ -133,3 +133,20 @@ waits behind them. That is no test of the week at full size, where a look-up sha
 | Assume that all are in range, and repeat the job with the votes if one declines. | It would save ten too, but tells the coordinator which site that was. |
 | Start Newton-Raphson for a variant while others are still in their series. | Up to eight rounds. The two would have to share one job's workers. This is the next to try. |
 | Keep the gateway's model after its scan. | Building it takes 0.2 s of the largest site's CPU. |
+
+## Three more attempts
+
+**Both targets are still missed.** An admitted model needs at least 50 round trips, which take 4 s at 80 ms. With six sites, admission had 30 rounds and the plan 3. A batch had 16, or 36 to 53 if it had hard rows.
+At 212,000 people and with a slow worker, the model and its design took 1.4 to 1.8 s more, and `--condition` added 29 rounds to the plan.
+
+**A worker's long scans give way** (built). A look-up had its own threads, but shared each core equally with the pass. Those of the pass now stand still for up to 30 ms at a time while a look-up lacks a core.
+That can at most halve the look-up's time at a worker. We have not measured its gain. A lower priority in the operating system would also have put the pass behind every other program.
+
+**Five checks of an admission in the same rounds** ([rejected](../experiments/admission-rounds/side-by-side.patch)). The shares, versions, controls, dominance and combinations do not depend on each other.
+On a quiet machine with three sites, the median wait of nine look-ups fell from 6.0 to 5.8 s for an admitted model, and from 8.2 to 8.0 s for a new one, with the day's other cuts included. The disclosure tests that we ran passed.
+
+But `a_scan_gets_the_same_rows_while_sites_keep_restarting` failed, with 26 s against 6. The shorter admission took just two periods of its restarts, so each attempt lost a site between its last round and the signatures.
+The others had then stored the record, and [could not replay](saved-rounds.md#what-does-not-resume), so the admission began again, and ended at the same phase. The rows were right.
+That weakness does not depend on the patch, and any change to the number of rounds can meet it. A site would have to replay on its history without the job's own record. We did not think 0.2 s worth that.
+
+**A first look-up waits for the freeze's survey** by quality control, which reads 32 chunks. With a single slow worker that took 9 s, or 20 s during a week. It is unchanged.

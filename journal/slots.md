@@ -30,7 +30,16 @@ An analyst's first 64 scans now run by themselves, and the next take their place
 | 1,000 | 92,152 | 198,723 |
 
 These are not timings of real machines. The price is a read of the genotypes for every 64 scans, but each job had decoded them again anyway.
-So room for more than 128 scans gains one analyst nothing. With exactly 64 slots the next scans are planned only after the first have ended, which we estimate at under 1% of the time.
+`bench/many_scans.py --rare --register` ran two studies on one machine, under a load average of over 200 on 32 cores. A third of the traits had 1% cases, all settings were the defaults, and the sampled rows equalled the pooled fit.
+
+| traits, people, variants | first row, s | all planned, s | ended, s | longest wait for more rows, s | peak MB: gateway, worker |
+|---|---|---|---|---|---|
+| 1,000; 40,000; 1,024 | 11 | 182 | 184 | not recorded | 1,137, 539 |
+| 320; 30,000; 20,000 | 20 | 26 | 246 | 3.3, with a poll every second | 964, 1,111 |
+
+So the first row does not wait for all null fits, and five passes followed each other without a pause. **We did not show 20 hours for 1,000 traits at full size.** That needs 125,000 rows a second, which only the pass's own speed can give.
+
+Room for more than 128 scans gains one analyst nothing. With exactly 64 slots the next scans are planned only after the first have ended, which we estimate at under 1% of the time.
 
 ## What had assumed a few dozen scans
 

@@ -60,9 +60,31 @@ of single runs under a load average of about 40 on 32 cores. The parts are from 
 **Mixing.** The general way to a design copes with any covariates, by dozens of passes. Its result is linear in them, so the gateway finds the coefficients on 4,096 people, and checks them on everybody to 2e-14.
 It then uses the mixed columns itself, so that it and its workers have the same bits. If the check fails, both take the general way.
 
+An independent attack ran 40 linear scans against extended precision, with vast units, far origins, heavy tails and nearly collinear covariates. Its 3,800 rows had the earlier program's statuses,
+and a worst error of 6e-8. It did not try offsets or Cox models.
+
+## On a quiet machine
+
+Admission now uses all of a gateway's cores. These are three alternating runs of each program on an AMD EPYC, with all the changes above. Times are from submitting.
+
+| | `79573d56` | now |
+|---|---|---|
+| admission ends, s | 9.9, 10.3, 10.0 | 8.3, 8.3, 8.1 |
+| plans end, s | 23.6, 23.0, 22.5 | 17.5, 17.6, 17.4 |
+| the first 128 variants of all scans are published, s | 71.5, 61.8, 61.7 | 50.3, 50.5, 50.1 |
+| the gateway's CPU, s | 62.8, 58.7, 58.7 | 38.3, 37.6, 37.6 |
+| the worker's CPU, s | 14.3, 11.3, 11.2 | 8.4, 8.1, 8.4 |
+| the worker's peak, MB | 1,178, 1,178, 1,175 | 1,146, 1,158, 1,142 |
+
+**So the targets of 45 s and 1 GB are both missed.** Half of the time is still the slow worker's, and its profile is flat: the moments take 19%, the system's clearing of new pages 13%, and no other part over 10%.
+All of that needs the null fit, so the worker idles for the first 17 s.
+
 | not built | why |
 |---|---|
 | Send the workers their finished rows. | That is 130 bytes a person and scan instead of about one. |
+| Touch the worker's memory while it idles. | It would save about an eighth of the preparation. Every worker would take that memory before it knew of any need. |
+| Keep age, sex and the later components only in the rows that all scans share. | It would save 40 of 130 bytes a person and scan. But a tile of float32 would need three transpositions instead of two, in every later read (reasoned). |
+| The same for the rows of float64 alone. | It would save 24 bytes, and give the two kinds of rows different sources. |
 | Merge rounds of the null fit. | Only 2 of about 90 could go. |
 | Keep a model after its scan. | A week's models are new. |
 

@@ -79,5 +79,7 @@ again from its inputs, and the basis, the rows and the rounded columns take a ni
 - Long columns' products are taken side by side, with the same bits. That cut them from 2.3 to 1.9 s in one pair of runs.
 - A linear scan keeps no rows of float32, which took the designs from 875 to 834 MB.
 
+[Later work](starting-a-week.md#fewer-passes-over-the-people) cut the preparation by over a quarter, and says why the covariates stayed as they are.
+
 **Covariates are still not shared among scans, and both targets for memory are missed.** A slow worker holds 1.3 GB. A scan takes about 130 bytes a person: 47 to 68 for its rounded columns, 32 for rows of float32 and 40 for those of float64.
 Sharing age, sex and the later components would save about 40, by estimate. For 256 scans in 4 GB a scan may take about 62, so the rounded columns alone are at the limit.
