@@ -149,4 +149,15 @@ But `a_scan_gets_the_same_rows_while_sites_keep_restarting` failed, with 26 s ag
 The others had then stored the record, and [could not replay](saved-rounds.md#what-does-not-resume), so the admission began again, and ended at the same phase. The rows were right.
 That weakness does not depend on the patch, and any change to the number of rounds can meet it. A site would have to replay on its history without the job's own record. We did not think 0.2 s worth that.
 
+**Short messages overtake long ones** between a site and the coordinator ([rejected](../experiments/overtaking/links.patch)). Uploads and totals of over 128 KB gave way, and a socket held at most 256 KB unsent.
+Three sites of 9,000 people ran a week with shared PCs, behind a limit that the kernel enforced. The machine's load average was 100 to 300 on 32 cores.
+
+| median for a new and an admitted model, s | look-ups of each kind | without | with |
+|---|---|---|---|
+| 100 Mbit/s for all three, a third used, and a queue of 40 ms | 4 | 14.3 and 12.9 | 14.2 and 12.6 |
+| 60 Mbit/s, three quarters used, and a deep queue | 2 | 33.6 and 34.4 | 39.9 and 34.0 |
+
+So it gained nothing. On the first link little waits, and on the second the queue is probably in the network, where no sender can reorder it. A nearly full link does make look-ups as slow as those at full size.
+We did not get a run with a full link and a shallow queue, where it should help.
+
 **A first look-up waits for the freeze's survey** by quality control, which reads 32 chunks. With a single slow worker that took 9 s, or 20 s during a week. It is unchanged.

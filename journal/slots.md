@@ -39,6 +39,8 @@ These are not timings of real machines. The price is a read of the genotypes for
 
 So the first row does not wait for all null fits, and five passes followed each other without a pause. **We did not show 20 hours for 1,000 traits at full size.** That needs 125,000 rows a second, which only the pass's own speed can give.
 
+A submission of a billion rows or more is told the disk space that it needs, from constants. The sites' real free space is known only to the coordinator, and is not compared.
+
 Room for more than 128 scans gains one analyst nothing. With exactly 64 slots the next scans are planned only after the first have ended, which we estimate at under 1% of the time.
 
 ## What had assumed a few dozen scans

@@ -1,6 +1,7 @@
 //! `cofit scan`, with which an analyst submits, follows, controls and exports scans.
 
 pub(crate) mod coloc;
+mod disk_need;
 pub(crate) mod export;
 mod follow;
 mod genes;
@@ -24,6 +25,7 @@ use cofit_protocol::analyst::{ScanControl, ScanState, ScanStatus};
 
 pub(crate) use self::model::{GenomeBuild, ModelArgs, segments};
 pub(crate) use self::submit::parse_timeout;
+pub(crate) use disk_need::note_disk_need;
 pub(crate) use follow::follow;
 pub(crate) use list_file::ListFile;
 pub(crate) use model::expand_ranges;

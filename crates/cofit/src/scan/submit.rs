@@ -134,6 +134,7 @@ pub(crate) async fn run(analyst: &mut Analyst, args: &SubmitArgs, output: &Print
             Some(if is_alone { key.clone() } else { format!("{key}/{phenotype}") });
         new.push(request);
     }
+    super::note_disk_need(&new);
     let (mut ids, mut failure) = (Vec::new(), None);
     while ids.len() < new.len() && failure.is_none() {
         match analyst.submit_some(&new[ids.len()..]).await {

@@ -13,7 +13,7 @@ use serde_json::{Map, Value, json};
 use super::options::ScanOptions;
 use super::{file, status};
 use crate::output::{Printer, table};
-use crate::scan::{ListFile, requests, requests_on_earlier};
+use crate::scan::{ListFile, note_disk_need, requests, requests_on_earlier};
 
 /// The text that follows the options in `cofit study submit --help`.
 pub(super) const EXAMPLE: &str = "\
@@ -98,6 +98,7 @@ pub(super) async fn submit(
     output: &Printer,
 ) -> Result<()> {
     StudyRow::label(study, &mut all);
+    note_disk_need(&all);
     let mut scans = Vec::new();
     while let Some(alike) = lifetimes[scans.len()..].chunk_by(|a, b| a == b).next() {
         let (done, next) = (scans.len(), &all[scans.len()..][..alike.len()]);
