@@ -76,6 +76,8 @@ Admission now uses all of a gateway's cores. These are three alternating runs of
 | the worker's CPU, s | 14.3, 11.3, 11.2 | 8.4, 8.1, 8.4 |
 | the worker's peak, MB | 1,178, 1,178, 1,175 | 1,146, 1,158, 1,142 |
 
+At full size, on other and busier machines, the plans ended after 22 s and the first rows came after 48 s, against 34 and 54 s at `79573d56`. A slow worker held 1.36 GB.
+
 **So the targets of 45 s and 1 GB are both missed.** Half of the time is still the slow worker's, and its profile is flat: the moments take 19%, the system's clearing of new pages 13%, and no other part over 10%.
 All of that needs the null fit, so the worker idles for the first 17 s.
 
