@@ -31,6 +31,8 @@ OWN_PCS = [f"PC{n}" for n in range(1, 10)]
 SCANS = [replace(scan_of(it), covar=["age", "sex"], site_covar=OWN_PCS) for it in TRAITS]
 PEOPLE_PER_SITE = 400
 REFITTED_ROWS = 4
+# The outlier check would hold the PCs of such small sites.
+NO_CHECKS = {"policy": "none"}
 
 
 def keep_restarting(cluster: Cluster, interval_s: float, ended: threading.Event) -> int:
@@ -58,7 +60,7 @@ def main() -> str | None:
         size = {"people": PEOPLE_PER_SITE * options.sites, "variants": options.variants}
         data = synth(Path(scratch, "data"), program, preset="borealis", sites=options.sites, **size)
         state, ended = Path(scratch, "state"), threading.Event()
-        with Cluster(data, state, None, program, None, groups=options.groups) as cluster:
+        with Cluster(data, state, NO_CHECKS, program, None, groups=options.groups) as cluster:
             with Meter(cluster.nodes(role="coordinator")) as meter, ThreadPoolExecutor() as pool:
                 restarts = pool.submit(keep_restarting, cluster, options.restart_every, ended)
                 try:

@@ -38,6 +38,10 @@ longer copied, which hardly showed. Both would be far above 2 GB at 50 million. 
 so a fifth is still missed. The only change for it was that a site's task no longer polls its rare duties for every message, and no gain showed. At 100 sites the profile is flat: the
 kernel 37%, tasks and links 16%, TLS 9%, the coordinator's own code 9%, signatures 6% and adding 5%. Fewer and larger jobs at many sites, or delaying writes to join them, were not tried.
 
+**With their own PCs,** eight scans of 5,000 variants at 100 sites took 61 bytes a row and site, plans included, where the target was 40.
+The outlier check holds such small sites' PCs, so the bench runs under the policy `none`. `--groups 4` gave 61 too, probably because that policy tests no shares, so the target of 100 for four groups is not shown.
+At 60 sites and 3,000 variants, with one site restarting every 5 s, they took 73. No refitted row was wrong. These are single runs on an overloaded machine, which could not hold 250 sites.
+
 ## Where a gateway's memory went
 
 At full size a gateway's peak crept from 3 to 5.1 GB. We expected a leak of 8 bytes a row. There is none: over 14 million rows of 1,200 people, the resident size stayed between 400 and 475 MB.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** Two second readings of [the ledger's changes for growth](../ledger-growth.md). Each was then shown by a test, which fails without its fix.
+**Found by.** Two second readings of [the ledger's changes for growth](../ledger-growth.md). Each has a test. Those of the first and the last were seen to fail without their fixes, and the other two were run only with theirs.
 
 | fault | cause | fix | test |
 |---|---|---|---|
