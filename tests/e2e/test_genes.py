@@ -337,6 +337,7 @@ def test_a_site_holds_what_it_does_not_carry_and_an_indel_without_its_mirror(tmp
         SimpleNamespace(name=name, g=random.binomial(2, 0.02 * ~(lacks & (SITES == 3))), classes=it)
         for name, it, lacks in zip(names, classes, lacking, strict=True)
     ]
+    variants[2].g = random.binomial(2, 0.3, PEOPLE)
     for site in range(len(SIZES)):
         folder, who = data / f"sites/s{site}", np.flatnonzero(SITES == site)
         folder.mkdir(parents=True)
@@ -353,8 +354,10 @@ def test_a_site_holds_what_it_does_not_carry_and_an_indel_without_its_mirror(tmp
     }.items():
         (data / f"genes/{name}.txt").write_text(text)
     with Cluster(data, tmp_path / "state", policy="none") as cluster:
-        rows = read(cluster.scan("--pheno", "y"))
+        scan, rows, _ = scanned(cluster, "--pheno", "y", model=())
+        done = cluster.run("scan", "genes", scan, "--out", tmp_path / "genes.tsv")
     assert list(rows.N_CALLED) == 4 * [PEOPLE]
+    assert "above 0.1: 1, such as A.lof" in done.stderr
 
 
 def test_a_restart_keeps_the_freeze_and_an_export_verifies(cluster):

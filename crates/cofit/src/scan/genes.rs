@@ -6,13 +6,17 @@ use anyhow::{Result, ensure};
 use cofit_client::strata::complete_results;
 use cofit_client::{Analyst, frozen, snapshot};
 use cofit_protocol::analyst::ScanState;
+use cofit_report::Results;
 use cofit_report::gene_tests::{GENE_WIDE_LOG10P, gene_tests, write_gene_table, write_mask_table};
 use serde_json::json;
 
 use super::export::{check_table_name, print_notices, require_rows};
 use super::{ScanIdArg, full_id};
 use crate::last_copy::require_replaceable;
-use crate::output::Printer;
+use crate::output::{Printer, print_notice};
+
+/// A pool with a higher `ALT_FREQ` gets a notice. It is a choice, which only the longest genes should reach.
+const MAX_POOL_FREQUENCY: f64 = 0.1;
 
 /// The options of `cofit scan genes`.
 #[derive(clap::Args)]
@@ -58,6 +62,7 @@ pub(super) async fn run(analyst: &mut Analyst, args: GenesArgs, output: &Printer
         require_replaceable(analyst, &results, path).await?;
     }
     print_notices(&results, &id);
+    print_common_pools(&results);
     let tests = gene_tests(&results);
     ensure!(!tests.is_empty(), "scan {id} has no variant or pool of any gene; scan other regions");
     write_gene_table(&args.out, &results, &tests)?;
@@ -68,4 +73,21 @@ pub(super) async fn run(analyst: &mut Analyst, args: GenesArgs, output: &Printer
         &format!("genes: {}; tested: {tested}; with p below 2.5e-6: {significant}; see {}", tests.len(), args.out.display()),
         &json!({ "out": args.out.to_string_lossy(), "genes": tests.len(), "tested": tested, "significant": significant }),
     )
+}
+
+/// Names the pools that seem to have a common variant, which would drown their rare ones.
+fn print_common_pools(results: &Results) {
+    let genes = results.list.genes().into_iter().flat_map(|table| &table.genes);
+    let pools = genes.flat_map(|gene| &gene.units).filter(|it| it.is_pool).map(|it| it.variant);
+    let is_common = |pool: &_| {
+        results.get(*pool).calls().is_some_and(|it| it.alt_frequency > MAX_POOL_FREQUENCY)
+    };
+    if let common @ [first, ..] = &Vec::from_iter(pools.filter(is_common))[..] {
+        print_notice(&format!(
+            "pools with an ALT_FREQ above {MAX_POOL_FREQUENCY}: {}, such as {}; if one has a common \
+             variant, give that a frequency in `cofit variants pools`",
+            common.len(),
+            results.list.get(*first).id
+        ));
+    }
 }
