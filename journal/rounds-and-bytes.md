@@ -118,3 +118,13 @@ So the batches alone cannot meet that target, and their tail is the largest part
 | Newton-Raphson beside the later series | It would save about four rounds of the tail, and make the bulk wait for its reads. |
 | An aim for quantitative traits with many shared columns | It would save about 2 bytes a row with shared PCs (estimated), for twice the gateway's work on those rows. |
 | Forecasting one scan's dosages from another's | It would save about 1.7 bytes (estimated), for one more round. |
+
+## A row's bytes by round
+
+These are one site's uploads in the week with own PCs, at 620,000 people. They come to about 30 bytes, against a target of 25.
+
+| carriers | coarse total | vote | exceptions | dosages | aim | series | verdict | tail | records |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.6 | 2.3 | 1.0 | 0.5 | 4.3 | 11.8 | 6.5 | 0.4 | 1.7 | 1.5 |
+
+We found no way to 25 without more rounds. The coordinator's link carried 280 Mbit/s at 84,000 rows a second, which projects to 570 at 170,000. With shared PCs it would be full at about 137,000.

@@ -157,3 +157,26 @@ and 8,192 variants on one busy Xeon, with line tables and call stacks. A seventh
 |---|---|
 | Long runs of proved fields travel several to a value, in the same bits. Votes and counts are two fifths of a row's fields. | the tags from 1.65% to 1.2% |
 | [A chunk's fits in the order of their frequency](../experiments/row-cost/by-frequency.patch), so that a block of eight has one kind of record | unpacking from 9.1% to 7.7%, but the sort took half of that back and uploads grew by 0.2 bytes. Not kept: what remains is cache misses. |
+
+A row also drops its forecasts once its series is sent, which is about 140 bytes by the sizes of the types.
+
+**The whole did not move.** The week ran three times each at `79573d56` and `23934da6`, in turn on a quiet EPYC with AVX2, with 620,000 people and 12,288 variants. That was before the forecasts were dropped.
+Gateways took 13.5, 11.6 and 11.3 µs a row before, and 11.3, 12.3 and 11.4 after. Uploads went from 30.0 to 30.2 bytes, and the largest gateway's peak from 1.54 to 1.60 GB up to 1.57 to 1.63.
+At full size `9424d0bf` peaked at 2.4 GB, and at 2.9 at the largest site. So the targets of 8 µs and 2 GB are both missed.
+
+### Returning memory sooner
+
+Ten scans of 230,000 rows in all ran with different settings of the allocator, on a very busy machine. The largest site has 212,000 people. Each run reused the admissions and null fits of an earlier one.
+
+| freed memory is returned | runs | largest gateway's peak in planning, MB | in the rows | its µs a row | the mean gateway's |
+|---|---|---|---|---|---|
+| after 4 s, in whole huge pages, as now | 3 | 1,140 to 1,250 | 980 to 1,130 | 14.3 to 15.5 | 9.4 to 10.0 |
+| after 4 s, in small pages | 5 | 1,160 to 1,240 | 880 to 1,050 | 15.8 to 16.8 | 10.0 to 11.1 |
+| that, after 1 s or 0.2 s | 2 | 1,180 to 1,210 | 900 to 940 | 15.6 to 15.8 | 10.0 to 10.2 |
+| in small pages, and at once from 1 MiB | 1 | 990 | 770 | 18.6 | 10.3 |
+| always at once (`MIMALLOC_PURGE_DELAY=0`) | 2 | 920 to 950 | 640 to 670 | 20.0 to 20.1 | 11.6 to 11.7 |
+
+None was kept. A third of the peak is free memory, but returning it costs that gateway a third more CPU. An operator who is short of memory can set that variable.
+
+Small pages at first seemed to save a third for nothing. But their baseline, of 1,840 and 1,310 MB, was an earlier run that did not repeat. It was probably the one that made the null fits.
+The allocator also reads a size without a unit as bytes, which spoiled two controls. They are counted as what they were.

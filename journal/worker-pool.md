@@ -140,6 +140,12 @@ Eight scans of 60,000 variants ran at four sites, of which the largest had six s
 
 All eight exports were identical to those of a run without faults. The wait is the 10 s until a silent link counts as lost, less the work that was in hand. This has not been run at full size.
 
+At full size, two lost shards' rows took 330 s on their replacements, against a target of 30. Those shards are drawn and have no files, so no other worker could stand in. We infer that most of that time went on the new machine, its shard and its designs.
+The waiting chunks themselves are shared: with eight model workers, they take 0.35 of the time that their holder would need alone.
+
+A ten-minute outage of another site cost about 270 s, against a target of 120. The stock bounds what a site can do meanwhile. It has half of the smallest worker's free disk, or about 40 million rows, and no later reads.
+Two thirds of the disk would save about 40 s, and one stored value for a chunk's counts and first read about 15. Both are estimates, and neither was built.
+
 ## Loans from a worker with one core
 
 At full size, with every stock full, the week stopped at 155,000 rows a second. Two of the slow site's workers were on hosts 2.6 times slower than the rest, and the other 35 were idle.
