@@ -11,9 +11,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from e2e.cluster import until
+from e2e.settings import settings_of
 from faults.client import UNDER_WAY
 from faults.record import Call
 from faults.rig import Rig
+from retiring import spoil_one_file
 
 MODELS = [["--covar", "age,sex,PC1,PC2", "--site-intercepts"], ["--covar", "age,sex"]]
 TRAITS = ["disease", "height", "rare_disease"]
@@ -53,6 +55,9 @@ class Analysts:
         self.rig, self.client, self._serial = rig, rig.client, itertools.count()
         self._stopped, self._few_people = threading.Event(), itertools.count()
         self.as_approver = ["--profile", rig.cluster.state / "approver.toml"]
+        self._archives = [*map(Path, settings_of(rig.cluster.profile)["archives"])]
+        # The last confirmed move of each scan that has had any, or None after one that failed.
+        self._moves: dict[str, str | None] = {}
         listed = (rig.data / "variants.tsv").read_text().splitlines()[-4000:]
         self._names = [line.split("\t")[2] for line in listed]
         roles = self.roles()
@@ -64,7 +69,7 @@ class Analysts:
 
     def roles(self) -> list[Callable[[random.Random], None]]:
         roles = [self._scan, self._race, self._study, self._long_scan, self._look_up, self._approve]
-        return [*roles, self._scan, self._scan]
+        return [*roles, self._scan, self._scan, self._retire, self._strata]
 
     def stop(self) -> None:
         self._stopped.set()
@@ -81,6 +86,15 @@ class Analysts:
                     break
                 self._release(unfinished)
             time.sleep(1)
+
+    def leave_one_copy_of_each(self) -> None:
+        """Ends every interrupted move by a recall, and then deletes the recalled scans' files."""
+        for scan, move in self._moves.items():
+            if move is None:
+                until(lambda scan=scan: self._move("recall", scan), "a recall", 2 * PATIENCE_S, 1)
+            if move != "retire":
+                for path in (path for it in self._archives for path in it.glob(f"{scan}-*")):
+                    path.unlink()
 
     def export_all(self) -> None:
         def export(scan: dict) -> None:
@@ -182,6 +196,21 @@ class Analysts:
             self.follow(scan, draw)
         self._stopped.wait(5)
 
+    def _strata(self, draw: random.Random) -> None:
+        """Both tables are asked for at once, when they must be refused, and after the scans."""
+        name = f"strata{next(self._serial)}"
+        words = ["--pheno", draw.choice(TRAITS[:2]), *MODELS[1], "--site-intercepts"]
+        words += ["--region", "22", "--by", "sex", "--name", name]
+        while not (call := self.client.run("scan", "submit", *words, timeout_s=PATIENCE_S)).ok:
+            if self._stopped.wait(1):
+                return
+        for scans in ([], call.answer["scans"].values()):
+            for scan in scans:
+                self.follow(scan, draw)
+            for verb in ("compare", "meta"):
+                self.rig.record.add(self._ask_for_table([verb, "--study", name], PATIENCE_S))
+        self._stopped.wait(10)
+
     def _long_scan(self, draw: random.Random) -> None:
         """Every variant, so that jobs have several batches. The approver's pass has no other."""
         words = ["--pheno", draw.choice(TRAITS[:2]), *MODELS[0], *self._key(), *self.as_approver]
@@ -203,6 +232,25 @@ class Analysts:
         call.words += ["--variants", ",".join(wanted)]
         self.rig.record.add(call)
         self._stopped.wait(3)
+
+    def _retire(self, draw: random.Random) -> None:
+        """Moves a complete scan, and exports it. One of two verified files may be spoilt first."""
+        complete = [scan["id"] for scan in self._list() or [] if scan["state"] == "complete"]
+        if not complete:
+            return
+        scan = draw.choice([*self._moves] if self._moves and draw.random() < 0.6 else complete)
+        if self._moves.get(scan) == "retire" and draw.random() < 0.5:
+            spoil_one_file(self._archives, scan, draw)
+        verb = draw.choice(["retire", "recall"]) if scan in self._moves else "retire"
+        self._move(verb, scan, draw.choice([draw.uniform(0.05, 1), *[PATIENCE_S] * 3]))
+        self._stopped.wait(draw.uniform(0, 4))
+        self.client.status(scan, PATIENCE_S)
+        self.client.export(scan, PATIENCE_S)
+
+    def _move(self, verb: str, scan: str, patience_s: float = PATIENCE_S) -> bool:
+        call = self.client.run("ledger", verb, scan, *self.as_approver, timeout_s=patience_s)
+        self._moves[scan] = verb if call.ok else None
+        return call.ok
 
     def _approve(self, _: random.Random) -> None:
         self._release(self._list() or [])

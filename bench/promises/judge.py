@@ -8,9 +8,12 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 from functools import partial
+from itertools import islice
 from pathlib import Path
 
 import analyses
+import retiring
+import strata
 from analysts import CROWD, HELD_TRAIT, can_go_on, is_of_few_people
 from faults import audit, checker
 from faults.history import Export, ScanHistory
@@ -66,6 +69,7 @@ class Judge:
             self.a_request_gives_one_set_of_scans,
             self.confirmed_decisions_stay,
             self.only_changes_end_scans,
+            self.every_row_outlives_the_last_fault,
             *self.own_checks(),
         ):
             checks[check.__name__] = check
@@ -79,6 +83,8 @@ class Judge:
             self.held_scans_wait_for_an_approver,
             self.only_few_people_need_their_own_approval,
             self.a_revoked_key_is_refused,
+            self.confirmed_moves_to_and_from_archives_stay,
+            self.tables_of_strata_follow_from_their_rows,
         ]
 
     def summary(self) -> str:
@@ -198,7 +204,8 @@ class Judge:
             yield call, Export(self.record.export(call.export))
 
     def look_ups_give_the_published_rows(self) -> Iterator[str]:
-        """Each row is one that the last export has, and none of an earlier export is missing."""
+        """Each row is one that the last export has, and none of an earlier export is missing,
+        unless its scan may have been retired and the command has said that some are."""
         scans = {scan.id: scan for scan in self.history.scans if scan.exports}
         names: dict[Export, set[str]] = {}
         for call, table in self.look_ups():
@@ -211,11 +218,25 @@ class Judge:
                 if "\t".join(row[name] for name in last.columns) not in last.published:
                     yield f"the look-up at {call.start:.1f} has a row that {scan} lacks: {line}"
             for scan in scans.values():
+                if retiring.is_retired(scan, call) is not False and "retired" in call.stderr:
+                    continue
                 for export in [e for c, e in scan.exports if c.end < call.start][-1:]:
                     if export not in names:
                         names[export] = {line.split("\t", 3)[2] for line in export.published}
                     if lost := [n for n in wanted & names[export] if (scan.id, n) not in found]:
                         yield f"the look-up at {call.start:.1f} lacks {lost} of {scan.id}"
+
+    def tables_of_strata(self) -> Iterator[tuple[Call, Export, list[Export]]]:
+        for call in (c for c in self.history.calls if c.verb in ("compare", "meta") and c.ok):
+            name = call.option("--study")
+            scans = [scan for scan in self.history.scans if scan.submit.option("--name") == name]
+            exports = [scan.exports[-1][1] for scan in scans if scan.exports]
+            yield call, Export(self.record.export(call.export)), exports
+
+    def tables_of_strata_follow_from_their_rows(self) -> Iterator[str]:
+        for call, table, exports in self.tables_of_strata():
+            for problem in islice(strata.problems(call.verb, table, exports), 1):
+                yield f"{' '.join(call.words[:3])}: {problem}"
 
     def _calls(self, *words: str) -> list[Call]:
         return [call for call in self.history.calls if call.words[: len(words)] == [*words]]
@@ -278,6 +299,21 @@ class Judge:
                 for cancel in (cancel for cancel in cancels if cancel.end < call.start):
                     if cancel.answer["state"] == "cancelled" != status["state"]:
                         yield f"{scan.id} was cancelled, but is {status['state']}"
+
+    def confirmed_moves_to_and_from_archives_stay(self) -> Iterator[str]:
+        if not any(call.ok for call in self._calls("ledger", "recall")):
+            yield "no scan was recalled"
+        for scan in self.history.scans:
+            yield from retiring.wrong_places(scan)
+
+    def every_row_outlives_the_last_fault(self) -> Iterator[str]:
+        """The last fault empties the databases, and an export that then fails loses rows too."""
+        calm = max(fault.end for fault in self.history.faults)
+        for scan in self.history.scans:
+            has_rows = scan.exports or any(status["published"] for _, status in scan.statuses)
+            if has_rows and not any(call.start > calm for call, _ in scan.exports):
+                failed = [call.stderr for call in scan.calls if call.verb == "results"][-1:]
+                yield f"{scan.id} was not exported at the end: {failed}"
 
     def a_revoked_key_is_refused(self) -> Iterator[str]:
         (revocation,) = self._calls("charter", "revoke")

@@ -6,6 +6,8 @@ from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 
+import retiring
+import strata
 from analysts import FEW_PEOPLE, is_of_few_people
 from faults import checker
 from faults.history import Export, ScanHistory
@@ -52,6 +54,12 @@ def caught(judge: Judge) -> dict[str, bool]:
     is_refuted = partial(_is_refuted, judge)
     return {
         **_caught_in_approvals(judge),
+        "a forgotten retirement": any(map(_is_caught_without_archives, judge.history.scans)),
+        "one stratum for the other": is_refuted("--by", _with_model(stratum="sex=0")),
+        "exchanged strata in a comparison": any(
+            any(strata.problems(call.verb, table, exports[::-1]))
+            for call, table, exports in judge.tables_of_strata()
+        ),
         "a HET_Q that is 1 off": any(judge.wrong_tests(tested, [lead])),
         "recessive rows for dominant ones": is_refuted("recessive", _with_model(coding="dominant")),
         "the frequency of controls for that of cases": is_refuted("--case-freq", _swap_frequencies),
@@ -84,6 +92,11 @@ def _caught_in_approvals(judge: Judge) -> dict[str, bool]:
             ("a hold that does not say that it concerns a few people", unsaid),
         ]
     }
+
+
+def _is_caught_without_archives(scan: ScanHistory) -> bool:
+    statuses = [(call, {**status, "archives": []}) for call, status in scan.statuses]
+    return any(retiring.wrong_places(replace(scan, statuses=statuses)))
 
 
 def _is_refuted(judge: Judge, option: str, change: Callable[[ScanHistory], ScanHistory]) -> bool:

@@ -57,6 +57,15 @@ def counts(judge: Judge) -> dict[str, int]:
         "holds of a few people that a study's plain approval met": sum(
             is_of_few_people(scan) for _, held in judge.plain_approvals() for scan in held
         ),
+        **{
+            f"scans {what}": sum(it.ok for it in history.calls if it.words[:2] == ["ledger", verb])
+            for what, verb in [("retired", "retire"), ("recalled", "recall")]
+        },
+        "moves that failed or were interrupted": sum(
+            call.verb == "ledger" and not call.ok for call in history.calls
+        ),
+        "estimates in a stratum": len(estimates("--by")),
+        "tables of strata": len(list(judge.tables_of_strata())),
         "look-ups": sum(call.verb == "lookup" and call.ok for call in history.calls),
     }
 

@@ -6,6 +6,7 @@ import math
 import zlib
 from dataclasses import dataclass, replace
 from functools import cache, partial
+from itertools import dropwhile
 from pathlib import Path
 
 import pandas as pd
@@ -14,6 +15,7 @@ from faults.record import Call, Record
 from further_models import FurtherModel
 from oracle import Data, Model
 from oracle.data import Site
+from strata import LEVELS
 
 
 class SeasonRecord(Record):
@@ -52,7 +54,11 @@ class SeasonHistory(History):
         options = {"coding": submit.option("--coding"), "case_freq": "--case-freq" in submit.words}
         options |= {"site_pcs": "--site-pcs" in submit.words}
         options |= {"polygenic": "--polygenic" in submit.words}
-        return FurtherModel(**vars(super()._analysis(submit, trait)), **options)
+        trait, _, stratum = trait.partition(":")
+        scan = super()._analysis(submit, trait)
+        if stratum:
+            scan = replace(scan, covar=tuple(it for it in scan.covar if it != "sex"))
+        return FurtherModel(**vars(scan), **options, stratum=stratum or None)
 
 
 def _with_steps_apart(call: Call) -> Call:
@@ -65,11 +71,16 @@ def _with_steps_apart(call: Call) -> Call:
 
 
 def _as_scans(call: Call) -> Call:
-    if call.words[0] != "study":
+    """A stratum becomes a trait such as `height:sex=0`."""
+    if call.words[0] == "study":
+        traits = names = Path(call.words[2]).stem.split("+")
+    elif "--by" in call.words:
+        traits, names = [f"{call.traits[0]}:sex={level}" for level in LEVELS], LEVELS
+    else:
         return call
-    traits = Path(call.words[2]).stem.split("+")
-    ids = [call.answer["scans"][trait] for trait in traits] if call.ok else []
-    words = ["scan", "submit", "--pheno", *traits, *call.words[3:]]
+    ids = [call.answer["scans"][name] for name in names] if call.ok else []
+    options = dropwhile(lambda word: not word.startswith("--"), call.words[3:])
+    words = ["scan", "submit", "--pheno", *traits, *options]
     return replace(call, words=words, stdout=json.dumps({"ids": ids}))
 
 

@@ -25,6 +25,7 @@ from faults.nemesis import DISKS, LINK_BYTES_PER_S, Nemesis, Step
 from faults.rig import Rig, repeating
 from faults.shards import WatchedSite
 from idle_workers import IdleWorkers
+from retiring import archives_of
 
 # A job takes several batches only while a scan has 65,536 variants left.
 SITES, PEOPLE, VARIANTS = 10, 3000, 80_000
@@ -333,6 +334,7 @@ class Season:
     def finish(self) -> None:
         print(time.strftime("%X"), "the faults have ended", flush=True)
         self.analysts.finish()
+        self.analysts.leave_one_copy_of_each()
         dead = [node["name"] for node in self.rig.cluster.nodes(pid=None)]
         assert not dead, f"{dead} died unprovoked"
         # The last exports come from what the sites kept.
@@ -361,7 +363,7 @@ def draw_data(folder: Path, seed: int) -> Path:
 def consortium(data: Path, standby: bool, fill_disks: bool) -> Iterator[Rig]:
     options = {"standby": True} if standby else {"coordinators": 2}
     options |= {"small_disks": [f"{WITHDRAWING}-gateway"]} if fill_disks else {}
-    with AuditedRig(data, data.parent, workers=2, **options) as rig:
+    with AuditedRig(data, data.parent, workers=2, **options) as rig, archives_of(rig):
         WatchedSite(rig.cluster, SHARDED, [[0, 2], [1, 2]])
         yield rig
 
