@@ -4,10 +4,12 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 
 import analyses
+import fits
 import further_models
 import offsets
 import signals
 from faults.history import Export, ScanHistory
+from faults.record import Call
 from judge import Judge
 from oracle import Derived, Model, Report
 from scans import Inputs
@@ -22,6 +24,7 @@ class FurtherJudge(Judge):
             self.a_repeated_search_gives_the_same_table,
             self.searches_give_the_pooled_signals,
             self.a_search_runs_each_step_once,
+            self.fits_with_a_score_are_the_pooled_fit_of_their_time,
         ]
 
     def compare(self, scan: ScanHistory, inputs: Inputs, model: Model, rows: list[dict]) -> Report:
@@ -80,3 +83,18 @@ class FurtherJudge(Judge):
         for step, count in Counter((it["name"], it["model"]) for it in steps).items():
             if count > 1:
                 yield f"{step} ran {count} times"
+
+    def fit_tables(self) -> Iterator[tuple[Call, Export, list[Inputs]]]:
+        """Each comes with the inputs that were in force since its key was first used."""
+        calls = self._calls("fit")
+        for call in (call for call in calls if call.ok):
+            key = call.option("--request-key")
+            start = min(it.start for it in calls if it.option("--request-key") == key)
+            possible = [it for it in self.inputs if start < it.replaced and it.start < call.end]
+            yield call, Export(self.record.export(call.export)), possible
+
+    def fits_with_a_score_are_the_pooled_fit_of_their_time(self) -> Iterator[str]:
+        """So no site keeps a score beyond its genotypes."""
+        for call, table, possible in self.fit_tables():
+            if not any(fits.is_pooled_fit(table, call.option("--pheno"), it) for it in possible):
+                yield f"the fit at {call.start:.1f} is {table.lines}"

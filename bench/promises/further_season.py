@@ -8,12 +8,14 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
 
+import fits
 import numpy as np
 from analysts import MODELS, ON_LOSS, PATIENCE_S, TRAITS, Analysts, can_go_on, has_ended
 from e2e.cluster import until
 from e2e.cohorts import read_phenotypes, write_phenotypes
 from faults.cohorts import draw_cohorts
-from faults.rig import repeating
+from faults.history import Export
+from faults.rig import Rig, repeating
 from offsets import KeptOffsets
 from oracle import Data
 from season import WITHDRAWING, Season, consortium
@@ -30,7 +32,7 @@ class FurtherAnalysts(Analysts):
     outdated_freeze: str | None = None
 
     def roles(self) -> list[Callable[[random.Random], None]]:
-        return [self._cox, self._site_pcs, self._polygenic, self.search, self._approve]
+        return [self._cox, self._site_pcs, self._polygenic, self.search, self._fit, self._approve]
 
     def submit_polygenic(self) -> list[str]:
         return self.submit("--pheno", SIGNALS_TRAIT, *MODELS[0], "--polygenic", *self._key())
@@ -53,6 +55,15 @@ class FurtherAnalysts(Analysts):
                 self.client.run("scan", "cancel", scan["id"], timeout_s=PATIENCE_S)
             else:
                 super()._release([scan])
+
+    def _fit(self, draw: random.Random) -> None:
+        """Repeats the command under one key, since it fails while the fit is held."""
+        words = ["fit", "--pheno", draw.choice(TRAITS[:2]), "--covar", ",".join(fits.TERMS)]
+        words += ["--site-intercepts", *self._key(), "--name", "fit of the score"]
+        for _ in range(5):
+            self.rig.record.add(call := self._ask_for_table(words, PATIENCE_S))
+            if self._stopped.wait(2) or call.ok:
+                return
 
     def _cox(self, draw: random.Random) -> None:
         self._run(COX, draw)
@@ -124,8 +135,21 @@ def _scores(data: Data) -> dict[str, np.ndarray]:
     return {site: np.nansum([it[site] for it in chosen], axis=0) for site in data.sites}
 
 
+def register_score(rig: Rig, draw: random.Random) -> None:
+    """Its base scan is in the record like any other."""
+    words = ["--pheno", SIGNALS_TRAIT, *MODELS[0], "--request-key", "base"]
+    assert rig.client.wait(scan := rig.client.submit(*words))
+    export = Export(rig.record.export(rig.client.export(scan)))
+    estimates = [export.row(line) for line in export.lines if "\tOK\t" in line]
+    public = fits.write_public_weights(estimates, rig.folder / "public.txt", draw)
+    (weights := rig.data / f"scores/{fits.SCORE}.weights").parent.mkdir()
+    rig.cluster.run("score", "prepare", public, "--scan", scan, "--out", weights)
+    rig.cluster.up()
+
+
 def run(folder: Path, seed: int, faults: int, standby: bool, fill_disks: bool) -> None:
     with consortium(draw_data(folder, seed), standby, fill_disks) as rig:
+        register_score(rig, random.Random(seed))
         with repeating(KeptOffsets(rig).poll):
             season = FurtherSeason(rig, seed, standby)
             with ExitStack() as ending:

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 
+import fits
 import retiring
 import strata
 from analysts import FEW_PEOPLE, is_of_few_people
@@ -73,7 +74,12 @@ def caught(judge: Judge) -> dict[str, bool]:
 
 def caught_in_further_models(judge: FurtherJudge) -> dict[str, bool]:
     is_refuted, searches = partial(_is_refuted, judge), judge.searches()
+    *_, (call, table, _) = judge.fit_tables()
+    old = next(it for it in judge.inputs if it.what == "corrected phenotypes")
     return {
+        "a fit of the earlier genotypes": not fits.is_pooled_fit(
+            table, call.option("--pheno"), old
+        ),
         "a lost signal": any(any(judge.wrong_signals(one, rows[:-1])) for one, rows in searches),
         "rows with PCs for plain ones": is_refuted("--site-pcs", _with_model(site_pcs=False)),
         "rows with offsets for plain ones": is_refuted("--polygenic", _with_model(polygenic=False)),

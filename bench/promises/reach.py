@@ -18,6 +18,7 @@ PHRASES = {
 FURTHER_PHRASES = {
     "times that a site computed its PCs": "has computed its principal components",
     "times that a site fitted lost offsets again": "fits them again",
+    "times that a site computed the score": "begins to compute the score",
 }
 
 
@@ -74,6 +75,7 @@ def counts_of_further_models(judge: FurtherJudge) -> dict[str, int]:
     options, searches = ("--site-pcs", "--polygenic", "cox"), list(judge.searches())
     return {
         **{f"estimates with {option}": len(_estimates(judge, option)) for option in options},
+        "fits with a score": len(list(judge.fit_tables())),
         "searches within one set of inputs": len(searches),
         "signals beyond a locus's first": sum(r["SIGNAL"] != "1" for _, x in searches for r in x),
         **_logged(judge, FURTHER_PHRASES),

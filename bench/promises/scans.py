@@ -21,7 +21,7 @@ from strata import LEVELS
 class SeasonRecord(Record):
     """Shows all attempts at one request, and a study too, as one `scan submit`.
 
-    The steps of stepwise searches, which nobody submitted, are apart from the scans in each list.
+    The steps of stepwise searches, which nobody submitted, and fits are apart from each list's scans.
     """
 
     def calls(self) -> list[Call]:
@@ -64,9 +64,10 @@ class SeasonHistory(History):
 def _with_steps_apart(call: Call) -> Call:
     if not (call.verb == "list" and call.ok):
         return call
-    answer: dict[str, list[dict]] = {"scans": [], "steps": []}
+    answer: dict[str, list[dict]] = {"scans": [], "steps": [], "fits": []}
     for scan in call.answer["scans"]:
-        answer["steps" if (scan.get("name") or "").startswith("locus ") else "scans"].append(scan)
+        kind = (scan.get("name") or "").partition(" ")[0]
+        answer[{"locus": "steps", "fit": "fits"}.get(kind, "scans")].append(scan)
     return replace(call, stdout=json.dumps(answer))
 
 

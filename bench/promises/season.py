@@ -125,7 +125,7 @@ class Season:
 
     @contextmanager
     def changing(self, what: str) -> Iterator[None]:
-        start = time.time()
+        start = time.time() if (self.rig.folder / "inputs").exists() else 0
         yield
         change = {"what": what, "start": start, "end": time.time(), "withdrawn": self.withdrawn}
         inputs = self.rig.folder / "inputs"
