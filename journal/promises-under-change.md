@@ -170,3 +170,38 @@ then gets the scan's own approval or the flag, in turn. A new check requires tha
 - **Seven rows with `--site-pcs` were 1.5e-6 off.** With the components from the gateways' disks, the pooled fit gave the published `BETA` to every digit. Five sites' components agreed with the checker's to 1e-11, and one to 1e-5.
   The difference lay in nine people, who all lacked one variant. Its mean was exactly 190.5 steps, and that site's file has its alleles exchanged. The checker rounded towards the file's ALT allele, and now towards the list's.
 - **A scan had two sets of offsets.** Its phenotypes were corrected while it was being planned, so it was held, approved and fitted again before it had a row. The check now allows one further set for each change of inputs before the first row, and only if it appeared between the two.
+
+### A second load
+
+Another tester's load shares no code with this one. It also rotates keys, revokes analysts, backs up, rebuilds the history, and scans X and Cox models. It ran once at `79573d56`, with ten sites, shards and a standby.
+In 98 scans, 26 faults and 14 operators' actions, none of 147,642 rows was lost or changed, and the worst error of 1,800 refits was 1e-7.
+It complained that a standby's database fails `ledger check` and `ledger backup`, as the manual says it does. It also queried 167 withheld rows, because it does not know the rule for privacy groups. We did not recompute those.
+
+### Retirement, strata and scores
+
+| promise | season | check |
+|---|---|---|
+| A confirmed retirement or recall stays, and one archive is enough | first | An approver moves complete scans, and interrupts a quarter of the commands. One of two files is deleted, cut or flipped at random. Every status must show the right place, and the files of recalled scans are deleted before the last fault |
+| Every row outlives the loss of the databases | both | A scan whose last export failed had passed unnoticed unless it was complete |
+| [A stratum's rows, and the tables of `compare` and `meta`](../docs/strata.md) | first | The refit, and the arithmetic on the last exports |
+| [A fit with a registered score](../docs/scores.md) uses the present genotypes and people | second | The checker computes the score and the pooled fit for each copy of the inputs |
+
+Two runs tried retirement before it was merged, with a standby. All 25 checks held in each.
+
+| seed | faults | scans | retired | recalled | interrupted or failed | rows refitted | worst error |
+|---|---|---|---|---|---|---|---|
+| 11002, with full disks | 70 | 311 | 29 | 27 | 12 | 14,810 | 9.5e-8 |
+| 11003 | 76 | 309 | 29 | 25 | 10 | 14,913 | 1.0e-7 |
+
+The second exited with an error all the same. Its program had no `--by` yet, so the two errors that are planted in strata were missed, as they should be.
+
+### Attacks before merging
+
+| change | how | finding |
+|---|---|---|
+| [A standby gateway](standby-gateway.md) | real processes | **Healed takeovers lost published scans** with the coordinator's database. It had been merged. The second design passed those two schedules and four new ones |
+| Retirement | real processes, and reading | A symbolic link counted as the second copy, and a damaged frame hid the rows after it |
+| [Registered scores](fits-and-scores.md) | real processes | **A score of one variant gave one person's residual** in the row of a close proxy. Scans with variants now refuse scores |
+| [Pools](gene-tests.md) | real processes, and reading | Only carriers have a record, so a site that set one aside showed that it carries the variant. That happened to every indel whose mirror is listed |
+| Burden masks | reading | A mask shows whether the one person who carries two units is in a stratum |
+| Conditional scans with offsets | reading | The source's pins were not tied to its signed plan |

@@ -83,6 +83,8 @@ Three things had to follow, and each has a test.
 It takes one round in a job that knows a trait with people without weight, a second if that is so at one or two sites, and up to five more once a limit is passed. Only the Gram matrix of the sets and their products with those traits are computed, by counting bits.
 It does not look among the people with calls, so on Y a set of the male cases passes if the men have under three quarters of the cases.
 
+`bench/paper` at seed 77 held 25 of 78 scans with and without this rule, and in reverse order 39 against 38. We did not trace that one. The human steps and the withheld rows were the same. Its CPU time was not measured.
+
 ## The oracle, read against the definition
 
 Somebody who wrote neither compared the tests' oracle with the definition. It counts such people in `N`, `N_CASES`, `N_CALLED`, `ALT_FREQ` and `SITES`, and not as carriers, and it finds them by its own linear program.
