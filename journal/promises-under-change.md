@@ -195,6 +195,18 @@ Two runs tried retirement before it was merged, with a standby. All 25 checks he
 
 The second exited with an error all the same. Its program had no `--by` yet, so the two errors that are planted in strata were missed, as they should be.
 
+A trial of strata and scores at seed 11004 had 119 faults, 363 scans and 27 fits with a score. Every row and table was right, but five checks failed, because they did not know three things that the manual says:
+
+| what the program did | the check now |
+|---|---|
+| `--by` makes dry runs, which are listed | counts only other scans |
+| A cohort of women is not in `SITES` of a scan of men | leaves out of its group a site whose input file has nobody in the stratum |
+| A search starts again after a site's data have changed | allows one further run of a step for each restart, and one restart for each change |
+
+The same record then passed those five. That program had no retirement, and that seed no lead with a test of heterogeneity, so two planted errors had nowhere to go.
+
+Pools would need an oracle of their own in these seasons. So [a separate test](../tests/faults/test_masks.py) repeats scans with masks under 22 faults, compares them with a calm scan's, and reads them again after the database is lost.
+
 ### Attacks before merging
 
 | change | how | finding |
@@ -202,6 +214,7 @@ The second exited with an error all the same. Its program had no `--by` yet, so 
 | [A standby gateway](standby-gateway.md) | real processes | **Healed takeovers lost published scans** with the coordinator's database. It had been merged. The second design passed those two schedules and four new ones |
 | Retirement | real processes, and reading | A symbolic link counted as the second copy, and a damaged frame hid the rows after it |
 | [Registered scores](fits-and-scores.md) | real processes | **A score of one variant gave one person's residual** in the row of a close proxy. Scans with variants now refuse scores |
+| Fits without a variant | 82 tests of disclosure, with a fit before each scan | None. 135 fits ran and 49 were held, and no later verdict changed |
 | [Pools](gene-tests.md) | real processes, and reading | Only carriers have a record, so a site that set one aside showed that it carries the variant. That happened to every indel whose mirror is listed |
 | Burden masks | reading | A mask shows whether the one person who carries two units is in a stratum |
 | Conditional scans with offsets | reading | The source's pins were not tied to its signed plan |

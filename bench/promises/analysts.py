@@ -257,7 +257,7 @@ class Analysts:
 
     def _list(self) -> list[dict] | None:
         call = self.client.run("scan", "list", timeout_s=PATIENCE_S)
-        return call.answer["scans"] if call.ok else None
+        return [it for it in call.answer["scans"] if not it["dry_run"]] if call.ok else None
 
     def _run_as_approver(self, *words: object) -> Call:
         return self.client.run(*words, *self.as_approver, timeout_s=PATIENCE_S)

@@ -78,11 +78,18 @@ class FurtherJudge(Judge):
             yield from self.wrong_signals(scan, rows)
 
     def a_search_runs_each_step_once(self) -> Iterator[str]:
+        """Only a change of inputs starts a search again, with a scan that is named `loci of`."""
         last = [call for call in self._calls("scan", "list") if call.ok][-1]
         steps = (it for it in last.answer["steps"] if it["state"] not in ("failed", "refused"))
-        for step, count in Counter((it["name"], it["model"]) for it in steps).items():
-            if count > 1:
-                yield f"{step} ran {count} times"
+        counts = Counter((it["name"], it["model"]) for it in steps)
+        restarts = Counter(it["name"] for it in last.answer["steps"])
+        submitted = {scan.id: scan.submit.start for scan in self.history.scans}
+        for (name, model), count in counts.items():
+            scan = name.split()[-1]
+            changes = sum(submitted[scan] < it.end for it in self.inputs[1:])
+            again = min(restarts[f"loci of {scan}"], changes)
+            if count > again + name.startswith("locus"):
+                yield f"{name} ran {count} times: {model}"
 
     def fit_tables(self) -> Iterator[tuple[Call, Export, list[Inputs]]]:
         """Each comes with the inputs that were in force since its key was first used."""

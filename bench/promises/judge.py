@@ -108,7 +108,10 @@ class Judge:
                     (i.start for i in regrouped if scan.submit.start < i.end), default=math.inf
                 )
                 alone.scans = [replace(scan, exports=[x for x in scan.exports if x[0].end < until])]
-            alone.sites = {site for group in inputs.groups for site in group}
+            if scan.analysis.stratum:
+                # A cohort of women is in no fit of men.
+                alone.groups = strata.groups_with_people(inputs, scan.analysis.stratum)
+            alone.sites = {site for group in alone.groups for site in group}
             yield from check(alone, inputs.data(scan.submit.option("--region")))
 
     def _fit_all(self) -> Iterator[tuple[str, tuple[Inputs, list[str]]]]:

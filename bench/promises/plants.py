@@ -49,8 +49,7 @@ def caught(judge: Judge) -> dict[str, bool]:
         return bool(judge.best_fit(late)[1])
 
     tests = ((one, row) for one, rows in judge.leads for row in rows if row["HET_Q"] != "NA")
-    tested, lead = next(tests)
-    lead = {**lead, "HET_Q": str(float(lead["HET_Q"]) + 1)}
+    raised = ((one, {**row, "HET_Q": str(float(row["HET_Q"]) + 1)}) for one, row in tests)
 
     is_refuted = partial(_is_refuted, judge)
     return {
@@ -61,7 +60,7 @@ def caught(judge: Judge) -> dict[str, bool]:
             any(strata.problems(call.verb, table, exports[::-1]))
             for call, table, exports in judge.tables_of_strata()
         ),
-        "a HET_Q that is 1 off": any(judge.wrong_tests(tested, [lead])),
+        "a HET_Q that is 1 off": any(any(judge.wrong_tests(one, [row])) for one, row in raised),
         "recessive rows for dominant ones": is_refuted("recessive", _with_model(coding="dominant")),
         "the frequency of controls for that of cases": is_refuted("--case-freq", _swap_frequencies),
         "a lost row": is_seen(checker.published_rows_are_never_lost, lost),

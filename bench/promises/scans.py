@@ -15,13 +15,15 @@ from faults.record import Call, Record
 from further_models import FurtherModel
 from oracle import Data, Model
 from oracle.data import Site
-from strata import LEVELS
+
+LEVELS = ("0", "1")
 
 
 class SeasonRecord(Record):
     """Shows all attempts at one request, and a study too, as one `scan submit`.
 
     The steps of stepwise searches, which nobody submitted, and fits are apart from each list's scans.
+    The dry runs that `--by` makes are left out.
     """
 
     def calls(self) -> list[Call]:
@@ -65,9 +67,9 @@ def _with_steps_apart(call: Call) -> Call:
     if not (call.verb == "list" and call.ok):
         return call
     answer: dict[str, list[dict]] = {"scans": [], "steps": [], "fits": []}
-    for scan in call.answer["scans"]:
+    for scan in (scan for scan in call.answer["scans"] if not scan["dry_run"]):
         kind = (scan.get("name") or "").partition(" ")[0]
-        answer[{"locus": "steps", "fit": "fits"}.get(kind, "scans")].append(scan)
+        answer[{"locus": "steps", "loci": "steps", "fit": "fits"}.get(kind, "scans")].append(scan)
     return replace(call, stdout=json.dumps(answer))
 
 

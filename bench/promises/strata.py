@@ -4,8 +4,13 @@ from collections.abc import Iterator
 
 import numpy as np
 from faults.history import Export
+from scans import LEVELS, Inputs
 
-LEVELS = ("0", "1")
+
+def groups_with_people(inputs: Inputs, stratum: str) -> list[list[str]]:
+    sites, level = inputs.data().sites, int(stratum.removeprefix("sex="))
+    present = {name for name, it in sites.items() if (it.phenotypes(["sex"]).sex == level).any()}
+    return [[site for site in group if site in present] for group in inputs.groups]
 
 
 def problems(verb: str, table: Export, exports: list[Export]) -> Iterator[str]:
