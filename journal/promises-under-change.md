@@ -201,9 +201,9 @@ A trial of strata and scores at seed 11004 had 119 faults, 363 scans and 27 fits
 |---|---|
 | `--by` makes dry runs, which are listed | counts only other scans |
 | A cohort of women is not in `SITES` of a scan of men | leaves out of its group a site whose input file has nobody in the stratum |
-| A search starts again after a site's data have changed | allows one further run of a step for each restart, and one restart for each change |
+| A search starts again after a withdrawal | allows one further run of a step for each restart, and one restart for each withdrawal |
 
-The same record then passed those five. That program had no retirement, and that seed no lead with a test of heterogeneity, so two planted errors had nowhere to go.
+The same record then passed those five, when the last still allowed a restart for any change. That program had no retirement, and that seed no lead with a test of heterogeneity, so two planted errors had nowhere to go.
 
 Pools would need an oracle of their own in these seasons. So [a separate test](../tests/faults/test_masks.py) repeats scans with masks under 22 faults, compares them with a calm scan's, and reads them again after the database is lost.
 

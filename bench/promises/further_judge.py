@@ -78,7 +78,7 @@ class FurtherJudge(Judge):
             yield from self.wrong_signals(scan, rows)
 
     def a_search_runs_each_step_once(self) -> Iterator[str]:
-        """Only a change of inputs starts a search again, with a scan that is named `loci of`."""
+        """Only a withdrawal starts a search again, with a scan that is named `loci of`."""
         last = [call for call in self._calls("scan", "list") if call.ok][-1]
         steps = (it for it in last.answer["steps"] if it["state"] not in ("failed", "refused"))
         counts = Counter((it["name"], it["model"]) for it in steps)
@@ -86,7 +86,9 @@ class FurtherJudge(Judge):
         submitted = {scan.id: scan.submit.start for scan in self.history.scans}
         for (name, model), count in counts.items():
             scan = name.split()[-1]
-            changes = sum(submitted[scan] < it.end for it in self.inputs[1:])
+            changes = sum(
+                submitted[scan] < it.end and "withdrawal" in it.what for it in self.inputs
+            )
             again = min(restarts[f"loci of {scan}"], changes)
             if count > again + name.startswith("locus"):
                 yield f"{name} ran {count} times: {model}"
