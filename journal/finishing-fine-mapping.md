@@ -50,6 +50,10 @@ A conditioning variant has no row, and leaving it out gave no answer for the com
 
 All 34 sets without `NO_STEP_ROW`, `UNADJUSTED`, `UNFINISHED` or `FEW_CALLS` held a causal variant, and 70 of the 77 with one did. `PP_H4` was above 0.8 for 16 of 16 shared pairs, and for 0 of 52 others.
 
+## A second reader
+
+Somebody else followed the manual's page, and got its numbers. They found that `--p12` could exceed `--p1` and `--p2`, which is now refused, and that `--signal-p 0.9` makes signals of noise without a notice, which it still does.
+
 ## What remains
 
 Two thirds of these signals have one of those flags, since the sites lack so many variants. The flags cannot be made rarer without the sites' linkage, which nothing opens.

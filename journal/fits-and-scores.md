@@ -39,6 +39,8 @@ A limit on one variant's share of a score would leave pairs of scores open. So t
 
 Linear, logistic and Cox fits equal statsmodels' within 1e-6, Mendelian randomisation equals two-stage least squares, and a score's fit equals that of `plink2 --score`. plink2's `center` gives a missing call its uncentred mean, so the test leaves that option out.
 
+A score of over 2,000 variants in mixed formats also equals the oracle's, although a worker is killed while the site computes it.
+
 Of the 26 files in the tests of the PGS Catalog's own Python package, 15 were read. The other 11 were refused with their cause: they are not additive, lack positions, are cut short, or are no scoring file.
 Of 62 ways to save a scoring file again, none was misread. One was refused with a wrong cause, a chromosome written `2.0`, and is now read.
 
@@ -58,4 +60,5 @@ A mean's standard error is 0.10. The first 600 fits were one study, which took 3
 - A score's variants are common in the whole consortium. In a stratum some may be withheld, and the score's fit there, less the published rows, is one weighted sum of them. Two scores that differ in one such variant would give its row.
 - Weights that were trained in the consortium have no public file, so a site can only trust whoever trained them.
 - A site that lacks many of a score's variants has a score of less variance, and nothing says so beyond the freeze's warning.
+- The cost of a score of millions of variants has not been measured. It decodes each of them once at each site.
 - The exact AUC needs ranks across the sites.

@@ -1,6 +1,6 @@
 # A study's report
 
-`study report` adds no statistic. Its tables have the cells of `scan loci`, `scan coloc` and `fit`, and a test compares them cell by cell. The GWAS Catalog's validator and its metadata schema accept the deposit, also with `info` and for one sex.
+`study report` adds no statistic. Its tables have the cells of `scan loci`, `scan coloc`, `scan genes` and `fit`, and a test compares them cell by cell. The GWAS Catalog's validator and its metadata schema accept the deposit, also with `info` and for one sex.
 
 | question | answer, and why |
 |---|---|

@@ -441,3 +441,16 @@ def test_a_bad_line_is_named(truth, tmp_path, name, line, cause):
 def test_the_guide_runs_as_it_is_printed(tmp_path):
     follow(blocks("genes.md"), tmp_path)
     assert read(tmp_path / "genes.tsv").set_index("GENE").LOG10P_GENE["GENE1"] > 5.6
+
+
+def test_a_studys_report_has_the_tables_of_genes_and_masks(cluster, tmp_path):
+    (tmp_path / "plan.csv").write_text("name,pheno,masks\nplain,y,\nmasked,y,yes\n")
+    cluster.run("study", "submit", tmp_path / "plan.csv", "--name", "paper", *MODEL)
+    cluster.run("study", "report", "paper", "--out", paper := tmp_path / "paper")
+    outs = {folder: tmp_path / f"{folder}.tsv" for folder in ("genes", "masks")}
+    cluster.run("scan", "genes", "masked", "--out", outs["genes"], "--masks-out", outs["masks"])
+    for folder, expected in outs.items():
+        assert (paper / folder / "masked.tsv").read_text() == expected.read_text()
+    assert (paper / "genes/plain.tsv").exists() and not (paper / "masks/plain.tsv").exists()
+    significant = sum(read(outs["genes"]).LOG10P_GENE >= -np.log10(2.5e-6))
+    assert read(paper / "traits.tsv").N_GENES[1] == significant

@@ -3,15 +3,17 @@
 import gzip
 import json
 import shutil
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pandas as pd
 import pytest
 from known_issues.study import Study, snps, variant_id
-from oracle import Variant
+from oracle import Data, Variant
 
-from .cluster import Cluster, Failed, until
-from .cohorts import plink2
+from .cluster import Cluster, Failed, pause, synth, until
+from .cohorts import plink2, read_phenotypes
 from .test_fit import assert_terms, by_site, fit, pooled
 from .test_python import Analyst
 
@@ -257,3 +259,36 @@ def test_two_scores_that_differ_in_one_person_make_no_fit(tmp_path):
         for model in ["--pheno", "y", "--covar", "A,B"], ["--pheno", "A", "--covar", "B"]:
             status = cluster.outcome(cluster.submit(*model, "--site-intercepts", "--no-variants"))
             assert status["state"] in ("held", "refused"), status
+
+
+def test_a_score_of_any_format_is_right_although_a_worker_dies(tmp_path):
+    data = synth(tmp_path / "data", sites=6, people=3000, variants=3000, format="mixed")
+    truth, random = Data(data), np.random.default_rng(1)
+    weights = {it: random.normal(0, 0.01) for it in truth.listed}
+    rows = [(it.chromosome, it.position, it.alt, it.ref, w) for it, w in weights.items()]
+    public = write_public(tmp_path / "all.txt", pd.DataFrame(rows, columns=COLUMNS), head="")
+    with Cluster(data, tmp_path / "state", workers=2) as cluster, ThreadPoolExecutor() as pool:
+        cluster.wait(cluster.submit("--pheno", "height", "--name", "base"))
+        (data / "scores").mkdir()
+        prepare(cluster, public, data / "scores/PGS1.weights")
+        cluster.up()
+        pause(cluster.node(name=(worker := "site01-worker-2"))["pid"])
+        running = pool.submit(fit, cluster, tmp_path, "--pheno", "height", *MODEL)
+        until(lambda: "begins to compute" in cluster.log("site01-gateway"), "the computation")
+        cluster.kill(worker)
+        cluster.start(worker)
+        table = running.result()
+    kept, scores = pd.read_csv(data / "scores/PGS1.weights", sep="\t", comment="#"), Counter()
+    assert len(kept) > 2000
+    for row in kept.itertuples():
+        variant = Variant.of(str(row.CHROM), row.POS, row.REF, row.ALT)
+        for site, dosages in truth.dosages(variant).items():
+            scores[site] += np.nan_to_num(weights[variant] * (dosages - 2 * row.ALT_FREQ))
+    tables = [
+        pd.DataFrame({"IID": site.people, "PGS1": scores[name], "site": name}).merge(
+            read_phenotypes(data / "sites" / name)
+        )
+        for name, site in truth.sites.items()
+    ]
+    people = pd.concat(tables).rename(columns={"height": "y"}).dropna(subset=["y", "age"])
+    assert_terms(table, pooled(people, "y", people[["age", "PGS1"]], by_site(people)), people)

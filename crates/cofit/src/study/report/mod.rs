@@ -12,6 +12,7 @@ use cofit_client::{Analyst, Error, genome_build, require_whole_study, snapshot};
 use cofit_genotypes::VariantList;
 use cofit_protocol::StudyRow;
 use cofit_protocol::analyst::ScanStatus;
+use cofit_report::gene_tests::{GENE_WIDE_LOG10P, gene_tests, write_gene_table, write_mask_table};
 use cofit_report::signals::{ColocPriors, Thresholds};
 use cofit_report::{Genes, Report, Results, export_cells, export_columns, write_deposit};
 use serde_json::json;
@@ -31,7 +32,7 @@ const FIGURES: &str = "figures";
 const DEPOSIT: &str = "catalog";
 /// The GWAS Catalog takes no file with fewer rows.
 const MIN_DEPOSIT_ROWS: u64 = 100_000;
-const TRAIT_COLUMNS: [&str; 15] = [
+const TRAIT_COLUMNS: [&str; 16] = [
     "NAME",
     "SCAN",
     "TRAIT",
@@ -46,6 +47,7 @@ const TRAIT_COLUMNS: [&str; 15] = [
     "LAMBDA",
     "N_LOCI",
     "N_SIGNALS",
+    "N_GENES",
     "NOTES",
 ];
 
@@ -100,6 +102,7 @@ struct Findings {
     lambda: Option<f64>,
     loci: Option<usize>,
     signals: Option<usize>,
+    genes: Option<usize>,
     notes: Vec<String>,
 }
 
@@ -175,7 +178,7 @@ fn trait_cells(scan: &ScanStatus, found: Findings) -> Vec<Option<String>> {
     (names.map(|it| Some(it.to_owned())).into_iter())
         .chain(people.into_iter().chain(rows).map(|it| it.map(|it| it.to_string())))
         .chain([found.sites, found.lambda.map(|it| format!("{it:.4}"))])
-        .chain([found.loci, found.signals].map(|it| it.map(|it| it.to_string())))
+        .chain([found.loci, found.signals, found.genes].map(|it| it.map(|it| it.to_string())))
         .chain([(!found.notes.is_empty()).then(|| found.notes.join("; "))])
         .collect()
 }
@@ -234,6 +237,8 @@ impl Writer<'_> {
         found.loci = Some(leads.len());
         add_lines(&mut self.tables.loci, name, &results, &LEAD_COLUMNS, leads);
 
+        found.genes = self.write_genes(name, &results, snapshot.request.body.fits_masks())?;
+
         let build = genome_build(analyst, scan.freeze).await?;
         self.args.metadata.add_to(&mut results, &snapshot.request.body.analysis, build);
         found.notes.extend(self.write_deposit(name, &results)?);
@@ -273,6 +278,23 @@ impl Writer<'_> {
             figure.write_svg(&folder.join(format!("{name}-{kind}.svg")))?;
         }
         Ok(report.inflation.map(|it| it.lambda))
+    }
+
+    /// Writes a scan's tests of genes if it has any, and returns how many are significant.
+    fn write_genes(&self, name: &str, results: &Results, has_masks: bool) -> Result<Option<usize>> {
+        let tests = if results.list.genes().is_some() { gene_tests(results) } else { Vec::new() };
+        if tests.is_empty() {
+            return Ok(None);
+        }
+        let file_in = |folder: &str| {
+            let folder = self.args.out.join(folder);
+            make_folder(&folder).map(|()| folder.join(format!("{name}.tsv")))
+        };
+        write_gene_table(&file_in("genes")?, results, &tests)?;
+        if has_masks {
+            write_mask_table(&file_in("masks")?, results, &tests)?;
+        }
+        Ok(Some(tests.iter().filter(|it| it.log10p >= Some(GENE_WIDE_LOG10P)).count()))
     }
 
     /// Writes a scan's files for the GWAS Catalog, and says why that would not take them, if it would not.
