@@ -2,7 +2,7 @@
 //!
 //! A poor choice costs bytes or a second read, and never accuracy, since what is lost counts as slack.
 
-use crate::linalg::lanes::{Lanes, dot, from_fn};
+use crate::linalg::lanes::{LANES, Lanes, dot, from_fn};
 use crate::task::expansion::VECTORS;
 use crate::{GAMMA_TERMS, PHI_TERMS, SeriesPoint};
 
@@ -23,7 +23,8 @@ const FINEST_GAMMA: f64 = 1.0 / (1u64 << 28) as f64;
 /// The finest unit of φ, as a share of its largest term.
 const FINEST_PHI: f64 = 1.0 / (1u64 << 48) as f64;
 /// The unit of the own columns' tangent, as a share of the path's slope and at least of the covariates'
-/// part. Tuned so that it fails no verdict: a far row's second read errs by the square of what is lost.
+/// part. Tuned so that it fails no verdict: a far row's second read errs by the square of what is lost. So the
+/// first share is for the greatest reach, and a shorter one's is larger.
 const TANGENT_SHARES: [f64; 2] = [1.0 / 4096.0, 1.0 / 16_384.0];
 /// The number of exponents in [`Units`].
 pub(super) const UNITS: usize = 5;
@@ -94,7 +95,8 @@ impl Units {
     #[inline(always)]
     pub(super) fn new(
         precision: &Precision,
-        (phi, vectors): (&[Lanes; PHI_TERMS], &[Lanes]),
+        (phi, phi_degrees): (&[Lanes; PHI_TERMS], [u8; LANES]),
+        vectors: &[Lanes],
         own_columns: usize,
     ) -> Self {
         let (columns, error) = (vectors.len() / VECTORS, precision.score_error);
@@ -121,7 +123,10 @@ impl Units {
             #[inline(always)]
             |(intercept, others)| {
                 let least = TANGENT_SHARES[1] * length(others) + FINEST_GAMMA * intercept.abs();
-                power_below((TANGENT_SHARES[0] * slope).max(least))
+                let unit = (TANGENT_SHARES[0] * (REACH[1] * growth).squared() * slope).max(least);
+                // A linear model has no later read, so its tangent becomes zero.
+                let is_linear = from_fn(|lane| phi_degrees[lane] <= 2);
+                power_below((4.0 * length(own)).where_else(is_linear, unit))
             },
         );
         Self {

@@ -156,7 +156,7 @@ pub(super) fn write_words(
     let (columns, (for_scalars, words)) = (vectors.len() / VECTORS, words.split_at_mut(SCALARS));
     let mut phi = scalars.phi;
     phi[1] -= scalars.score;
-    let units = Units::new(precision, (&phi, vectors), own_columns);
+    let units = Units::new(precision, (&phi, scalars.phi_degree), vectors, own_columns);
     let mut units_lost = Lanes::ZERO;
     for (power, unit) in units.of_phi().into_iter().enumerate().skip(1) {
         let lost = round_to_words(&phi[power..=power], unit, &mut for_scalars[PHI + power..]);
