@@ -19,7 +19,7 @@ const ESTIMATE_UNIT_SHARE: f64 = 1.0 / 32.0;
 /// fails no verdict.
 const ESTIMATE_SHARE_OF_SLACK: f64 = 1.8;
 /// A verdict is likely to fail once the errors are this many times those. Tuned.
-const VERDICT_SHARE_OF_SLACK: f64 = 2.0;
+const VERDICT_SHARE_OF_SLACK: f64 = 1.5;
 /// A site with more than this sum of null weights does not look for such reads. Tuned: it has hardly any.
 const MAX_UNSETTLED_WEIGHT: f64 = 200.0;
 

@@ -17,8 +17,8 @@ const FLOAT64_ALLOWANCE: f64 = 1e-11;
 const EQUAL_SHARE: f64 = 0.65;
 /// The same where each site chooses whether to read again, for a |β| up to the first of [`CHOICE_BETAS`] and from the
 /// second on. Tuned for speed: a small site's read is cheap, but a large site needs little of its share after a short step.
-const EQUAL_SHARES_BY_CHOICE: [f64; 2] = [EQUAL_SHARE, 0.35];
-const CHOICE_BETAS: [f64; 2] = [0.015, 0.03];
+const EQUAL_SHARES_BY_CHOICE: [f64; 2] = [EQUAL_SHARE, 0.2];
+const CHOICE_BETAS: [f64; 2] = [0.012, 0.035];
 
 /// One scan's constants. All but `basis` and `weight_share` are the same at every site.
 pub(super) struct Scan<'a> {
