@@ -43,12 +43,25 @@ A site with a total weight under 200 now checks its new read at its own β, and 
 
 | failed verdicts | before | after | rows |
 |---|---|---|---|
-| hard traits | 132 | 29 to 54, for a limit of 1.5 to 3 times the slack; we chose 2 | 15,360 |
+| hard traits | 132 | 29 to 54, for a limit of 1.5 to 3 times the slack; we chose 1.5 | 15,360 |
 | `diverse` | 27 | 17, at a limit of 3 | 15,360 |
 | `borealis` | 29 | 25 | 49,920 |
 
 We had blamed the estimates of Γ, but switching them off changed no verdict. This narrows [the open bug](bugs/rounds-differ-by-one-sites-error.md), and does not close it.
 Making every row that all sites read again also aim again left 41 failures of the 54, and brought the largest site's third reads from 169 to 258, so it was not kept.
+
+## The shares again
+
+On slower processors the largest site then set the week's pace, and the smallest had room. With tiny sites settling alone, they can do with less of the tolerance.
+These are the percentages of rows read again at the largest site and at the smallest, and the failed verdicts at a limit of 2.
+
+| divided equally after a long step; the two `BETA`s | `borealis` | hard traits |
+|---|---|---|
+| 35%; 0.015 and 0.03 | 8.2, 11.2; 25 | 15.4, 18.3; 31 |
+| **20%; 0.012 and 0.035** | 7.8, 12.0; 27 | 14.6, 19.1; 33 |
+| 10%; 0.012 and 0.04 | 7.6, 12.4; 25 | 14.3, 19.8; 39 |
+
+The reads that the largest site is spared are dense, and take about 2% of its time (estimated). At a limit of 1.5 it has one or two more third reads than with the first line, of 146 and 228.
 
 ## What did not pay, or was not built
 
@@ -59,13 +72,14 @@ Making every row that all sites read again also aim again left 41 failures of th
 | Two more bits in rare traits' series, and a test that gives bounds more room than deviations | In numpy it spares a tenth of the dense reads at every site. But a finer total shows more of the sites' errors, so it would widen that bug. |
 | That matrix from a secret sample, at large sites | Six deviations of a draw of one in eight are about 0.5, against today's bound of 1.2 (estimated). |
 | One loop for the combinations, the exponentials and the terms | It would save about a third of the instructions (counted), but needs over 32 registers. The loops are 12% of the smallest worker. |
+| Not storing the gradient's terms in a read that has an estimate of Γ | Later reads went from 0.80 and 0.81 µs to 0.84 and 0.85. |
 | A larger radius for the non-carriers' series in the last Newton-Raphson round | It would spare most of a small site's reads of everybody, or 2.5% of its time (estimated). The bound needs the pooled genotype's regression at each site. |
 | A Newton-Raphson step in one round, where a site that is out of range sends noise | Noise over all 64 bits would hide the others' sum. But it overflows the message's checksum, which then has all scans' fields sent again in words, and whether it overflowed depends on that sum. |
 | Skipping the vote on ranges after a short step | Each site would have to vouch ahead for its own columns. A group's scans are in lockstep, so one row that needs the vote still costs the round. |
 
 ## What stands in the way
 
-After these changes the smallest site's later reads take about 0.8 µs and Newton-Raphson 0.26, of 3.5. No function outside the products has over 7% of the profile, and few have 1%.
+Before the last change of shares, the smallest site's later reads took about 0.8 µs and Newton-Raphson 0.26, of 3.5. No function outside the products has over 7% of the profile, and few have 1%.
 A dense read is about 72 vector operations for 16 people with an estimate of Γ, and 110 without. Its loops issued 3 to 5 a nanosecond on a shared core, so they are within 1.5 times their roofline.
 At the largest site no single term of the bound causes more than two fifths of the reads, and most cause under a tenth.
 

@@ -7,8 +7,8 @@ Figures are bytes a row at that site, in [the replay](../crates/kernels/examples
 | | before | after | how |
 |---|---|---|---|
 | counts | 24 | 11 | They are packed in bit fields, and the sum of dosages as its codes. Nothing is lost. |
-| first reads | 158 | 93 | The polynomials' units follow from the row's tolerance. A field's header takes 2 to 4 bytes, and not 7. |
-| later reads | 31 | 17 | The same. |
+| first reads | 158 | 86 | The polynomials' units follow from the row's tolerance. A field's header takes 2 to 4 bytes, and not 7. |
+| later reads | 31 | 17 | The same. [Fewer reads](weight-slope.md) then left 14. |
 | requests for later reads | about 35 | 14 | Points and estimates are rounded to a share of their own distance and slack, and travel as small integers. |
 | evaluations, and the requests for them | 21; about 7 | 13; 3 | One that repeats the last is sent once, and zeros take a byte. |
 | lists of variants | about 8 | 0.3 | They travel as runs. |
@@ -36,6 +36,8 @@ We blamed the estimates of Γ, and were wrong: a far row's second read errs by t
 | 1/128; 1/256 | 337 |
 | 1/1,024; 1/256 | 242 |
 | **1/4,096; 1/1,024** | 229 |
+
+That unit is for rare variants. A common one's is up to 64 times coarser, and a linear row has no tangent for the own columns, which together saved 7 bytes and failed no more verdicts.
 
 A second mistake was in the guess of a later read's slope. It counted Γ's constant, which for a shared column is the site's own score and so is never small. That cost 8 bits in each of 36 numbers.
 
