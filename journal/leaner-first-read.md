@@ -72,9 +72,32 @@ The decoder now takes a record's last samples in one whole step, and the search 
 
 **The last line is the largest gain that is left.** It needs a worker to run two chunks at once, in its queue and in reading ahead. That doubles the wait of every later round at the slow site, and only a run at full size can say which matters more.
 
+## The whole gain
+
+These are counts and first reads in µs a row, `79573d56` against about `c5ed08ed`, in single pairs that shared one core of the Emerald Rapids. The later program has other work of that day too.
+
+| | before | after |
+|---|---|---|
+| `borealis`, 4,500 people | 2.72 | 2.32 to 2.43 |
+| `diverse`, 212,000 people | 76.9 | 71.7 |
+| `borealis`, 212,000 people, held to AVX2 | 165 | 157 |
+
+With VNNI, the separate pairs above multiply to about 0.88 for `borealis` at 212,000 people. **That is far from the third that 30 minutes need.**
+
+**A Zen 3 with AVX2 only showed no gain.** These are three alternating runs with a new seed, against `6ad98c12`. Its host was noisy, and the later reads moved with these figures.
+
+| µs a row | before | after |
+|---|---|---|
+| the week, 212,000 people | 138, 156, 150 | 178, 160, 170 |
+| the week, 4,500 people | 4.4, 5.4, 4.6 | 6.7, 5.4, 4.6 |
+| a lone scan, 212,000 people | 516, 599, 552 | 686, 518, 456 |
+| a lone scan, 4,500 people | 13.5, 17.3, 16.6 | 19.2, 13.0, 12.8 |
+
+The first line may be a real loss. By count, the loop of words has 40 instructions for six cycles of arithmetic there, so the new prefetch would slow it. AVX2 therefore no longer has that prefetch. We did not time this again, and timed nothing on a Zen 4 or 5.
+
 ## Large ideas, and why they fail
 
-These are counts, and only the first was tried.
+These are counts, and only the first was tried. On a Zen 4, whose multipliers are half as wide, the next thing to try is Winograd's product for the bytes of Σ w'h²z, which have a bit to spare. By count it saves about 5% of the products.
 
 | idea | what stands in the way |
 |---|---|

@@ -62,7 +62,10 @@ impl<O: Operand, const C: usize> Panel<'_, O, C> {
                     for step in (0..O::STEPS_PER_SUM).map(|step| part * O::STEPS_PER_SUM + step) {
                         let stream = self.upcoming[step % PREFETCH_STREAMS];
                         prefetch_line(stream, step * size_of::<O::Item>());
-                        prefetch_near(later_sums, step * size_of::<V>() * 64 / O::STEPS);
+                        // With narrower registers the loop has no room for another instruction.
+                        if V::MULTIPLIES_BYTES {
+                            prefetch_near(later_sums, step * size_of::<V>() * 64 / O::STEPS);
+                        }
                         let mut loaded = [[V::zeroed(); 2]; K];
                         unrolled!(k < K, loaded[k] = O::load(&planes[k][step]));
                         unrolled!(c < C, {
