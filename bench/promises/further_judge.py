@@ -78,19 +78,17 @@ class FurtherJudge(Judge):
             yield from self.wrong_signals(scan, rows)
 
     def a_search_runs_each_step_once(self) -> Iterator[str]:
-        """Only a withdrawal starts a search again, with a scan that is named `loci of`."""
+        """A command that meets changed data may scan the loci once, to learn whether people have
+        withdrawn. Only then do its steps run again, on fewer people."""
         last = [call for call in self._calls("scan", "list") if call.ok][-1]
         steps = (it for it in last.answer["steps"] if it["state"] not in ("failed", "refused"))
-        counts = Counter((it["name"], it["model"]) for it in steps)
-        restarts = Counter(it["name"] for it in last.answer["steps"])
-        submitted = {scan.id: scan.submit.start for scan in self.history.scans}
-        for (name, model), count in counts.items():
-            scan = name.split()[-1]
-            changes = sum(
-                submitted[scan] < it.end and "withdrawal" in it.what for it in self.inputs
-            )
-            again = min(restarts[f"loci of {scan}"], changes)
-            if count > again + name.startswith("locus"):
+        counts = Counter((it["name"], it["model"], it["people"]) for it in steps)
+        scans = {scan.id: scan for scan in self.history.scans}
+        for (name, model, _), count in counts.items():
+            scan = scans[name.split()[-1]]
+            changes = [it.start for it in self.inputs if scan.submit.start < it.end]
+            late = [c for c in scan.calls if c.verb == "loci" and changes and changes[0] < c.end]
+            if count > (len(late) if name.startswith("loci") else 1):
                 yield f"{name} ran {count} times: {model}"
 
     def fit_tables(self) -> Iterator[tuple[Call, Export, list[Inputs]]]:
