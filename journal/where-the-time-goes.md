@@ -118,3 +118,5 @@ The smallest worker's profile was flat: 72% in our code, 4.5% in copies, 10% in 
 
 The plans took 34 s, the first rows 54 s and the full rate about 75 s. The tail was 8 s. A job had 42 rounds, and took about 16 s at the highest rate. Gateways took 9 µs a row, and the largest 12.
 Idle look-ups took 5.8 and 9.8 s, or 13 s with `--condition`. Two during a week of other models took 30 s. A freeze took 114 s. No rows of this visit were refitted.
+
+**The next question.** Does the whole week, with its faults, now take under 55 minutes, and what do a lone scan, shared PCs and 1,000 traits take on the whole genome?
