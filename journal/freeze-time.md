@@ -33,3 +33,8 @@ One machine has no delay between a gateway and its workers, so these runs do not
 | Merging patterns at the workers, or in a tree | The merge is greedy, so its outcome depends on the order. The patterns would then depend on the shards, and the rules for rows depend on them. |
 | Finding patterns during the votes | They must leave out the variants that the votes set aside, and nearly every site has a few of those in a whole genome. |
 | One pipeline from the census to the linkage, so that the second read hits the page cache | It would save that read at large sites. The census numbers its sets of holders over the whole list, and was left as it is. |
+
+## A second reading
+
+A second model got the same stored patterns from both programs, also with uneven shards and with workers that were killed or paused. None of its freezes set a variant aside.
+It found that the gateway could now hold the patterns of 1,024 chunks, and estimated 2.8 GB for 212,000 people with a tenth of their calls missing. That is 256 chunks again, as it was before. The full-size freeze was timed with 1,024.

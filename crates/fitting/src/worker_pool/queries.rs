@@ -15,6 +15,8 @@ use super::{SiteManifest, WorkerPool};
 const CHUNKS_PER_SUBMISSION: usize = 64;
 /// It goes on while the oldest of this many submissions is awaited, so that no worker waits for the slowest.
 const MAX_OPEN_SUBMISSIONS: usize = 16;
+/// The same for patterns of missing calls, of which a chunk can have two megabytes at a large site.
+const MAX_OPEN_SUBMISSIONS_OF_PATTERNS: usize = 4;
 
 impl WorkerPool {
     /// Puts `query` to each of these `chunks`, and yields the outputs in order.
@@ -24,13 +26,17 @@ impl WorkerPool {
         query: ChunkQuery,
     ) -> impl Stream<Item = TaskOutput> {
         let priority = self.next_serial();
+        let max_open = match query {
+            ChunkQuery::MissingCalls => MAX_OPEN_SUBMISSIONS_OF_PATTERNS,
+            _ => MAX_OPEN_SUBMISSIONS,
+        };
         let submit = move |first: usize| {
             let part = chunks[first..].iter().take(CHUNKS_PER_SUBMISSION);
             self.submit(priority, part.map(|&it| (it, TaskKind::Describe(query.clone()))).collect())
         };
         let submissions =
             stream::iter((0..chunks.len()).step_by(CHUNKS_PER_SUBMISSION)).map(submit);
-        submissions.buffered(MAX_OPEN_SUBMISSIONS).flat_map(stream::iter)
+        submissions.buffered(max_open).flat_map(stream::iter)
     }
 
     /// Returns the summary of every variant of these `chunks` in order, and its rough frequency if it has enough
