@@ -161,3 +161,5 @@ So it gained nothing. On the first link little waits, and on the second the queu
 We did not get a run with a full link and a shallow queue, where it should help.
 
 **A first look-up waits for the freeze's survey** by quality control, which reads 32 chunks. With a single slow worker that took 9 s, or 20 s during a week. It is unchanged.
+
+A second reader found that a long scan's thread could stand still for 30 ms after each sparse record while look-ups filled its cores, and so read only 33 of them a second. It now computes for 3 ms between pauses. Neither was timed.

@@ -2,14 +2,17 @@
 //!
 //! A look-up has threads of its own, and would otherwise share each core equally with those of the long scans.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-/// A thread stands still for at most this many steps at a time, and then computes for a few milliseconds. So it
+/// A thread stands still for at most this many steps at a time, and then computes for [`MIN_WORK_TIME`]. So it
 /// cannot keep a look-up waiting for something that it is preparing, and no stream of look-ups stops a long scan.
 const MAX_PAUSE_STEPS: usize = 30;
 const PAUSE_STEP: Duration = Duration::from_millis(1);
+/// Kernels offer a pause after each sparse record, which takes only microseconds.
+const MIN_WORK_TIME: Duration = Duration::from_millis(3);
 
 /// Counts the threads that compute.
 pub(crate) struct Precedence {
@@ -28,10 +31,15 @@ impl Precedence {
     pub(crate) fn run<T>(self: &Arc<Self>, is_look_up: bool, work: impl FnOnce() -> T) -> T {
         self.running.fetch_add(1, SeqCst);
         self.look_ups.fetch_add(is_look_up.into(), SeqCst);
-        let this = self.clone();
+        let (this, resumed) = (self.clone(), Cell::new(None::<Instant>));
+        let pause = move || {
+            if resumed.get().is_none_or(|at| at.elapsed() >= MIN_WORK_TIME) {
+                resumed.set(this.give_way().then(Instant::now));
+            }
+        };
         let result = match is_look_up {
             true => work(),
-            false => cofit_kernels::with_pauses(move || _ = this.give_way(), work),
+            false => cofit_kernels::with_pauses(pause, work),
         };
         self.look_ups.fetch_sub(is_look_up.into(), SeqCst);
         self.running.fetch_sub(1, SeqCst);
