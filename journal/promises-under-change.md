@@ -233,3 +233,7 @@ All 18 planted errors were caught. No scan had jobs at two coordinators or refus
 The check that failed allowed a search to scan its loci again once for each withdrawal. After corrected phenotypes, two commands each did so, found the same number of people, and refused as the manual says.
 That scan is how a command learns whether people have withdrawn. The check now allows one for each command after a change, and no longer lets any other step run twice on the same people. The same record then passed, and the season was not run again.
 By reading, a withdrawal hides an edit from that test, so the search then goes on with the edited values, although the manual says that it refuses.
+
+`ca81509b` has those tolerances, and ran at the same seed. The second season held all 24 checks, with 51 faults and a worst error of 1.0e-7.
+**The first gave up before its random faults,** because the two watched sites did not both hold reads ahead within 60 s. One long scan had been held until the other was complete, so only the logistic one with `--case-freq` was left.
+We did not find out why that one was not read ahead, and did not run the season again. Its 6,619 refitted rows were right to 8.5e-8.
