@@ -150,12 +150,15 @@ def test_synthetic_genotypes_do_not_replace_imported_ones(cluster):
     assert done.returncode != 0 and "holds imported genotypes" in done.stderr
 
 
-def test_genes_that_are_added_later_reach_the_page(cluster):
-    (cluster.data / "genes.gtf").write_text('1\tx\tgene\t5\t9\t.\t+\t.\tgene_name "LATE";\n')
-    cluster.up()
-    address, token = sign_in(cluster)
-    url = f"{address}/api/genes?chromosome=1&first=1&last=20"
-    assert until(lambda: b"LATE" in fetch(url, token)[1], "the genes")
+def test_genes_that_are_added_later_reach_the_page(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=900, variants=100)
+    (data / "genes.gtf").unlink()
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        (data / "genes.gtf").write_text('1\tx\tgene\t5\t9\t.\t+\t.\tgene_name "LATE";\n')
+        cluster.up()
+        address, token = sign_in(cluster)
+        url = f"{address}/api/genes?chromosome=1&first=1&last=20"
+        assert until(lambda: b"LATE" in fetch(url, token)[1], "the genes")
 
 
 def test_a_site_whose_folder_is_a_dangling_link_does_not_leave(tmp_path):
