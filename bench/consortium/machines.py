@@ -84,8 +84,8 @@ def add_endpoints(bundle: str, address: str, count: int) -> None:
     for site in (it["site"] for it in consortium.nodes_on(address) if it["role"] == "gateway"):
         with tempfile.TemporaryDirectory(dir=consortium.state) as data:
             consortium.synth("--endpoints", count, "--site", site, "--no-genotypes", "--out", data)
-            table = Path("sites", site, "phenotypes.tsv")
-            Path(data, table).replace(consortium.data / table)
+            for table in ["dictionary.tsv", f"sites/{site}/phenotypes.tsv"]:
+                Path(data, table).replace(consortium.data / table)
 
 
 def signal_all(bundle, nodes, number):
