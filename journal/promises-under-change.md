@@ -237,3 +237,6 @@ By reading, a withdrawal hides an edit from that test, so the search then goes o
 `ca81509b` has those tolerances, and ran at the same seed. The second season held all 24 checks, with 51 faults and a worst error of 1.0e-7.
 **The first gave up before its random faults,** because the two watched sites did not both hold reads ahead within 60 s. One long scan had been held until the other was complete, so only the logistic one with `--case-freq` was left.
 We did not find out why that one was not read ahead, and did not run the season again. Its 6,619 refitted rows were right to 8.5e-8.
+
+`85a28c46` then ran both seasons at that seed, with a standby but without full disks. All 50 checks held under 123 faults, and all 18 planted errors were caught. Of 348 scans, 21,011 rows were refitted, with a worst error of 9.2e-8.
+That does not explain the run before it. We found no path by which `--case-freq` stops reading ahead, and suspect that the scan had no chunks left, but have not shown it.

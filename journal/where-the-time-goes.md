@@ -3,9 +3,11 @@
 **The question.** At full size and under the default policy, how long does the week take, how far is that from the hardware's limit, and what do the machines do meanwhile?
 One machine cannot say: it has 32 cores for the target's 112 workers, and no room for 2 TB of stores. The smallest cluster that answers it is [the target's own](the-whole-week.md).
 
-Both runs had 620,000 people at 14 sites, 9 million variants, 30 scans with own PCs, and a new ledger. There were 112 workers of one core, 14 gateways of four and a coordinator of eight, on shared AMD EPYC hosts.
+The whole weeks had 620,000 people at 14 sites, 9 million variants, 30 scans with own PCs, and a new ledger. There were 112 workers of one core, 14 gateways of four and a coordinator of eight, on shared AMD EPYC hosts.
 Links had 80 ms and 100 Mbit/s, which each pair of sites shared from the coordinator. The largest site's workers were stopped for 100 ms of every 150. Each is one run, and they were not alternated.
 `bench/consortium phases` prints the tables from each node's counters, which were read every 3 s.
+
+**The newest whole week took 54.4 minutes,** and is [at the end of this page](#the-whole-week-at-9424d0bf).
 
 ## The limit
 
@@ -120,3 +122,64 @@ The plans took 34 s, the first rows 54 s and the full rate about 75 s. The tail 
 Idle look-ups took 5.8 and 9.8 s, or 13 s with `--condition`. Two during a week of other models took 30 s. A freeze took 114 s. No rows of this visit were refitted.
 
 **The next question.** Does the whole week, with its faults, now take under 55 minutes, and what do a lone scan, shared PCs and 1,000 traits take on the whole genome?
+
+## The whole week, at `9424d0bf`
+
+**It took 3,267 s, which is 54.4 minutes and 3.2 times the limit.** That is within the bound of 55, by 33 s in a single run, and misses the target of 45. The seed was new.
+This time all 128 machines were of the Zen 4 family, which multiplies at half the width, and none vanished. The later commits of that day add analyses and retirement, and tune the shares of the tolerance.
+
+| phase, in seconds from submission | half | 90% | all | the last |
+|---|---|---|---|---|
+| gateways have built the models | 23 | 23 | 23 | site07-gateway, site11-gateway, site02-gateway |
+| workers have answered 20 requests | 41 | 57 | 73 | site01-worker-34, site01-worker-30, site01-worker-13 |
+| workers have answered their last | 3266 | 3268 | 3269 | site01-worker-34, site01-worker-3, site01-worker-30 |
+| scans are complete | 3263 | 3265 | 3267 | common05, common04, disease |
+
+| machines | computing | network and system | disk | taken by the host | stopped | waiting | of that, for |
+|---|---|---|---|---|---|---|---|
+| coordinator | 4% | 10% | 0% | 8% | 0% | 77% | site01 56%; no rows: the start or a fault 32%; site14 7% |
+| gateway | 18% | 8% | 1% | 9% | 0% | 64% | site01 52%; no rows: the start or a fault 36%; site14 7% |
+| gateway, site01 | 19% | 13% | 1% | 12% | 0% | 56% | site01 48%; no rows: the start or a fault 39%; site14 8% |
+| gateway, site14 | 19% | 9% | 1% | 14% | 0% | 58% | site01 52%; no rows: the start or a fault 38%; site14 5% |
+| worker | 33% | 6% | 0% | 4% | 0% | 57% | site01 50%; no rows: the start or a fault 36%; site14 8% |
+| worker, site01 | 28% | 5% | 0% | 5% | 61% | 0% | no rows: the start or a fault 39%; site01 37%; site10 13% |
+| worker, site14 | 57% | 13% | 0% | 7% | 0% | 22% | no rows: the start or a fault 82%; site01 17%; site10 1% |
+
+**The slow site's workers never waited, so the week is their computing:** 34,760 CPU seconds, or 0.61 ns a dosage. The other workers took 83,200 s, and the gateways 39,500.
+
+| seconds | rows a second | what happened |
+|---|---|---|
+| 0 to 120 | | The plans took 22 s and the first rows 48. The slow start cost about 95 s. |
+| 120 to 1,080 | about 84,000 | The killed gateway cost about 35 s, the killed worker nothing that we could see, and the coordinator's lost disk about 60 s. |
+| 1,080 to 1,700 | none | A site was away. The slow site read ahead throughout, at about 125,000 rows a second. |
+| 1,700 to 2,180 | about 138,000 | The stocks were used. Jobs waited for the slow site and the smallest ones in turn. |
+| 2,180 to 2,360 | 113,000 | The smallest worker's stock was gone, and it was full: 6.9 µs a row in the process, and 8.8 with its tunnel and its host. |
+| 2,360 to 3,260 | about 117,000 | The slow site again, while its stock ran out. It lent 6.4 chunks a second. |
+
+So the outage cost next to nothing, since the one site that sets the pace never stopped. The tail was 7 s.
+
+The first quarter of an hour is the slowest. The other 75 workers were then building their stocks at full speed, on the hosts that the slow site shares, which took up to three fifths of some of its workers' time.
+That is probably an effect of these machines, and we did not separate it.
+
+Every export had each of the nine million variants once, and the 16.6 million rows that were exported before the faults were unchanged. Of all 30 scans, 3,621 rows were refitted, with no problem and a worst error of 1.5e-7.
+The vote on alleles set sound variants aside at three sites, and we did not count them. A row took 29.7 bytes. Gateways peaked at 2.6 to 3.0 GB, and workers at 1.6. The freeze took 228 s.
+
+**Look-ups got slower.** Six took 14 to 37 s, with a median of 28, against 18 before. They ran while the stocks were being used, which is the links' busiest time. The largest gateway's round trip was then 100 to 124 ms, and nothing waited in its socket.
+
+### The other stretches
+
+| stretch | measured | projected for the whole |
+|---|---|---|
+| a lone scan, no slow site | 45,000 rows a second over two minutes, and first rows after 19 s | 3.7 minutes |
+| the week with shared PCs, slow site | 72,000 rows a second over 90 s, at 65 bytes | 65 minutes without other faults, if it stayed as slow as a week's first minutes are |
+| 1,000 traits, a third of them rare, no slow site | 96,000 rows a second over two minutes, mostly waiting for the smallest worker, and first rows after 57 s | 26 hours |
+
+The lone scan's first 215 s ran with the slow site by mistake, at about 11,000 rows a second, so its 386 s in all are no measurement. Two tries of the 1,000 traits failed at once, since our script had left them out of the dictionary. The first two stretches ran beside the week's exports. No rows of the stretches were refitted.
+
+### What stands in the way now
+
+1. **The slow site's products.** 45 minutes need 0.50 ns a dosage on these machines. [The last changes](leaner-first-read.md) gained about 12%, and the ideas that are left are of 5% each.
+2. **The smallest worker** allows about 113,000 rows a second without a stock, which is just enough for 45 minutes. It also holds the 1,000 traits above 24 hours.
+3. **Uneven hosts.** At the end the slow site lent a fifth of its chunks, and its system time was a seventh of its CPU.
+
+This visit held 264 core-hours.
