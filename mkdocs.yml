@@ -53,13 +53,15 @@ nav:
   - For a site's operator:
       - Joining a consortium: joining.md
       - Preparing data: preparing-data.md
+      - Running a site: running-a-site.md
       - When somebody withdraws: withdrawals.md
       - Quality control: quality-control.md
       - Imputation: imputation.md
   - For the organiser:
-      - Operating a consortium: operating.md
-      - Backing up the results: backups.md
-      - The ledger: ledger.md
+      - Starting a consortium: operating.md
+      - Changing the charter: charter.md
+      - Storing the results: ledger.md
+      - Backups and recovery: backups.md
       - Upgrading: upgrading.md
       - Performance: performance.md
       - Scale: scale.md
@@ -71,6 +73,7 @@ nav:
   - Reference:
       - Commands: commands.md
       - Settings: settings.md
+      - How input files are read: input-rules.md
       - Disclosure rules: disclosure.md
       - Metrics and logs: monitoring.md
       - Glossary: glossary.md

@@ -1,14 +1,12 @@
 #!/usr/bin/env python3
-"""Measures gene tests: their false positives over nominal, or the time that `--masks` adds.
+"""Measures the false positives of gene tests, over nominal.
 
-bench/genes.py calibration [--traits 20] [--genes 2000]
-bench/genes.py time [--people 100000] [--genes 2000]
+bench/genes.py [--traits 20] [--genes 2000]
 """
 
 import argparse
 import sys
 import tempfile
-import time
 from pathlib import Path
 
 import numpy as np
@@ -51,34 +49,14 @@ def calibration(scratch: Path, traits: int, genes: int) -> None:
                     print("", null, column, len(found), *ratios, "", sep=" | ", flush=True)
 
 
-def timing(scratch: Path, people: int, genes: int) -> None:
-    size = {"sites": 4, "people": people, "variants": VARIANTS_PER_GENE * genes}
-    data, out = synth(scratch / "data", None, "--genes", format="bed", **size), scratch / "m.tsv"
-    with Cluster(data, scratch / "state", timeout=None, policy="none") as cluster:
-        for trait in 2 * ["apob", "disease"]:
-            for options in [], ["--masks"]:
-                began, model = time.monotonic(), ("--covar", "age,sex,PC1-PC9", "--site-intercepts")
-                cluster.wait(scan := cluster.submit("--pheno", trait, *model, *options))
-                print(trait, *options, f"{time.monotonic() - began:.1f} s", flush=True)
-            cluster.run("scan", "genes", scan, "--out", scratch / "g.tsv", "--masks-out", out)
-            print(
-                pd.read_csv(out, sep="\t").UNITS.str.contains(",").sum(), "masks of several units"
-            )
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("what", choices=["calibration", "time"])
-    parser.add_argument("--people", type=int, default=100_000)
     parser.add_argument("--traits", type=int, default=20, help="null traits of each kind")
     parser.add_argument("--genes", type=int, default=2000)
     options = parser.parse_args()
     print(*machine().values(), sep="; ", flush=True)
     with tempfile.TemporaryDirectory() as scratch:
-        if options.what == "calibration":
-            calibration(Path(scratch), options.traits, options.genes)
-        else:
-            timing(Path(scratch), options.people, options.genes)
+        calibration(Path(scratch), options.traits, options.genes)
 
 
 if __name__ == "__main__":

@@ -45,6 +45,8 @@ class Cost(NamedTuple):
     results: list[Path]
     # The other fields are of the last phase. CPU seconds are by role, and bytes for the mean site.
     cpu: dict[str, float]
+    # Each worker's CPU seconds, with the least first.
+    workers: list[float]
     counts: Counter[str]
     sites: int
     # The time until the first scan was complete.
@@ -61,6 +63,10 @@ class Cost(NamedTuple):
     def gateway_microseconds(self) -> float:
         """Returns the mean gateway's CPU for each row."""
         return 1e6 * self.cpu["gateway"] / self.sites / self.counts["rows"]
+
+    def worker_microseconds(self, rank: int) -> float:
+        """Returns one worker's CPU for each row: the smallest site's at 0, and the largest's at -1."""
+        return 1e6 * self.workers[rank] / self.counts["rows"]
 
     def associated_percent(self) -> float:
         """Returns the share of the estimates whose |Z| exceeds `MIN_ASSOCIATED_Z`."""
@@ -171,4 +177,4 @@ def measure(cluster: Cluster, scans: list[Scan]) -> Cost:
     peak = {role: max(m.peak[role] for m in (planning, starting, rest)) for role in rest.peak}
     fixed = sum(planning.cpu.values()), sum(starting.cpu.values())
     sites = sum(node["role"] == "gateway" for node in nodes)
-    return Cost(*fixed, peak, results, rest.cpu, counts - early, sites, ends[0])
+    return Cost(*fixed, peak, results, rest.cpu, rest.workers, counts - early, sites, ends[0])

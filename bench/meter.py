@@ -33,6 +33,7 @@ class Meter:
 
     wall         seconds
     cpu          seconds, by role
+    workers      seconds of each worker, with the least first
     peak         the most resident memory of any one node, by role
     peak_in_all  the most that all nodes held at once, sampled
     read         bytes that workers read, from the page cache and sockets too
@@ -50,6 +51,10 @@ class Meter:
             used[role] = used.get(role, 0) + sum(map(cpu_seconds, with_children(root)))
         return used
 
+    def _worker_cpu(self):
+        roots = (root for role, root in self.nodes if role == "worker")
+        return [sum(map(cpu_seconds, with_children(root))) for root in roots]
+
     def read_so_far(self):
         workers = [pid for role, pid in self.nodes if role == "worker"]
         return sum(int(Path(f"/proc/{pid}/io").read_text().split()[1]) for pid in workers)
@@ -65,17 +70,18 @@ class Meter:
         for pid in self.pids:
             Path(f"/proc/{pid}/clear_refs").write_text("5")  # Forgets the peak so far.
         self._sampler.start()
-        self._before = self._cpu(), self.read_so_far(), time.monotonic()
+        self._before = self._cpu(), self._worker_cpu(), self.read_so_far(), time.monotonic()
         return self
 
     def __exit__(self, failure, *_):
-        cpu, read, start = self._before
+        cpu, workers, read, start = self._before
         self.wall = time.monotonic() - start
         self._ended.set()
         self._sampler.join()
         if failure:
             return
         self.cpu = {role: used - cpu[role] for role, used in self._cpu().items()}
+        self.workers = sorted(now - then for now, then in zip(self._worker_cpu(), workers))
         self.read, self.peak = self.read_so_far() - read, {}
         for role, root in self.nodes:
             peak = sum(status_bytes(pid, "VmHWM") for pid in with_children(root))

@@ -6,6 +6,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import pandas as pd
+from e2e.cluster import can_decline_intercepts
 from oracle import Data, Report, Scan, compare, read_results
 from oracle.comparison import _sample
 from site_blocks import compare_by_blocks
@@ -50,11 +51,17 @@ def refit(workloads: dict[str, list[tuple[Path, Scan, Path]]], rows: int) -> dic
     return reports
 
 
-def disagreements(trait: str, results: Path, other: Path) -> list[str]:
-    """Compares every row that either release fitted without a penalty, and both published."""
+def disagreements(trait: str, results: Path, other: Path, old: Path | None = None) -> list[str]:
+    """Compares every row that either release fitted without a penalty, and both published.
+
+    `old` is the program that wrote the `other` rows. Up to 0.4.0 a missing call took the pooled mean,
+    and not its site's, so only variants without one can then be compared.
+    """
     ours, theirs = read_table(results), read_table(other)
     compared = ours["METHOD"].isin(["ML", "OLS"]) | theirs["METHOD"].isin(["ML", "OLS"])
     compared &= (ours["STATUS"] != "WITHHELD") & (theirs["STATUS"] != "WITHHELD")
+    if old and not can_decline_intercepts(old):
+        compared &= pd.read_csv(results, sep="\t")["N_CALLED"] == ours["N"]
     gaps = (ours[["BETA", "SE"]] - theirs[["BETA", "SE"]]).abs().max(axis=1)
     wrong = ours["ID"][compared & ~(gaps <= MAX_GAP_BETWEEN_RELEASES)]
     problems = [f"{trait}, {id_}: the releases disagree" for id_ in wrong]

@@ -8,6 +8,7 @@ of the analyst's commands, from submitting until all is published. Exits 1 if an
 """
 
 import argparse
+import csv
 import json
 import os
 import sys
@@ -22,6 +23,7 @@ from e2e.cohorts import COVARIATES  # noqa: E402
 from meter import Meter  # noqa: E402
 from oracle import Data, Scan, compare, read_results  # noqa: E402
 from pooled_plink import even_sample, time_plink  # noqa: E402
+from row_checks import disagreements  # noqa: E402
 
 
 def parse_options():
@@ -30,6 +32,7 @@ def parse_options():
     )
     add = parser.add_argument
     add("--cofit", type=Path, default=COFIT, help="the program to time; default: this checkout's")
+    add("--old", type=Path, help="an earlier program, such as the baseline, to time first")
     add("--data", type=Path, help="keep the data here, and reuse them if they are there already")
     add("--scratch", type=Path, help="where to put the cluster's stores; default: $TMPDIR")
     add("--variants", type=int, default=4000, help="each takes 0.6 MB of disk; default: 4000")
@@ -60,19 +63,26 @@ def prepare_data(options, scratch):
     return synth(folder, preset="borealis", **dimensions)
 
 
-def time_cofit(options, folder, scan, rules, scratch):
-    """Returns the rows and the figures."""
+def read_any_results(path):
+    """Unlike the oracle's reader, this takes the baseline's fewer columns."""
+    with open(path, newline="") as file:
+        return list(csv.DictReader(file, delimiter="\t"))
+
+
+def time_cofit(options, program, folder, scan, rules, scratch):
+    """Returns the exported file and the figures."""
     note("Importing, and starting the cluster")
-    settings = {"program": options.cofit, "timeout": None, "threads": options.threads}
+    settings = {"program": program, "timeout": None, "threads": options.threads}
     with Cluster(folder, scratch / "state", rules, **settings) as cluster:
         note("Scanning")
         with Meter(cluster.nodes()) as meter:
             scan_id = cluster.submit(*scan.arguments())
             cluster.wait(scan_id)
         bytes_up = cluster.scan_status(scan_id)["bytes_up"]
-        rows = read_results(cluster.results(scan_id))
+        results = cluster.results(scan_id)
+    rows = read_any_results(results)
     dosages = sum(int(row["N"]) for row in rows if row["STATUS"] == "OK")
-    return rows, {
+    return results, {
         "people analysed": int(rows[0]["N"]),
         "variants": len(rows),
         "variants with an estimate": sum(row["STATUS"] == "OK" for row in rows),
@@ -144,13 +154,19 @@ def main():
     figures["scan"] = " ".join(scan.arguments())
     with tempfile.TemporaryDirectory(prefix="cofit-bench-", dir=options.scratch) as scratch:
         folder = prepare_data(options, Path(scratch))
-        rows, ours = time_cofit(options, folder, scan, rules, Path(scratch))
+        if options.old:
+            old, theirs = time_cofit(
+                options, options.old, folder, scan, rules, Path(scratch, "old")
+            )
+            figures |= {f"old: {name}": value for name, value in theirs.items()}
+        results, ours = time_cofit(options, options.cofit, folder, scan, rules, Path(scratch))
         figures |= ours
-        data, disputed = Data(folder), []
+        data, rows = Data(folder), read_results(results)
+        disputed = disagreements(scan.pheno, results, old, options.old) if options.old else []
         if options.plink:
             our_ns = ours["CPU ns per dosage"]
-            theirs, disputed = plink_figures(data, scan, rows, options.plink, Path(scratch), our_ns)
-            figures |= theirs
+            theirs, far = plink_figures(data, scan, rows, options.plink, Path(scratch), our_ns)
+            figures, disputed = figures | theirs, disputed + far
         note("Checking against the pooled fit")
         # Each process needs about a gigabyte at full size.
         report = compare(data, scan, rows, sample=options.check, jobs=min(os.cpu_count(), 8))

@@ -28,10 +28,10 @@ sys.path.insert(1, str(Path(__file__).resolve().parents[1] / "tests"))
 from e2e.cluster import COFIT, NO_ADMISSION, Cluster, synth, until  # noqa: E402
 from e2e.cohorts import COVARIATES, plink2  # noqa: E402
 from meter import Meter, cpu_seconds  # noqa: E402
-from oracle import Data, Scan, compare, read_results  # noqa: E402
+from oracle import Data, Scan, compare  # noqa: E402
 from pooled_plink import even_sample, time_plink  # noqa: E402
 from scaling import machine_scaling, throughput_of  # noqa: E402
-from scan import machine, note  # noqa: E402
+from scan import machine, note, read_any_results  # noqa: E402
 from threadpoolctl import threadpool_limits  # noqa: E402
 
 # Each with how many times less CPU than plink2 it should take.
@@ -69,7 +69,7 @@ def run(cluster, *scans):
         for scan_id in ids:
             cluster.wait(scan_id)
     results, status = [cluster.results(scan_id) for scan_id in ids], cluster.scan_status(ids[0])
-    fitted = (row for path in results for row in read_results(path) if row["STATUS"] == "OK")
+    fitted = (row for path in results for row in read_any_results(path) if row["STATUS"] == "OK")
     bytes_up = max(status["bytes_up"].values()) / status["variants"]
     return Run(meter, results, bytes_up, sum(int(row["N"]) for row in fitted))
 
@@ -166,7 +166,7 @@ class Benchmarks:
         return self.alone[key]
 
     def sample(self, trait):
-        return even_sample(read_results(self.scan_alone(trait).results[0]), self.options.sample)
+        return even_sample(read_any_results(self.scan_alone(trait).results[0]), self.options.sample)
 
     def plink_ns(self, trait):
         """Without site dummies, which would make it several times slower."""
@@ -225,7 +225,7 @@ class Benchmarks:
                     ids.append(cluster.submit(*scan.arguments()))
                     until(lambda: cluster.scan_status(ids[-1])["published"], "a first batch")
                     before.append(cluster.scan_status(ids[0]))
-                first_rows = read_results(cluster.results(ids[1]))
+                first_rows = read_any_results(cluster.results(ids[1]))
                 for scan_id in ids:
                     cluster.wait(scan_id)
             for scan, scan_id in zip(scans, ids):

@@ -8,14 +8,16 @@ Each workload has a fresh cluster of 14 sites, and `marginal.py` divides its run
 is one analysed person at one variant that got an estimate. The columns are medians over the turns:
 
     ns           all processes' CPU for each dosage, and then the workers' part
-    gate, coord  microseconds for each row: of the mean gateway, and of the coordinator
+    large, small microseconds for each row: of the largest site's worker, and of the smallest's
+    gate, coord  the same: of the mean gateway, and of the coordinator
     B            bytes that the mean site uploads for each row
     plan, start  CPU seconds of admission and null fits, and of the first job
     MB           the peak memory of any worker, gateway and coordinator
     Z>4          the percentage of estimates with |Z| over 4, which cost more than the others
     refit        rows that were compared with the pooled fit
 
-With `--old`, two programs take turns, and all their rows are compared too. Exits 1 if a row is wrong.
+With `--old`, two programs take turns, and all their rows are compared too. A further line has each
+turn's CPU as a share of the old program's. Exits 1 if a row is wrong.
 """
 
 import argparse
@@ -49,6 +51,8 @@ PLINK_WORKLOAD = "week borealis shared"
 COLUMNS = {
     "ns": Cost.ns,
     "work": lambda cost: cost.ns("worker"),
+    "large": lambda cost: cost.worker_microseconds(-1),
+    "small": lambda cost: cost.worker_microseconds(0),
     "gate": Cost.gateway_microseconds,
     "coord": lambda cost: 1e6 * cost.cpu["coordinator"] / cost.counts["rows"],
     "B": Cost.bytes_up,
@@ -62,18 +66,13 @@ COLUMNS = {
 
 
 def common_variant(folder: Path) -> str:
-    """Returns the id of a variant that is common at every site."""
+    """Returns the id of a variant that is common at every site, and has no missing call."""
     data = Data(folder)
 
     def is_common(variant: Variant) -> bool:
-        return all(0.3 < g[g == g].sum() / len(g) < 1.7 for g in data.dosages(variant).values())
+        return all(0.3 < g.mean() < 1.7 for g in data.dosages(variant).values())
 
     return next(id_ for variant, id_ in data.listed.items() if is_common(variant))
-
-
-def data_of(options: argparse.Namespace, program: Path) -> Path:
-    """Each program writes its own copy of the data, since the sites' declarations differ."""
-    return options.data if program == options.cofit else options.data / "old"
 
 
 def run(
@@ -82,7 +81,7 @@ def run(
     """Returns a workload's cost, and its scans as the oracle must know them."""
     ports = FOR_LOCAL_UP[PORTS_PER_CLUSTER * number :][:PORTS_PER_CLUSTER]
     os.environ["COFIT_PORTS"] = f"{ports[0]}-{ports[-1]}"
-    data, scans = data_of(options, program) / workload.cohort.name, workload.scans
+    data, scans = options.data / workload.cohort.name, workload.scans
     folder = Path(tempfile.mkdtemp(dir=options.scratch))
     if getattr(scans[0], "condition", ()):
         scans = [replace(scan, condition=[common_variant(data)]) for scan in scans]
@@ -125,13 +124,17 @@ def show(costs: dict[str, dict[Path, list[Cost]]], refitted: dict[str, Report]) 
         values = (median(map(column, turns)) for column in COLUMNS.values())
         return [f"{value:.3g}" if value < 100 else f"{value:.0f}" for value in values]
 
+    def shares(column: str, ours: list[Cost], old: list[Cost]) -> str:
+        ratios = (COLUMNS[column](now) / COLUMNS[column](then) for now, then in zip(ours, old))
+        return " ".join([column, *(f"{ratio:.2f}" for ratio in ratios)])
+
     line("", [*COLUMNS, "refit"])
     for name, programs in costs.items():
         *olds, ours = programs.values()
         line(name, [*figures(ours), str(refitted[name].kinds.total())])
         for old in olds:
-            gains = [before.ns() / now.ns() for before, now in zip(old, ours)]
-            line("  old", [*figures(old), " ".join(f"{gain:.2f}x" for gain in gains)])
+            line("  old", figures(old))
+            line("  each turn", [shares(column, ours, old) for column in ("ns", "large")])
 
 
 def parse_options() -> argparse.Namespace:
@@ -166,8 +169,7 @@ def write_data(options: argparse.Namespace, chosen: list[Workload]) -> None:
         size = {"people": options.people, "variants": options.variants, "seed": options.seed}
         if cohort.is_small:
             size |= {"people": options.small_people, "variants": options.small_variants}
-        for program in filter(None, [options.old, options.cofit]):
-            cohort.write(data_of(options, program), program, list(OPTION_TRAITS), **size)
+        cohort.write(options.data, options.cofit, list(OPTION_TRAITS), **size)
 
 
 def benchmark(options: argparse.Namespace, chosen: list[Workload]) -> list[str]:
@@ -195,7 +197,7 @@ def benchmark(options: argparse.Namespace, chosen: list[Workload]) -> list[str]:
         problems += reports[name].problems
         olds = costs[name][options.old][-1].results if options.old else []
         for scan, ours, old in zip(scans, cost.results, olds):
-            problems += disagreements(f"{name}, {scan.pheno}", ours, old)
+            problems += disagreements(f"{name}, {scan.pheno}", ours, old, options.old)
     print(machine()["machine"], f"seed {options.seed}", sep="; ")
     show(costs, reports)
     if plink:

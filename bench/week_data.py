@@ -33,12 +33,12 @@ class Cohort(NamedTuple):
             hard = ["--hard-traits"] if self.is_hard else []
             synth(folder, program, *hard, preset=self.preset, format=self.format, **size)
             if self.is_on_x:
-                _move_to_x(folder)
+                move_to_x(folder)
                 for site in (folder / "sites").iterdir():
                     _write_offsets(site, traits)
 
 
-def _move_to_x(folder: Path) -> None:
+def move_to_x(folder: Path) -> None:
     positions: dict[tuple[str, int], int] = {}
     for path in [folder / "variants.tsv", *folder.glob("sites/*/genotypes.pvar")]:
         table = pd.read_csv(path, sep="\t")

@@ -30,6 +30,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [finishing-fine-mapping](finishing-fine-mapping.md) | How does a search go on past withheld rows, polygenic offsets, uncalled leads and withdrawals? |
 | [fits-and-scores](fits-and-scores.md) | Why is a fit a scan of no variants, and why can no analyst choose a score's weights? |
 | [study-report](study-report.md) | What does a study's report hold in memory, replace and leave out? |
+| [a-paper-from-the-manual](a-paper-from-the-manual.md) | Can a newcomer carry out a multi-ancestry paper from the manual, and at what cost in holds? |
 | [private-folders](private-folders.md) | How are people's data kept from a machine's other users, in existing installations too? |
 | [operating](operating.md) | How do keys rotate, and what may the doctor and the metrics touch? |
 | [python-package](python-package.md) | Why does the Python package run the program, and how is the wheel built? |
@@ -55,6 +56,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [bounds-review](bounds-review.md) | Do the bounds and the word widths hold, for a reader who wrote none of them? |
 | [fresh-rows](fresh-rows.md) | Does the shared pass publish wrong rows for awkward cohorts and scans? |
 | [freeze-time](freeze-time.md) | Why did a freeze take 16 minutes, and what made it quicker? |
+| [the-weeks-targets](the-weeks-targets.md) | Which targets for the week are met, what is each one's roofline, and how does cofit compare with REGENIE and plink2? |
 | [timing-the-commands](timing-the-commands.md) | Which command beside the week is furthest from its limit? |
 | [testing-the-allowances](testing-the-allowances.md) | Does any row miss the bound, and do credible sets hold the causal variant? |
 | [first-read-kernel](first-read-kernel.md) | Where does the week's CPU go, after the shared pass? |
@@ -83,6 +85,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [counts-by-subtraction](counts-by-subtraction.md) | How can thirty scans share the counts of a variant, when each has other people? |
 | [finer-planes](finer-planes.md) | Why were rare imputed variants read twice, and what does cutting the planes cost? |
 | [first-read-roofline](first-read-roofline.md) | What stands between the first read and its roofline? |
+| [each-change-with-avx2](each-change-with-avx2.md) | What did each change to the kernels gain by itself, without VNNI? |
 | [leaner-first-read](leaner-first-read.md) | Is there a large gain left in the counts and the first read, and what do the small ones add up to? |
 | [review-of-recipes](review-of-recipes.md) | Do the thinner recipes keep the promises, and where did float64 not? |
 | [reduced-scans](reduced-scans.md) | How often can a scan not go on without a lost group, and what does that cost later ones? |
@@ -130,6 +133,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [slots](slots.md) | How many scans run at once? |
 | [long-history](long-history.md) | Why does admission slow down after thousands of scans? |
 | [look-ups](look-ups.md) | What does a scan of 2,000 variants wait for? |
+| [largest-sites-memory](largest-sites-memory.md) | What fills the largest site's workers and gateway, and how many scans could a worker hold? |
 | [trade-offs](trade-offs.md) | In whole scans, do lists, layers, float32, light rounds and batches of 512 beat their rivals? |
 | **Genotypes** | |
 | [store-format](store-format.md) | How are dosages held, without loss, small and quick to decode? |
@@ -138,6 +142,8 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [comparing-columns](comparing-columns.md) | How does one site's other unit or coding stop a scan, and what does that open? |
 | [site-errors](site-errors.md) | How is one site's error found without showing its data, or blaming its ancestry? |
 | [reversed-alleles](reversed-alleles.md) | How do the sites find a variant at which one of them counts the other allele? |
+| [learning-the-vote](learning-the-vote.md) | How does a site of any ancestry learn what the other sites' votes are worth? |
+| [slices-of-people](slices-of-people.md) | How is a fault in one batch found, even after the batches were merged? |
 | [earlier-stores](earlier-stores.md) | What may a scan read of a store that an earlier release imported? |
 | [input-contract](input-contract.md) | Should the importer infer what a genotype file means, or should the site declare it? |
 | [anchored-lists](anchored-lists.md) | How does an import know the genome without a FASTA file? |
@@ -157,6 +163,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [copying-the-log](copying-the-log.md) | How does the coordinator copy its log, and whom does it believe? |
 | [keepers](keepers.md) | Which sites keep a scan's rows, and what does that cost? |
 | [ledger-growth](ledger-growth.md) | What may grow with the ledger, and what does a start, a takeover or a backup cost? |
+| [growth-targets](growth-targets.md) | Which targets for 250 sites, 50 million variants, 5 million people and 2,500 traits are met? |
 | [retirement](retirement.md) | How do a complete scan's rows leave the keepers for archives, and come back, without ever being lost? |
 | [standby-gateway](standby-gateway.md) | How does a second gateway take over, without a site ever counting twice? |
 | [long-lists](long-lists.md) | What do thousands of scans cost the page, and 50 million variants a look-up and `scan loci`? |
@@ -194,6 +201,9 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [fuzzing-runs](fuzzing-runs.md) | How long has each target been fuzzed? |
 | [mutation-testing](mutation-testing.md) | Which bugs would the tests miss? |
 | [many-scans](many-scans.md) | Why did a gateway grow with every scan? |
+| **The manual and the release** | |
+| [the-manual](the-manual.md) | How did the manual stop being riddles, and what keeps its examples true? |
+| [release-checks](release-checks.md) | Does the manual of 0.4.0 still work, and what does the changelog of 0.5.0 owe its readers? |
 
 ## Old words
 

@@ -56,3 +56,18 @@ The command confirms every noted column, also one that an earlier scan found and
 
 The first version stopped none of the 31 traits of `cofit synth --preset borealis` at 20,000 people, of the 32 of `diverse` at 20,000 and 200,000, or of the 78 scans of `bench/paper`.
 Nor did it stop the ages of 13 adult cohorts of R's `survival`. It stopped both cohorts of children, and the two whose ages really are shifted or in months. Those counts were not repeated after the fixes above.
+
+## Trends
+
+A balanced trait, a z-score and a yes-or-no covariate keep their profile when they are reversed, and we had called that a limit. But such a column does harm mostly where it goes with the trait, and that trend then has the wrong sign.
+So each site also tells whether the trait rises or falls with each compared column, and is outvoted by twice as many sites of the other direction.
+
+- Both columns are cut at their medians, with twenty people on each side. Pearson's correlation would let one extreme person decide what the other sites see.
+- A trend needs five standard errors and a correlation of 0.08. These are judgements, and no real cohorts were tried.
+- It counts only if one of the two columns could be reversed unseen. A rare disease that falls with age, as with old controls, so stops nothing.
+- A site that has confirmed either column is not asked, or a cohort of children would have to confirm again for every trait.
+- A trend is confirmed like a column, so no stored format changes. The usual message grew from 128 to 256 bytes, so that it still takes one round.
+
+A scan without covariates, as in the case that first showed this, still has only the notice after its rows.
+
+A second reader found no way to open a person through the trends. The limits are public, so at a site of under 200 people one corrected value can decide whether a trend is told. An analyst cannot move them, since filters are ignored.

@@ -21,7 +21,6 @@ Weights that are one person's genotypes make that person's score extreme, and a 
 |---|---|
 | The charter names the digest, and a request only the name. | An analyst choosing weights. |
 | `score check` prepares the weights again, offline, from the public file and the scan's signed rows. | Whoever prepares them doing so, or leaving out the variants that disagree with one person. The first version compared only the weights that were there. |
-| A score goes only in a fit without `--condition`. | A score of one variant being a conditioning variant without its rules. |
 | `prepare` refuses a scan that is partial, conditioned or coded. | Choosing the variants, and so the weights' pattern, through the scan. |
 | Variants need an estimate and a frequency of 1%. | A fit, less the published rows, being a withheld row. |
 | The frequencies are in the file, and a missing call adds nothing. | One person's score depending on the others, so that a withdrawal would change them all. |
@@ -33,7 +32,33 @@ A site computes a score once for its genotypes, with the same bits on any proces
 ## The attack
 
 Somebody who had not written it registered a score of one variant, of which the PGS Catalog has several. A near copy of that variant differed from it in one person. `--condition` gave the copy no row, but the score as a covariate gave that person's residual to six digits, and the score as the trait gave the two variants' linkage.
-A limit on one variant's share of a score would leave pairs of scores open. So the sites now refuse a score in any request that has variants. That costs scans which are adjusted for a score, and `--polygenic` covers their usual purpose.
+The first fix refused a score in any request that had variants. That cost the scans which adjust for a score, and a second attack [did as well within fits](bugs/score-shows-withheld-variant.md).
+
+## The rules for using a score
+
+| rule | what it prevents |
+|---|---|
+| A score stands alone, ranked or in deciles. | A square gives a variant's homozygotes, a logarithm its carriers, and a product one stratum of it. Allowing products for scores of many variants would need the last two rules within every level of the other factor. |
+| Ranks need ten variants. | The ranks of one variant are another coding of it. A limit on a variant's share would refuse the deciles of a score for Alzheimer's disease. |
+| A scan has one score, no `--condition`, and no variant with over a tenth of the score's variance. | The first attack. Two scans with different scores still give a variant's product with their difference, which is linkage and has no trait in it. |
+| The scan's people leave no variant of the score withheld, or ten with ten carriers at three sites. | The fit, less the published rows, being a withheld row or one person's trait. |
+| Nobody or ten people lack a call. | The same difference being one person's trait, since a score and a row fill differently. |
+
+The last two must come before the null fit, which opens the score's totals, so they cannot use the scan's own gate. They use a conditioning variant's, on sums that the workers return for 32,768 variants at a time.
+We tried to argue that a large score needs no such test, since the rows' rounding would hide one variant. It does not: a million rows leave an error of only a few percent of one row.
+
+## Time
+
+Computing a score decodes each of its variants once, and so do the rules, for each set of people. A site keeps those counts, so the fits of a PheWAS with the same people share them.
+
+`bench/gene_costs.py scores` gave these milliseconds of all nodes' CPU for each variant, in single runs on a machine with a load of over 100. A fit without a score took 1.1 and 1.6 s.
+
+| people | first use | other people | the same people |
+|---|---|---|---|
+| 62,000, with 3,268 variants | 0.13 | 0.12 | 0.01 |
+| 620,000, with 4,750 | 0.97 | 0.71 | within the noise of 0.3 |
+
+By proportion a score of a million variants takes about 16 core-minutes at first, and 12 for each further set of people. That is the rules' main cost to a PheWAS whose traits have different people.
 
 ## Checks
 
@@ -57,8 +82,8 @@ A mean's standard error is 0.10. The first 600 fits were one study, which took 3
 
 ## What remains
 
-- A score's variants are common in the whole consortium. In a stratum some may be withheld, and the score's fit there, less the published rows, is one weighted sum of them. Two scores that differ in one such variant would give its row.
+- [Two scores can differ in one withheld variant](bugs/score-shows-withheld-variant.md).
+- A PheWAS of a ranked score can be held, since `rint` gives another column for each trait's people. In a newcomer's trial that held 6 of 18 fits. Four more were held by the rule on correlated traits, although a fit has no rows. With the score unranked, 8 of the 18 were still held. In a smaller trial of 12 traits, the same three were held for their people whether or not the score was ranked.
 - Weights that were trained in the consortium have no public file, so a site can only trust whoever trained them.
 - A site that lacks many of a score's variants has a score of less variance, and nothing says so beyond the freeze's warning.
-- The cost of a score of millions of variants has not been measured. It decodes each of them once at each site.
 - The exact AUC needs ranks across the sites.

@@ -68,9 +68,26 @@ The decoder now takes a record's last samples in one whole step, and the search 
 |---|---|
 | Narrow panels keep two sums for each column, to hide the latency | A lone scan's panels took the same time, so they wait for the L2 cache. |
 | Sparse counts prefetch the next scan's marks in order | 74 ms against 77. The gather and the products take the time. |
-| [Groups of whole registers from two chunks](../experiments/leaner-first-read/fill-lanes.patch) | 55.3 to 52.2 µs at 212,000 people, and 308 to 294 for a lone scan, but 2.64 to 2.80 at 4,500. We infer that finishing eight records for each of two tasks costs that. |
+| Groups of whole registers from two chunks, at every site | 55.3 to 52.2 µs at 212,000 people, and 308 to 294 for a lone scan, but 2.64 to 2.80 at 4,500. We infer that finishing eight records for each of two tasks costs that. |
 
-**The last line is the largest gain that is left.** It needs a worker to run two chunks at once, in its queue and in reading ahead. That doubles the wait of every later round at the slow site, and only a run at full size can say which matters more.
+## Two chunks at once
+
+The last line above was the largest gain left, and we later kept the part of it that costs nothing. A worker's queue still takes one chunk at a time, since two would double the wait of every later round.
+But a reader that works ahead stops for each request, so it can take two. It does so only at a site of 50,000 people or more, and only while its scans have four chunks in stock. The smallest site is therefore unchanged.
+
+A chunk of `borealis` has 92 to 118 dense records. These are counts and first reads in µs a row at 212,000 people. Each column's six programs shared one core of the Emerald Rapids, and the rows kept every bit.
+
+| chunks in a run | most records in a group | first core | second core | Zen 3 with AVX2, best and median of nine |
+|---|---|---|---|---|
+| 1 | 128 | 59.1 | 58.6 | 118, 131 |
+| **2** | **128** | 56.0 | 55.4 | 118, 123 |
+| 2 | 160 | 55.3 | 55.7 | |
+| 4 | 128 | 55.9 | 55.3 | |
+| 4 | 96 | 55.6 | 54.5 | |
+| 4 | 64 | 55.4 | 54.8 | 117, 125 |
+
+That is 5.5% of the counts and first reads, and 4% of the worker's kernels. Four chunks add nothing. A worker that is never idle reads nothing ahead, and so gains nothing.
+We suspected that a group of 128 overflows AMD's smaller L2 cache. But on the Zen 3, with 512 KB, groups of 48, 64 and 80 were no faster. Its runs ranged from 117 to 175, so they show no gain for two chunks either.
 
 ## The whole gain
 

@@ -63,7 +63,7 @@ confirmed ([data model](../crates/ledger/src/lib.rs)). Its guard stops it as soo
 - A disk that is away gives an error. An empty folder in its place, which PostgreSQL's user can write, is an empty disk. So mount the disk
   before you start its member; `deploy/ledger.sh start` makes that folder if it is missing.
 - Of the two members that stored a commit, one keeps its disk. Otherwise the commit may be lost, and the sites
-  [notice that](../docs/ledger.md#a-ledger-that-was-rolled-back). Once two members have started on empty disks, do not bring either old disk back, since its log can replace later commits.
+  [notice that](../docs/backups.md#a-ledger-that-was-rolled-back). Once two members have started on empty disks, do not bring either old disk back, since its log can replace later commits.
 - If two members both go back to disks from before an election, its term can be won again. Do not then bring back a disk from the
   abandoned branch; empty it. The guard waits if it sees two such logs, but cannot tell them apart if both began at the same position.
 

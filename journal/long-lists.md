@@ -42,4 +42,4 @@ It now verifies every batch, keeps the significant rows and one bit for each var
 | the first look-up after a coordinator's start: seconds; its CPU seconds | 5 million | 4.1; 3.8 | 1.3; 0.85 |
 | `scan loci`, peak MB | 5 million | 643 | 286 |
 
-Neither was run again at 50 million variants. If the look-up's remaining time grows with the list, it takes about 8 s there, and the target is 5.
+[Another page](growth-targets.md#50-million-variants) has both at 50 million variants.

@@ -160,6 +160,99 @@ Three sites of 9,000 people ran a week with shared PCs, behind a limit that the 
 So it gained nothing. On the first link little waits, and on the second the queue is probably in the network, where no sender can reorder it. A nearly full link does make look-ups as slow as those at full size.
 We did not get a run with a full link and a shallow queue, where it should help.
 
-**A first look-up waits for the freeze's survey** by quality control, which reads 32 chunks. With a single slow worker that took 9 s, or 20 s during a week. It is unchanged.
+**A first look-up waits for the freeze's survey** by quality control, which reads 32 chunks. With a single slow worker that took 9 s, or 20 s during a week. [The freeze now takes it.](#the-survey)
 
 A second reader found that a long scan's thread could stand still for 30 ms after each sparse record while look-ups filled its cores, and so read only 33 of them a second. It now computes for 3 ms between pauses. Neither was timed.
+
+## The queue was in the network
+
+**The problem.** In [the week at `9424d0bf`](where-the-time-goes.md#the-whole-week-at-9424d0bf) six look-ups took a median of 28 s. Divided by their round trips, each kind took about 0.27 s a trip, whether its rounds visited a worker or not. So we suspected the links.
+
+**The rig.** This machine's kernel cannot delay packets, and a relay hides the delay from TCP. [`bench/wide_area.py`](../bench/wide_area.py) therefore reflects them through a tunnel device, with a queue for each site and one for the coordinator.
+[`bench/look_up_wide.py`](../bench/look_up_wide.py) runs the week and the look-ups behind it. `bench/consortium rounds` splits each job's time by the gateways' audit logs, on any number of machines.
+Five sites of 40,000 people give only 50,000 rows a second, so the links were cut to 35 Mbit/s. They were then two fifths full, as at full size, and a trip took about 0.16 s.
+
+**What failed first.** We thought that [the last attempt](#three-more-attempts) had lost because a short message still waited for the whole of a long one that had begun. So [long ones went in pieces](../experiments/overtaking/pieces.patch) of 32 KB, and a socket held at most 128 KB unsent.
+Three look-ups took 16.0, 21.5 and 9.6 s with that, and 16.0, 21.2 and 9.7 s without. Only then did we sample the sockets, which we should have done first.
+
+Nine times in ten they had nothing unsent, and their smoothed round trip was 0.11 s in the median and 0.25 s at the ninth decile. That is what the full size had shown too.
+A link that is never full keeps BBR in its start-up, so it sent each upload of a megabyte at over ten times the link's rate. **The queue is in the network, and only a slower sender avoids it.**
+
+| option | outcome |
+|---|---|
+| A second connection for look-ups | It shares that queue. Ruled out on paper. |
+| A window on long messages that follows the delay, as in LEDBAT | A window as large as the path still leaves in one burst. It also takes a late thread for congestion, and could slow the week without limit. Ruled out on paper. |
+| Pacing at a rate that the operator sets | Few know it, and the coordinator's link is shared. Not built. |
+| **Pacing at 1.5 times the long messages' own recent rate** | Built. It needs no estimate of the link, and holds no message for over 2.2 s. Beyond two thirds of a link's capacity it does less and less. |
+
+Pacing delays a long scan's large rounds, so [links do it](../crates/transport/src/link/pacing.rs) only for three seconds after a message of a look-up's job. Otherwise the bytes on the wire are as before.
+The jobs that other coordinators relay are not paced. The two programs ran side by side, each on its own links, with a binary trait, a rare one with `--condition`, and a quantitative one.
+
+| links; load average on 32 cores | | the three look-ups, s | a trip, s | the week's rows a second |
+|---|---|---|---|---|
+| 35 Mbit/s; 60 | before | 15.3, 23.5, 9.3 | 0.15 | 48,200 |
+| | paced | 11.4, 17.3, 7.3 | 0.105 | 49,800 |
+| 24 Mbit/s; 180 to 270 | before | 23.6, 32.0, 12.7 | 0.20 | 35,700 |
+| | paced, and with the survey below | 18.2, 23.2, 10.1 | 0.15 | 42,700 |
+
+The simulation's network reads the frames too. It took the new marker for a length of 4 GB, and ran out of memory until it had been taught the marker.
+
+**The attack.** Somebody else read the change for a blocked reader, pieces of different sizes and lost pieces at a link's end, and found nothing. They ran no new case, and did not go through every message that can overtake a total.
+They noted that no simulated or fuzzed round is long enough to be paced. So the test on real programs now also cancels a scan and kills a gateway once pacing has begun, and compares the other scans' rows with those of a calm run.
+
+**At full size, before the change.** Six look-ups at `69702133`, beside 141,000 rows a second, took 16.1 to 38.7 s, with a median of 30.4. The 14 audit logs showed where.
+An admission's 24 to 31 rounds took 8.3 to 10.7 s, or 0.35 s each, although they visit no worker. So the links or the gateways are the cause there too. The slow site added 0.5 to 1 s before a known model's first upload, and 1.3 to 4.4 s before a new one's.
+In that run two sites shared each downlink of 100 Mbit/s, which was three fifths full.
+
+[A model of one link](../experiments/overtaking/pace_model.py), with messages at random, gives these mean waits in ms. The first is in the network's queue, and the second is a long message's in all.
+
+| pace; averaging time | 35% full | 60% | 70% |
+|---|---|---|---|
+| none | 39, 110 | 108, 181 | 178, 254 |
+| **1.5; 2 s** | 0, 264 | 26, 218 | 80, 272 |
+| 1.5; 4 s | 0, 318 | 15, 227 | 64, 274 |
+| 1.25; 2 s | 0, 411 | 11, 301 | 48, 330 |
+
+We made it after choosing the constants, and kept them: a lower pace saves a look-up's round 15 ms at that load, and costs each long message 80.
+
+**At full size, after it.** The same machines were restarted on `55f1b2c3`, with the old freeze. Every second look-up has `--condition`. These are single runs.
+
+| | look-ups, s | median | an admission's mean round, s |
+|---|---|---|---|
+| before, beside 141,000 rows a second | 28.3, 38.2, 16.1, 38.7, 25.2, 32.5 | 30.4 | 0.32 to 0.38 |
+| after, beside a new week that rose from 0 to 90,000 | 12.3, 19.5, 12.0, 29.1, 14.7, 16.3 | 15.5 | 0.11 to 0.21, and 0.44 in the slowest |
+| after, idle | 26.3, 15.6, 10.4, 15.0, 11.9, 13.4, 9.3, 12.0 | 12.7 | 0.11 to 0.12, without the first |
+
+**The first two lines had different loads, so they do not isolate the change.** Only the runs on one machine do. Both targets are missed.
+
+- The slowest of the second line waited 9.3 s for the slow site in one round of its admission, probably for the conditioning variant's dosages. We did not find out why. That site's first upload of a batch took up to 3.8 s.
+- The idle look-ups were no admitted models. The new protocol version had voided the gateways' kept results, so each took 18 to 31 rounds for its null fit, and 1 to 2 s for its design. An empty round took 0.1 s on these machines.
+- For the same reason the new week's admission took 73 s until its first round, against about a second. That fits every site reading its whole store again for the missing calls, which happens once after an upgrade.
+
+### The survey
+
+A freeze took the survey for quality control only if its list had X. Otherwise the first scan's checks took it, behind all other work of the workers. With 420,000 people, a slow site and a week running, that took 6.8 s, and the first look-up ended only after it.
+Every freeze now takes it. `test_a_check_that_cannot_be_made_does_not_hold_the_scan_up` then failed, since its checks no longer needed the damaged store. It now deletes the kept survey too.
+
+### The roofline
+
+These are the sequential round trips of the look-ups in that larger cohort, with five sites. Each job also takes one for its start and signatures, which is counted.
+
+| | a quantitative trait | a binary one with hard rows | the same with `--condition` |
+|---|---|---|---|
+| admission | 24 | 23 | 25 to 32 |
+| plan | 3 | 3 | 31 |
+| the slowest batch | 12 | 54 | 22 to 40 |
+| four commands' connections and requests, keepers and witnesses, from their 2 s | about 25 | about 25 | about 25 |
+| **at 80 ms** | **5.1 s** | **8.4 s** | **8.8 to 9.7 s** |
+| measured, beside a week on empty links | 6.5 s | 11.4 s | 12.6 and 13.6 s |
+
+The rest was the slow site: 0.4 to 1.1 s until its first upload for a known model, 1.3 to 2.2 s for a new one, and about 60 ms for each later visit to a worker that is stopped for two thirds of the time.
+**So a look-up is now within 1.5 times the roofline of this protocol, and that roofline is itself above both targets.** Three seconds allow 37 trips in all.
+
+| not built | trips that it would save | why |
+|---|---|---|
+| A site that is out of range spoils the total with uniform noise, and the failed tag then asks for the vote. | 10 to 20 for a binary trait | It needs a new kind of sum in the masking, the groups and the saved rounds, and makes a failed tag routine. |
+| A repeat of an admitted scan on fewer variants skips the checks. | about 12 | Its decision also lists what later scans make it withhold. That is a new disclosure rule. |
+| A conditional null fit starts from the remembered one. | about 3 | Only a few of its 30 rounds are Newton-Raphson steps, and its bits would depend on what is remembered. |
+| One command that submits, waits and exports | about 12 | It saves three connections, and no round of the sites. |

@@ -25,7 +25,7 @@ the inputs. All refitted rows of a scan must match **one** copy that was in forc
 | A request key or a study runs once | [studies](../docs/studies.md) | All answers to one request, and the number of listed scans |
 | A hold waits for an approver; approvals and cancels stay | [disclosure](../docs/disclosure.md) | Every status |
 | A look-up gives the published rows | [results](../docs/results.md#loci-and-look-ups) | Against earlier and final exports |
-| A revoked key submits nothing | [operating](../docs/operating.md#revoking-keys) | Submissions from three seconds after the revocation |
+| A revoked key submits nothing | [operating](../docs/charter.md#revoking-keys) | Submissions from three seconds after the revocation |
 | Faults cost only time | [promises](../docs/promises.md) | Only a change, a cancel or a revocation ends a scan early |
 
 Every run plants a lost row, a changed row, a lost scan, a `BETA` that is 3e-6 off and rows of stale inputs in its record, and fails unless it catches all five.
@@ -239,4 +239,109 @@ By reading, a withdrawal hides an edit from that test, so the search then goes o
 We did not find out why that one was not read ahead, and did not run the season again. Its 6,619 refitted rows were right to 8.5e-8.
 
 `85a28c46` then ran both seasons at that seed, with a standby but without full disks. All 50 checks held under 123 faults, and all 18 planted errors were caught. Of 348 scans, 21,011 rows were refitted, with a worst error of 9.2e-8.
-That does not explain the run before it. We found no path by which `--case-freq` stops reading ahead, and suspect that the scan had no chunks left, but have not shown it.
+That does not explain the run before it. We found no path by which `--case-freq` stops reading ahead, and suspected that the scan had no chunks left.
+
+## The last day of 0.5.0
+
+A fourth tester, who had written none of cofit, took up the load at `e7129cda`.
+
+### Why nothing was read ahead
+
+The scan had been held, so it joined a running pass in the middle of the list, and wrapped around. [Workers missed such a wrap](bugs/no-reads-ahead-after-wrap.md) in any list of under 524,288 variants, and believed that no chunk was left.
+A small cluster showed that: a late scan's stock fell to nothing with 49,000 of its 80,000 rows unpublished. The program is fixed, and the load is as it was.
+
+The failed run's record was not kept, so we cannot exclude that its scan had really asked for every chunk. A lone scan takes only seconds on the narrow link. The error now says how many rows were left.
+
+### Masks and colocalisation
+
+The manual's promises were listed again. Scores, retirement and the separate approval of a few people were in the load, and these were not:
+
+| promise | check, in the second season |
+|---|---|
+| [A pool](../docs/genes.md#at-a-sequenced-site) is a variant like any other | The checker makes each site's pools from its files, and refits every pool's row |
+| [A mask](../docs/genes.md#burden-masks) is the pooled fit of its published units' sum | Each is refitted on the inputs that its scan's rows match. All tables of one scan are equal, also after the databases are lost, and scans of the same inputs have the same masks |
+| [Colocalisation](../docs/fine-mapping.md#colocalisation) follows from both scans' signals | The pooled search's Bayes factors, summed over every pair of variants. The command is interrupted once, and its repeats must agree |
+
+Masks and colocalisation each have a planted error. Backups, the rotation of keys and `study report` have tests of their own, and are still in neither season.
+
+With `--standby`, the second season's withdrawing site now has [a standby gateway](standby-gateway.md) too, and its primary is killed or paused for long enough that the standby serves.
+
+A trial at seed 20001 held all 27 checks. One at 20002, with that gateway, failed three, and the tester was wrong in each. The checker had not watched the standby's disk, and so lacked the offsets of four scans.
+It also paired two regions whose ends overlapped where the list has no variant, which the program rightly does not.
+
+### Runs
+
+Both had `--standby --fill-disks`, on a machine that was five to fifteen times overloaded.
+
+| program | seed | faults | scans | exports | rows refitted | worst error | checks that held |
+|---|---|---|---|---|---|---|---|
+| `69702133`, with this tester's fixes | 20011 | 122 | 405 | 668 | 21,543 | 1.1e-7 | all 53 |
+| `ada14906`, but for one change to the command line's searches | 20012 | 122 | 411 | 697 | 23,890 | 1.4e-7 | 51 of 53 |
+
+The two checks that failed did not know two changes of that morning. They were replaced, and the same record then held all 54, with the figures above. That seed was not run again.
+
+| what the program did | the check now |
+|---|---|
+| `meta` adds the strata's likelihoods, where it had weighted by inverse variances | maximises the same sum with scipy, to the same tolerance |
+| The freeze after new genotypes withheld the 8 pools that they changed | requires that of those pools, with a planted error. The others need their rows, unless all are withheld after that site has lost a disk |
+
+A second reader found both as strict for every estimate. That last exception is weaker: after such a loss, unchanged pools that are withheld without need go unseen.
+
+A last run, of `da00a4c8` at seed 20013 with the same options, had 363 scans and 570 exports under 121 faults. All 54 checks held at the first attempt, and all 21 planted errors were caught. The worst error in 19,974 refitted rows was 1.1e-7.
+
+### Attacks on the analyses
+
+All ran on real processes under the default policy, as an analyst with the command line. None needed an approval, but the two on pools needed a new freeze.
+
+| rule | attack | result |
+|---|---|---|
+| A score is a column | `--covar 'A*A'` for a score of one variant, less that variant's row | The only homozygote's trait, to six digits |
+| A score cannot choose people | `log(A)` and `log(log(A))` | Fits of the carriers and of the homozygotes, with notices that bound each site's frequency |
+| A missing call adds nothing to a score | The fit less its variants' rows, which fill with another mean | The trait of the one person who lacked a call, to 0.02 |
+| Ten withheld variants hide each other | Twelve that a stratum lacks, but for one carrier | That person's trait, to 0.002 |
+| A changed pool differs in ten people | A variant moves to the list. The old pool, less the new one and that variant | The trait of the one person who carried two, to six digits |
+| The same | A listed variant joins a pool that has one singleton | That person's trait, to five digits |
+| A mask shows only double carriers | Two units that only one site both carries, with site intercepts | The product of that site's two allele counts: 81.006 for 9 times 9 |
+
+`rint(A)` after `A*A`, a product with a stratum that has one carrier, and a score of a variant that two sites lack were held. `--polygenic` without variants is refused, so its source scan cannot take a score.
+
+The fixes were attacked in turn. They stopped all seven, and one person who carries twelve withheld variants. Two more attacks passed them:
+
+| rule | attack | result |
+|---|---|---|
+| A score's withheld variants need ten carriers | One of twelve has 30 carriers, all at one site | That site's own score, 6.861 for 6.863. A site now counts for only a third, and the same attack is refused |
+| A mask's pairs of units are carried at no site or at three | Two overlapping genes in two scans, each of which has only one gene whole | One site's product of allele counts, 162.02 for 162. Such genes now get masks only together, and the same attack gets none |
+
+### Attacks on the keepers' own archives
+
+| attack | result |
+|---|---|
+| One site's archive hangs during a retirement | With three sites, a new scan had no row after 70 s, and its status blamed `history_dir`. With two of six, it was not delayed. The archive now has a queue of its own |
+| In that queue, every keeper's deletion hangs while a recall is confirmed | They delete once the archives answer, and the coordinator gives the rows back within a second. If it has lost its database by then, the export fails until a recall from a site's archive |
+
+The first season now ends with each retired scan in only the approver's archives or only the sites', in turn.
+
+### Changes that nobody had attacked
+
+| change | how | finding |
+|---|---|---|
+| The comparison of fills, `0290f206` | The stored consortium of 0.4.0, after three kinds of rebuild, a lost disk, and with `rint`, a site covariate or no variants | None. All seven were held |
+| `74a731c6` and `b3f12a8d` | Reading | None. They change only how much is in flight, and when a thread pauses |
+| Retirement's late fixes | A replaced leader's request to delete waited in a stalled link until the standby had confirmed a recall | All keepers obeyed it. Each then reported, and the leader gave the rows back within two seconds. Nothing was lost |
+| The steps of a polygenic scan | Five combinations of options | [`--masks` had every step refused](bugs/search-refused-after-masks.md) |
+| The shares of the tolerance | 100,000 people of `diverse`, and six traits that put 0.012 < \|β\| < 0.06 in about half of the rows. Small sites had opposite effects, all of the effect, or hardly any cases | Of 31,152 rows in eleven models, none differed from `--full-newton` by over 2e-7. By reading, the shares depend only on totals and add up to one |
+
+The new test of [a withheld freeze](bugs/withheld-freeze-shows-reversed-part.md) failed once the vote on alleles had begun to learn its weights. Its reversed variant was the list's only rare one, and the vote no longer found it.
+Half of its list is now rare, and its assertion is the same.
+
+### The changed tests, since `79573d56`
+
+| test | as strict as before? |
+|---|---|
+| `testing/attacks`, and the simulation's `surplus.rs` and ledgers | Yes. They gained an argument, or moved code |
+| The simulation's Firth scans | Yes, differently. Three in four plain logistic scans of every schedule had it. Now 174 schedules have it in all such scans, and the others test log-F |
+| `test_following.py`, `test_reading_ahead.py` | Yes. They gained cases |
+| The digest of `borealis` | Yes. It leaves out a file that 0.1.0 did not write, and has the same value |
+| `test_genes_that_are_added_later_reach_the_page` | Yes. It starts without the file, as it first did |
+| `test_unfinished_loci.py` | **No, by design.** It required that no proxy of a withheld variant is reported. It now requires that one is, with `NO_STEP_ROW` and the withheld variant's name |
+| `series_errors.rs` | **No.** Its counter took a series for fine by the size of its numbers. It now goes by their kinds and finds all 100 rows, of which 11 have two. Without the repeated read 58 have, where it had counted 32 |

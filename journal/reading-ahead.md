@@ -85,3 +85,27 @@ A lender stops reading ahead during each copy, which costs only time. The bounds
 **An attack on the stocks** found nothing. A read is stored under the digests of its design's inputs and of its chunk, with the variants that the freeze has set aside, and a read that has filled a dosage is used only for the same fill.
 A [rebuilt shard](worker-pool.md) is verified at every read. The tests had no site intercepts, with which records with missing calls are read ahead too. On real programs, such scans of a binary and of a quantitative trait outlived a
 restarted gateway and a damaged store, and their exports equalled those of a fresh worker to the letter. That is now a test. By reading, a design of a replaced store with other people makes each reader pause for a minute, for up to 15 minutes, which costs only time.
+
+## A larger stock for the smallest worker
+
+**The problem.** [The week at `9424d0bf`](where-the-time-goes.md#the-whole-week-at-9424d0bf) was put down to the slow site, whose workers never waited. But after the outage the smallest worker bound it just as much.
+Its 8.8 µs for each of the last 190 million rows, less what its stock saved, come to about 1,570 s, which is what they took. From the rate at which it used that stock up, a first read is about half of those 8.8 µs.
+So each ten million rows of stock are worth about 40 s, and a faster slow site alone would hardly have shown. These are estimates.
+
+The stock had stopped at 4.4 GB. Its memory allowed 12, so the cause was probably the rule that a stock takes half of the disk's spare room.
+
+| change | its own gain in rows |
+|---|---|
+| A stock takes seven eighths of that room. It is still dropped when other files take three quarters of what it left. | 1.75 times, by arithmetic |
+| Values follow each other in blocks of 64 KB, where each had been padded to 4 KB. Counts are stored as they travel. | 1.24 times: 175 bytes a row became 141, in one run each at a site of a few thousand people |
+
+The price is that a disk which other files are filling loses its stock sooner. The reserve of 2 GB is untouched.
+
+**What else we looked for at the slow site.** Its CPU beyond reading ahead is nearly all later reads, at 17 of 88 µs in the replay, and Newton-Raphson rounds.
+
+| suspect | finding |
+|---|---|
+| Page faults from the allocator's purging | A worker at about 200,000 people made 50,000 in 45 s, and its kernel took 2.8% of its time, a third of that in copying from the store. At full size the rest of the system time was the tunnel and the host's monitor of memory. |
+| Loading tiles for few rows | It is a fifth of the later reads. Holding requests back to fuse three chunks would save about 2% of the worker, by estimate, and lengthen every job. Not built. |
+| Lending | A copy costs each of two workers about 5% of a chunk, by estimate, so 2% while a fifth are lent. |
+| The smallest worker's allocations and copies | In a profile with stacks, no caller had over 1.1%. |

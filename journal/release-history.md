@@ -95,7 +95,7 @@ This release only fixes bugs. [The journal](bugs/README.md) has a page for each.
   **Earlier rows are wrong** for those indels, and can be for a major indel beside another in such a panel. The site now has a notice, or `cofit impute` counts the markers left out.
 - A missing person's `HDS` in a BCF from plink2 is also ignored after a merge. An import stops at such a BCF with `GP` even if no call shows the reversal.
   **Earlier rows are wrong** if a site used a merged BCF with `vcf-dosage=HDS-force` and missing dosages, or on X, Y and MT one with `vcf-dosage=GP`.
-- A site leaves out X, Y or MT, with a notice, if [more kinds of file](../docs/preparing-data.md#warnings) hide the scale of a haploid `DS`: every call is `0/0`, plink2's calls were removed,
+- A site leaves out X, Y or MT, with a notice, if [more kinds of file](../docs/input-rules.md#warnings) hide the scale of a haploid `DS`: every call is `0/0`, plink2's calls were removed,
   somebody has only `./.`, or batches have two scales. **Earlier rows on that chromosome may be wrong** if a site now has such a notice.
 - A variant is left out, with a notice, if bcftools has turned plink2's empty `DS` into 0. A site leaves out X if the males of a merged batch without `GT` may be halved.
   **Earlier rows are wrong** if a site had bcftools read a VCF that it had made of plink2's BCF, and may be on X after such a merge. That site now has a notice.
@@ -173,7 +173,7 @@ This release only fixes bugs. [The journal](bugs/README.md) has a page for each.
   amendment without a restart pinned the old genotypes.** Its scans have a notice about "another panel model".
 - `cofit variants` no longer drops a file that shares no position with its site's others, lists a SNP in both orders, or names all of X
   `XY`. **Make the list again** and compare: earlier scans lack those variants, have two wrong rows for such a SNP, or misname X.
-- **No batch of people or class of variants is lost unnoticed.** An import [stops](../docs/preparing-data.md#warnings) for a batch on another
+- **No batch of people or class of variants is lost unnoticed.** An import [stops](../docs/input-rules.md#warnings) for a batch on another
   build, for many indels that are not left-aligned, and for an uncompressed VCF that ends early. It warns about a long gap, for the site or a
   batch, and about indels in the opposite order to the SNPs. A polyploid call costs nobody else a dosage, and a second record fills the
   first one's missing calls. Warnings survive a resumed import, and reach scans that condition on their chromosome.

@@ -8,8 +8,8 @@ Rows are nearly all of that: 450 MB a scan, against 0.2 MB of log. So only bodie
 | step | what is true afterwards | if everything dies here |
 |---|---|---|
 | 1. The approver writes both files, reads them back past the page cache, and verifies every batch | two more copies | the command starts again, and keeps a file that is whole |
-| 2. The approver signs the root, and the event `archive/SCAN/0` is published | readers are sent to the archives | every coordinator finds the event, and goes on |
-| 3. Databases and keepers delete, 25 and 8 MB at a time | only the archives have the rows | the same |
+| 2. The approver signs the root. Five keepers write files of their own, and then the event `archive/SCAN/0` is published | readers are sent to the archives | every coordinator finds the event, and goes on |
+| 3. Databases and keepers delete, 25 and 8 MB at a time. A keeper first reads those bodies from its file | only the archives have the rows | the same |
 | 4. `archive/SCAN/1` is published | nobody deletes any more | readers still use the archives |
 | 5. The approver uploads what the database lacks, and the usual repair copies it to five keepers | | the command asks again what is lacking |
 | 6. `archive/SCAN/2` is published | the scan is like any other | |
@@ -27,11 +27,34 @@ Signing afresh is what `retire` does anyway when it verifies the archives again.
 **The approver's client verifies the files as an export would.** A coordinator could otherwise list half of a scan, or add another scan's digests to have those deleted. The list is signed only if every body in it has batches of this scan, and they cover all of its variants.
 
 **An archive is a folder, and no member.** Archives that sign receipts would take the trust off the approver, and could watch their own files. They would also need a new kind of node, with keys, links and an operator, for disks that are meant to be cold.
-So a dishonest approver can destroy complete scans, and [the threat model](../docs/threat-model.md#what-a-dishonest-coordinator-can-do) says so.
+[Each keeper has an archive of its own](#whose-word-deletes-a-row) instead.
 
 **A file has no index and no signature.** The log has both. Each body has its digest before it, by which a reader finds it after any damage, so two files that are damaged in different bodies still give the scan. A file's name has the root, so that the scan of another history never replaces it.
 
 **Only complete scans are retired,** since any other may be resumed.
+
+## Whose word deletes a row?
+
+At first the approver's signature was enough. A dishonest approver could name two folders that did not exist, or empty them afterwards, and so destroy complete scans.
+A coordinator could also show the signature again after a recall, when the files might be gone. The threat model said both, but confirmed rows must not depend on one party.
+
+| design | verdict |
+|---|---|
+| A second approver verifies the archives, and signs too | Whoever owns the two folders can still empty them, the replay remains, and most charters have one approver. |
+| Each keeper verifies the approver's archives | The sites would have to mount them, and they can be emptied a minute later. |
+| Each site's operator agrees to each retirement | It takes a command at every site each time. An operator can check no more than a keeper can, and an old disk brings a used consent back. |
+| A keeper looks for a later recall in its log | It stops only the replay, and a coordinator can keep that entry from a site. |
+| **A keeper deletes a body only just after reading it from a folder that its own operator has named** | Chosen. It needs no state and no trust, and a replay only moves the rows again. |
+
+The cost is five more files, about 1 GB for a genome-wide scan, on whatever cheap disks the sites have. An operator who trusts the approver's archives can delete the site's file, which is the third design without a command.
+
+**The retirement is published only after five keepers have written their files.** Keepers that merely refused to delete would keep the rows, but nothing would replace a lost copy any more, since the repair skips retired scans.
+So by default, with no `archive_dir`, a retirement is refused and changes nothing. `cofit local` sets one, since all of its sites have one owner.
+
+**A keeper checks the list against its own log.** An approver and a coordinator together could otherwise have the rows filed under another scan's name or false sequence numbers, where no reader would find them, or outside the folder.
+They can still sign a part of the list, which changes the root in the file's name. So readers open every file that is named for the scan.
+
+**A file is replaced only by one that has all of it.** A keeper of one of several site sets has only a part of the scan, and may have deleted what the old file has.
 
 ## What the tests found
 
@@ -41,6 +64,8 @@ Two of its first 600 schedules failed. Neither lost a row, but both left retired
 - A replaced leader gave rows to a sixth site, which had already reported to the new leader. All sites now report again 30 s after the last retirement or takeover.
 - A leader was replaced just after it had added the retirement. As a standby it had every entry, so it never marked that one as published. It now does.
 
+With the keepers' own archives, it also requires five whole files at the sites once their rows are gone. 116 schedules passed.
+
 An outside tester retired and recalled the stored scans of three earlier builds, revoked the approver after a retirement, and added both commands to [the recorded load](promises-under-change.md).
 One run had 70 faults, 311 scans, 29 retirements and 27 recalls, of which 12 were interrupted, and kept all 25 checks. The tester found three faults, which are fixed:
 
@@ -48,8 +73,12 @@ One run had 70 faults, 311 scans, 29 retirements and 27 recalls, of which 12 wer
 - One damaged length hid all later bodies of its file.
 - An archive in memory was accepted without a word. It now gets a warning.
 
+Somebody else then attacked the keepers' archives, and found no way to lose a row. But an `archive_dir` that hung stopped that site from keeping new rows, and so stopped every scan at three sites. Requests for the archive now have a queue of their own.
+A deletion can so end after a recall, as could one from a replaced leader. The site then reports, and the leader gives it the rows again.
+
 ## What remains
 
 - No genome-wide scan has been retired. With 500,000 variants at three sites, a site's copy fell from 17.2 to 9.7 MB, by the 7.5 MB of the file. Retiring took 0.7 s, and recalling 1.4.
 - A backup that runs during a retirement may fail once.
+- Nothing verifies a keeper's file after the deletion. An operator can, by exporting the scan from it.
 - The log still grows by 0.2 MB a scan.

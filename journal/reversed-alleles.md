@@ -17,6 +17,8 @@ The sites vote on each variant's commoner allele, on whether the other is rare, 
 
 ## How a site decides
 
+These rules and the first hidden Markov model have since been [replaced by weights that each site learns](learning-the-vote.md).
+
 These trials were in numpy, on the benchmark's cohorts of seed 0, with 2% of the first site's variants reversed. Each cell has the reversals caught, and the sound variants lost.
 
 | rule | real sparse array | African | African array |
@@ -162,7 +164,7 @@ These are single runs of `bench/reversed_alleles.py batches`, with other variant
 | an East Asian or an African array | 500 | none | none |
 
 A second model read the change, and ran nothing. It found that separate files of cases and of controls can lose a true association at that site, if its odds ratio is over 1.5 and the two frequencies lie evenly about one half, as some in the MHC will.
-The warning names the waiver, and we kept the rule, since the alternative is a wrong row. Comparing linkage between batches would tell those apart, and would catch the rest at a like ancestry. It has not been tried.
+The warning names the waiver, and we kept the rule, since the alternative is a wrong row. Comparing linkage between batches would tell those apart, and would catch the rest at a like ancestry. [Both were built later](slices-of-people.md).
 
 ## How a variant becomes missing
 

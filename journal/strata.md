@@ -50,7 +50,30 @@ About 18 are expected at 1e-4, and neighbours are linked, so that column is unce
 | 1% cases | age:50,60 | compare LOG10P_JOINT | 170648 | 0.93 | 0.92 | 1.05 |
 | 1% cases | age:50,60 | meta LOG10P | 181669 | 1.22 | 1.99 | 3.74 |
 
-`compare` is calibrated, or conservative for a rare trait. **`meta` is not calibrated with 200 cases:** weighting by inverse variances is a Wald test, here as in METAL. The manual says so, and to prefer the pooled scan, which tests by likelihood ratio.
+`compare` is calibrated, or conservative for a rare trait. **That `meta` was not calibrated with 200 cases:** weighting by inverse variances is a Wald test, here as in METAL.
+
+### A rare trait in meta
+
+A stratum in which more cases carry an allele has both a larger `BETA` and a smaller `SE`, so the weights follow the outcome. We simulated tables of genotypes in numpy, with cofit's log-F rows, and 37,500 to 150,000 variants for each row. These are false positives over nominal at 1e-3 and 1e-4.
+
+| cases in the strata | the pooled fit | weights of 1 / `SE`² | signed roots of `CHISQ`, weighted by 1 / `SE` | added likelihoods |
+|---|---|---|---|---|
+| 100 and 100 | 0.8, 0.8 | 3.0, 7.4 | 0.9, 0.8 | 0.8, 0.6 |
+| 45, 65 and 90 | 0.6, 0.8 | 3.4, 7.4 | 0.8, 1.0 | 0.6, 0.8 |
+| eight of 25 | 0.7, 0.8 | 6.9, 13.6 | 1.5, 1.6 | 0.6, 0.8 |
+| 100 of 100,000, and 1,000 of 2,000 | 1.1, 0.8 | 1.1, 1.0 | 1.1, 0.7 | 1.1, 0.9 |
+
+We chose the last column. `BETA`, `SE` and `CHISQ` fix a skewed curve for each input, which is exact for a Poisson count. At an odds ratio of 2.5 it had the pooled fit's power. Under the null, its `BETA` was 2.6 to 10 times nearer the pooled one than the weighted mean was.
+Cochran's Q is unchanged, and conservative. A file's p-values are not used, since rounding and genomic control would pass for skewness. So a file without `CHISQ` is as bold as its own Wald test.
+
+The same benchmark then gave these rows for `meta`. Those of the quantitative trait did not change. The times below are from before this change.
+
+| null | strata | at 1e-2 | at 1e-3 | at 1e-4 |
+|---|---|---|---|---|
+| 10% cases | sex | 0.96 | 1.11 | 0.81 |
+| 10% cases | age:50,60 | 0.95 | 1.06 | 0.77 |
+| 1% cases | sex | 0.94 | 1.00 | 1.19 |
+| 1% cases | age:50,60 | 0.94 | 0.98 | 1.16 |
 
 ## Time and memory
 

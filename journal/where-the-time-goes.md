@@ -183,3 +183,67 @@ The lone scan's first 215 s ran with the slow site by mistake, at about 11,000 r
 3. **Uneven hosts.** At the end the slow site lent a fifth of its chunks, and its system time was a seventh of its CPU.
 
 This visit held 264 core-hours.
+
+## The whole week on the release's scan path
+
+**The question.** The week of 54 minutes was one run, and the shares of the tolerance have changed since. Does the release's scan path keep the bound with its rows right, and are look-ups during it any faster?
+Only the target's machines can tell, since the wait is 37 slowed workers' computing beside 75 others, over links of 80 ms.
+
+**It took 3,024 s at `69702133`, which is 50.4 minutes and three times the limit.** That keeps the bound of 55 and misses the target of 45. It is one run on a new seed, again on 128 machines of the Zen 4 family, and none vanished.
+
+| phase, in seconds from submission | half | 90% | all | the last |
+|---|---|---|---|---|
+| gateways have built the models | 23 | 23 | 24 | site06-gateway, site08-gateway, site05-gateway |
+| workers have answered 20 requests | 41 | 51 | 66 | site01-worker-28, site01-worker-21, site01-worker-13 |
+| workers have answered their last | 3023 | 3024 | 3026 | site01-worker-24, site01-worker-11, site01-worker-6 |
+| scans are complete | 3019 | 3024 | 3024 | quant01, common05, disease |
+
+| machines | computing | network and system | disk | taken by the host | stopped | waiting | of that, for |
+|---|---|---|---|---|---|---|---|
+| coordinator | 4% | 11% | 0% | 15% | 0% | 70% | site01 37%; no rows: the start or a fault 37%; site03 4% |
+| gateway | 19% | 9% | 1% | 9% | 0% | 62% | no rows: the start or a fault 39%; site01 37%; site07 4% |
+| worker | 34% | 6% | 0% | 5% | 0% | 54% | no rows: the start or a fault 39%; site01 25%; site07 6% |
+| worker, site01 | 27% | 5% | 0% | 4% | 62% | 2% | site01 44%; site05 17%; site07 9% |
+| worker, site14 | 55% | 13% | 0% | 6% | 0% | 26% | no rows: the start or a fault 78%; site01 13%; site05 6% |
+
+| seconds | rows a second | what happened |
+|---|---|---|
+| 0 to 120 | | The plans took 22 s and the first rows 48. The slow start cost about 80 s. |
+| 120 to 1,080 | about 97,000 | The killed gateway cost about 35 s, and the coordinator's lost disk about 50 s. |
+| 1,090 to 1,710 | none | A site was away, and the others read ahead. |
+| 1,710 to 3,024 | about 137,000 | The stocks were used. Until about 2,500 s the site that owed the most rounds changed at nearly every reading, and later it was mostly the slow one. |
+
+The slow site's workers took 30,980 CPU seconds, or 0.54 ns a dosage, against 0.61 before. The other workers took 79,800 s, and the gateways 39,400.
+**We cannot say what each change gave.** Three things differ from the run before: the tolerance's shares, two chunks read ahead at once, and a stock over twice as large at the smallest worker. The hosts differ too.
+The rate no longer fell to 113,000 after the outage, which fits the larger stock.
+
+Every export had each variant once, and the 20.2 million rows that were exported before the faults were unchanged. Of all 30 scans, 3,618 rows were refitted, with no problem and a worst error of 1.4e-7.
+A row took 29.7 bytes. Gateways peaked at 2.5 to 3.0 GB, and workers at 1.6. The freeze took 217 s, and its vote set 13 sound variants aside at three sites.
+
+**The links were harsher than we had written.** The coordinator's cap of 100 Mbit/s applied to each pair of sites, in the earlier runs too, so two sites shared a downlink. They used 59 Mbit/s of it at the highest rate.
+
+### Stretches and look-ups
+
+| stretch | commit | measured | projected for the whole |
+|---|---|---|---|
+| the week with shared PCs and the slow site, beside exports | `69702133` | 75,000 rows a second over 94 s, at 65 bytes | 61 minutes without other faults |
+| a lone scan beside exports, whose model had run before | `69702133` | **268 s in all,** mostly waiting for one middling site | |
+| 1,000 traits, a third of them rare | `55f1b2c3` | first rows after 58 s; then 136,000, 131,000, 115,000 and 94,000 a second in four half minutes | 21 hours at their mean, and 27 at the last |
+| the week with own PCs and the slow site | `55f1b2c3` | 91,000 and 88,000 in its third minute of rows, beside look-ups | |
+| six look-ups at 141,000 rows a second | `69702133` | 16 to 39 s, with a median of 30 | |
+| six at up to 91,000, with [pacing](look-ups.md) | `55f1b2c3` | 12 to 29 s, with a median of 15.5 | |
+| eight on idle machines | `55f1b2c3` | 9 to 16 s, and 26 s for the first after the restart | |
+
+Of six of the 1,000 traits, 728 rows were refitted, with a worst error of 8.7e-8. We cancelled the stretch with shared PCs before sampling it, so none of its rows was refitted, nor any of the lone scan.
+
+We replaced the program in place for `55f1b2c3`. The next week's plans then took 91 s, which looked like a regression. But the new protocol had voided each site's saved missing calls, and that file's date showed that they were read again just then.
+A second freeze with that program took 178 s. Its more sensitive vote set 2,208 sound variants aside at four sites, and at most 780 at one, which is 0.009%. The largest gateway had by then peaked at 3.7 GB.
+
+**The whole week ran before some changes to what it uses:** the pacing, which acts only beside a look-up, the new vote, and the comparison of trends at admission. The stretches at `55f1b2c3` have those. The pass's kernels and rounds did not change afterwards, but for a flag that only masks set.
+
+### What stands in the way of 45 minutes
+
+1. **The slow site** waited for only 2% of the time. 45 minutes need about 0.48 ns a dosage.
+2. **The rate after the outage** stayed near 141,000 while no site was steadily last. We think that the window of jobs over their latency binds there, and did not show it. 45 minutes need about 180,000.
+
+This visit held 268 core-hours.

@@ -23,6 +23,13 @@ def test_the_references_are_current():
         assert path.read_text() == text, "run python docs/build/references.py target/release/cofit"
 
 
+def test_the_changelog_names_this_versions_protocol():
+    """While there are fragments, the program is ahead of the changelog."""
+    _, version, protocol = subprocess.check_output([COFIT, "--version"], text=True).split(" ", 2)
+    heading = re.search(rf"(?m)^## {re.escape(version)} .*", (ROOT / "CHANGELOG.md").read_text())
+    assert files("changes/*.*.md") or heading and heading[0].endswith(protocol.strip("(\n"))
+
+
 def test_the_known_issues_are_current():
     for path, text in KNOWN_ISSUES["pages"]():
         assert path.read_text() == text, "run python docs/build/known_issues.py"
@@ -54,6 +61,19 @@ def test_the_metrics_that_are_described_are_those_that_are_recorded():
     recorded = set(re.findall(r'(?:counter|gauge|histogram)!\(\s*"(\w+)"', source))
     described = {name.strip("`") for rows in REFERENCES["metrics"]().values() for name, _ in rows}
     assert recorded == described != set(), "see crates/cofit/src/metric_help.rs"
+
+
+def test_the_references_name_every_test_of_the_import_and_every_rule_for_rows(tmp_path):
+    settings = tmp_path / "gateway.toml"
+    settings.write_text('[genotypes]\naccept = ["nonsense"]\n')
+    refusal = subprocess.run(
+        [COFIT, "gateway", "--config", settings], capture_output=True, text=True
+    )
+    tests = re.findall(r"`[\w-]+`", refusal.stderr.partition("expected one of")[2])
+    rules = re.findall(r'=> "(\w+)"', (ROOT / "crates/core/src/withholding.rs").read_text())
+    for page, names in ("input-rules", tests), ("disclosure", [f"`{it}`" for it in rules]):
+        text = (ROOT / f"docs/{page}.md").read_text()
+        assert names and not [name for name in names if name not in text]
 
 
 def prose(path):

@@ -14,7 +14,7 @@ room for drawing the shards and freezing them. To rehearse on few variants, shor
 The other commands are the steps, for shorter stretches: `prepare` and BUNDLE/start on each machine,
 with `troubles` or `watch`, `slow` and `churn`; then `freeze`, and `whole-week` or `run`, `snapshot`,
 `sample`, `cancel` and `look-ups`. After `add-endpoints` on each gateway, `run --load 1000` submits
-a data freeze's traits.
+a data freeze's traits. `rounds` shows what look-ups waited for, from the gateways' audit logs.
 Delays and bandwidth caps are the network's business. COFIT names the program.
 """
 
@@ -26,6 +26,7 @@ import load
 import machines
 import meters
 import phases
+import rounds
 import unattended
 
 parser = argparse.ArgumentParser(
@@ -67,6 +68,7 @@ command(machines.add_endpoints, "address", count=1000)
 command(meters.watch, "address", every=10.0)
 command(meters.rates, "logs+", since=0.0, seconds=float("inf"))
 command(phases.phases, "logs+")
+command(rounds.rounds, "logs+", since=0.0, each=0)
 command(machines.slow, "address", site="site01", factor=3.0, seconds=600.0)
 command(machines.churn, "address", every=10.0, seconds=600.0)
 command(load.freeze)

@@ -43,7 +43,11 @@ def main() -> int:
     parser.add_argument("folder", type=Path, help="a new folder for the data, cluster and record")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", type=int, default=7, help="how many accompany each change")
-    parser.add_argument("--standby", action="store_true", help="a database for each coordinator")
+    parser.add_argument(
+        "--standby",
+        action="store_true",
+        help="a database for each coordinator, and a second gateway for a site",
+    )
     parser.add_argument("--fill-disks", action="store_true", help="needs the right to mount")
     parser.add_argument("--stride", type=int, default=16, help="refit one variant in so many")
     parser.add_argument("--check-only", action="store_true")

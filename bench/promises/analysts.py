@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from e2e.cluster import until
-from e2e.settings import settings_of
+from e2e.settings import amend, settings_of
 from faults.client import UNDER_WAY
 from faults.record import Call
 from faults.rig import Rig
@@ -88,13 +88,17 @@ class Analysts:
             time.sleep(1)
 
     def leave_one_copy_of_each(self) -> None:
-        """Ends every interrupted move by a recall, and then deletes the recalled scans' files."""
-        for scan, move in self._moves.items():
+        """Ends every interrupted move by a recall, and then deletes the recalled scans' files.
+        A retired scan keeps either the approver's files or the sites', in turn."""
+        of_sites = [*(self.rig.cluster.state / "retired").iterdir()]
+        amend(self.rig.cluster.profile, archives=[*self._archives, *of_sites])
+        for number, (scan, move) in enumerate(self._moves.items()):
             if move is None:
                 until(lambda scan=scan: self._move("recall", scan), "a recall", 2 * PATIENCE_S, 1)
-            if move != "retire":
-                for path in (path for it in self._archives for path in it.glob(f"{scan}-*")):
-                    path.unlink()
+            lost = [self._archives, of_sites][number % 2]
+            lost = lost if move == "retire" else [*self._archives, *of_sites]
+            for path in (path for it in lost for path in it.glob(f"{scan}-*")):
+                path.unlink()
 
     def export_all(self) -> None:
         def export(scan: dict) -> None:
@@ -218,10 +222,12 @@ class Analysts:
             self.follow(scan, draw, pace_s=4)
         self._stopped.wait(15)
 
-    def _ask_for_table(self, words: list, patience_s: float) -> Call:
+    def _ask_for_table(self, words: list, patience_s: float, option: str = "--out") -> Call:
+        """Records the table that this `option` names."""
         with tempfile.TemporaryDirectory() as folder:
             out = Path(folder, "rows.tsv")
-            call = self.client._call([*words, "--out", out], patience_s)
+            files = {"--out": Path(folder, "other.tsv"), option: out}
+            call = self.client._call([*words, *sum(files.items(), ())], patience_s)
             call.export = self.rig.record.add_export(out.read_bytes()) if call.ok else None
         return call
 

@@ -143,7 +143,9 @@ class Judge:
         matched = self._matched.setdefault((inputs, analysis), set())
 
         def is_chosen(line: str) -> bool:
-            number = int(line.split("\t", 3)[2].removeprefix("syn"))
+            # Every pool is refitted.
+            name = line.split("\t", 3)[2]
+            number = int(name.removeprefix("syn")) if name.startswith("syn") else 0
             return number % (max(stride // 4, 1) if "\tLOGF\t" in line else stride) == 0
 
         lines = [line for line in export.lines if line in export.published and is_chosen(line)]

@@ -24,9 +24,10 @@ class KeptOffsets:
         (rig.record.folder / "offsets").mkdir()
 
     def poll(self) -> None:
-        for site in SITES:
+        disks = ((it, f"{it}-{disk}") for it in SITES for disk in ("gateway", "standby/state_dir"))
+        for site, disk in disks:
             with suppress(FileNotFoundError):
-                for path in (self.rig.disk(f"{site}-gateway") / "columns").glob("?" * 65):
+                for path in (self.rig.disk(disk) / "columns").glob("?" * 65):
                     if (version := (path, path.stat().st_ctime_ns)) not in self._read:
                         self._save(site, path)
                         self._read.add(version)

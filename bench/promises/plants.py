@@ -8,6 +8,7 @@ from functools import partial
 
 import fits
 import retiring
+import signals
 import strata
 from analysts import FEW_PEOPLE, is_of_few_people
 from faults import checker
@@ -75,7 +76,23 @@ def caught_in_further_models(judge: FurtherJudge) -> dict[str, bool]:
     is_refuted, searches = partial(_is_refuted, judge), judge.searches()
     *_, (call, table, _) = judge.fit_tables()
     old = next(it for it in judge.inputs if it.what == "corrected phenotypes")
+    exchanged = (
+        signals.wrong_pairs(
+            [{**row, "PP_H3": row["PP_H4"]} for row in rows], *map(judge.pooled_signals, both)
+        )
+        for both, rows in judge.colocalisations()
+    )
+    shortened = (
+        judge.wrong_masks(scan, [{**row, "UNITS": row["UNITS"].split(",", 1)[-1]} for row in rows])
+        for scan, rows in judge.mask_tables()
+    )
     return {
+        "a row of a changed pool": any(
+            any(judge.rows_of_changed_pools(scan, judge.inputs[-1]))
+            for scan, _ in judge.mask_tables()
+        ),
+        "PP_H4 for PP_H3": any(map(any, exchanged)),
+        "a mask with a further unit": any(map(any, shortened)),
         "a fit of the earlier genotypes": not fits.is_pooled_fit(
             table, call.option("--pheno"), old
         ),

@@ -4,6 +4,7 @@ import json
 from collections import defaultdict
 from functools import partial
 
+import masks
 from analysts import CROWD, is_of_few_people
 from faults.audit import read_jobs
 from faults.history import Export
@@ -76,6 +77,14 @@ def counts_of_further_models(judge: FurtherJudge) -> dict[str, int]:
     return {
         **{f"estimates with {option}": len(_estimates(judge, option)) for option in options},
         "fits with a score": len(list(judge.fit_tables())),
+        "estimates of pools": sum("<POOL" in line for line in _estimates(judge, "--masks")),
+        "pools that new genotypes changed": len(
+            masks.changed_pools(*(judge.inputs[at].data() for at in (0, -1)))
+        ),
+        "masks of several units": sum(
+            "," in row["UNITS"] and row["BETA"] != "NA" for _, x in judge.mask_tables() for row in x
+        ),
+        "pairs of signals": sum(len(rows) for _, rows in judge.colocalisations()),
         "searches within one set of inputs": len(searches),
         "signals beyond a locus's first": sum(r["SIGNAL"] != "1" for _, x in searches for r in x),
         **_logged(judge, FURTHER_PHRASES),

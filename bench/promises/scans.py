@@ -13,6 +13,7 @@ import pandas as pd
 from faults.history import History, ScanHistory
 from faults.record import Call, Record
 from further_models import FurtherModel
+from masks import with_pools
 from oracle import Data, Model
 from oracle.data import Site
 
@@ -131,7 +132,7 @@ def _phenotypes(site: Site, names: list[str]) -> pd.DataFrame:
 def _data(folder: Path, region: str | None) -> Data:
     if region is None:
         key = _genotypes(folder)
-        data = copy.copy(_read.get(key) or Data(folder))
+        data = copy.copy(_read.get(key) or with_pools(Data(folder)))
         assert data.listed, "the list is read here, so that all copies share it"
         _read[key], data.folder = data, folder
         data.sites = {name: copy.copy(site) for name, site in data.sites.items()}

@@ -24,6 +24,7 @@ from faults.cohorts import draw_cohorts
 from faults.nemesis import DISKS, LINK_BYTES_PER_S, Nemesis, Step
 from faults.rig import Rig, repeating
 from faults.shards import WatchedSite
+from faults.test_standby_gateway import Standby
 from idle_workers import IdleWorkers
 from retiring import archives_of
 
@@ -35,6 +36,9 @@ ABSENT = "site05"
 
 class AuditedRig(Rig):
     """Also keeps the gateways' audit logs before their disks are lost."""
+
+    # The site that has a standby gateway, if any has.
+    doubled: str | None = None
 
     def _keep_log(self, name: str, suffix: object) -> None:
         super()._keep_log(name, suffix)
@@ -59,6 +63,7 @@ class Faults(Nemesis):
         """Goes on through one deck, so that a season has every kind of fault."""
         if len(self._steps) < count:
             own = [self.lose_history, self.lose_database, self.lose_shard, self.restart_sites] * 3
+            own += [self.fail_over] * 6 if self.rig.doubled else []
             deck = [step._replace(seconds=min(step.seconds, 7)) for step in super().schedule(22)]
             deck += [kind() for kind in own]
             self._steps += self.draw.sample(deck, len(deck))
@@ -99,6 +104,12 @@ class Faults(Nemesis):
         name = self.draw.choice(self.rig.named("worker", SHARDED))
         fault = partial(self.draw.choice([self.rig.dead, self.rig.paused]), name)
         return Step(self.rig.named(site=SHARDED), fault, 18)
+
+    def fail_over(self) -> Step:
+        """Lasts long enough for the standby gateway to take part in jobs."""
+        name = f"{self.rig.doubled}-gateway"
+        fault, seconds = self.draw.choice([(self.rig.dead, 9), (self.rig.paused, 17)])
+        return Step([name], partial(fault, name), seconds)
 
     def restart_sites(self) -> Step:
         names = self.draw.sample(self.rig.named("gateway"), 3)
@@ -186,7 +197,10 @@ class Season:
         with self._narrow_link():
             self.analysts.wait_for(scans, lambda scan: scan["published"] > 0, len(scans))
         with self.rig.dead(f"{ABSENT}-gateway"):
-            until(have_reads, "reads ahead", PATIENCE_S, interval_s=0.2)
+            left = [
+                it["variants"] - it["published"] for it in map(self.rig.client.status, scans) if it
+            ]
+            until(have_reads, f"reads ahead, with {left} rows left", PATIENCE_S, interval_s=0.2)
             yield scans
 
     def withdraw_after_reading_ahead(self) -> None:
@@ -360,12 +374,21 @@ def draw_data(folder: Path, seed: int) -> Path:
 
 
 @contextmanager
-def consortium(data: Path, standby: bool, fill_disks: bool) -> Iterator[Rig]:
+def consortium(
+    data: Path, standby: bool, fill_disks: bool, doubled: str | None = None
+) -> Iterator[Rig]:
     options = {"standby": True} if standby else {"coordinators": 2}
     options |= {"small_disks": [f"{WITHDRAWING}-gateway"]} if fill_disks else {}
     with AuditedRig(data, data.parent, workers=2, **options) as rig, archives_of(rig):
         WatchedSite(rig.cluster, SHARDED, [[0, 2], [1, 2]])
-        yield rig
+        with ExitStack() as running:
+            if doubled:
+                rig.doubled, second = doubled, Standby(rig.cluster, doubled)
+                running.callback(
+                    shutil.copy, second.folder / "log", rig.record.folder / "logs/standby.log"
+                )
+                running.enter_context(second.running())
+            yield rig
 
 
 def run(folder: Path, seed: int, faults: int, standby: bool, fill_disks: bool) -> None:

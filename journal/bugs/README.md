@@ -11,29 +11,34 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Some allowances of the error bound are measured and not proved](allowances-are-measured.md)
 - [A scan of a trait's cases shows the allele count of a site with another case rate](cases-show-site-of-another-rate.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
+- [A changed pool shows one person's trait](changed-pool-shows-person.md)
 - [The rules on conditioning ignore earlier lists](conditioning-rules-ignore-earlier-lists.md)
 - [Copies at some sites hide a column from the subtraction check](copies-hide-the-nearest-column.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
-- [The vote on alleles misses many reversals in the array of a distant ancestry](distant-array-keeps-reversals.md)
+- [Each model gets new noise in the test of one site's difference](dominance-noise-drawn-again.md)
 - [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)
+- [A mask shows its only double carrier](double-carrier-of-a-mask.md)
 - [A dry run admits a scan that is then refused](dry-run-admits-refused-scan.md)
 - [An earlier release's ledger with a damaged entry is not served](earlier-ledger-with-damaged-entry.md)
 - [A sound Cox scan can be held](early-leavers-hold-cox-scan.md)
+- [An exome makes up calls outside its targets](exome-fills-whole-genome.md)
 - [Two scans can still differ in a few people at variants that others lack](few-people-with-calls.md)
 - [Four scans leave one person at the sites that carry a variant](four-scans-leave-one-carrier.md)
 - [Everyone less each privacy group can be one person](groups-leave-one-person.md)
 - [People of another ancestry hide nobody](hidden-by-other-ancestry.md)
+- [The history keeps every covariate again for each set of people](history-repeats-covariates.md)
+- [A deletion that hangs on a site's archive can end after a recall](hung-archive-deletes-after-recall.md)
 - [An import and an online verification need memory for every variant](import-and-verify-memory.md)
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
 - [LDSC finds no rows in a quantitative trait's TSV](ldsc-drops-quantitative-rows.md)
 - [A list of answers has a sound column with three decimals refused](list-of-answers-doubts-column.md)
 - [The ledger's log can take a site past its quota](log-exceeds-quota.md)
-- [A cancel that the ledger has lost strands its scan](lost-cancel-strands-scan.md)
 - [Rows that nobody has any more cannot be given up](lost-rows-cannot-be-given-up.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
 - [A copied file blocks freezes at a site whose earlier store lacks another](new-date-blocks-freezes.md)
 - [Copies of old keys stay in a folder that the node cannot change](old-key-copies-stay.md)
 - [One party's word was taken in three places](one-partys-word.md)
+- [A site keeps the survey of only one variant list](one-survey-is-kept.md)
 - [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)
 - [Two strata could differ by one carrier among cases, or by one site's term of heterogeneity](options-in-overlapping-strata.md)
 - [Several coordinators serve nothing while too few sites count](outage-blocks-complete-scans.md)
@@ -46,20 +51,22 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [No report can be replaced during a long refill](refill-refuses-overwrites.md)
 - [A replaced coordinator serves an analyst who was revoked since](replaced-coordinator-serves-revoked-analyst.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
-- [A restored coordinator waits for a site that has left](restored-coordinator-awaits-removed-site.md)
+- [Sites that keep restarting can delay a scan's start more than its test allows](restarts-delay-admission-by-chance.md)
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
 - [Two rounds of a rare variant's fit can differ by one site's approximation error](rounds-differ-by-one-sites-error.md)
+- [Rows that only standby gateways have kept are out of reach](rows-only-on-standbys.md)
 - [A run of refused variants stops a scan](run-of-refusals-stops-scan.md)
+- [A score shows a withheld variant, or one genotype of a variant](score-shows-withheld-variant.md)
 - [A study can need a second approval](second-approval.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
 - [Some scans cost more CPU with the shared pass](shared-pass-costs-more.md)
 - [A coordinator that has lost its database reads the whole log](slow-takeover.md)
+- [A worker's stock can take the room that a repair of the ledger's copy needs](stock-blocks-repair.md)
 - [An unreadable watermark beside an unpublished tail stops the coordinator](tail-without-watermark.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
 - [Two conditioned rows can show one person's genotype at the conditioning variant](two-conditioned-rows.md)
-- [Linked variants that are reversed together vouch for each other](variants-reversed-together.md)
 - [A coordinator that withholds the last freeze can obtain a site's sums at its reversed variants](withheld-freeze-shows-reversed-part.md)
 
 ## Limits
@@ -240,6 +247,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Men who are diploid beside haploid ones are read as women](diploid-men-read-as-women.md)
 - [A scan that had lost its slot blamed a site that was back](displaced-scan-blames-sound-site.md)
 - [An approval of the distance check outlived its data](distance-approval-outlives-data.md)
+- [The vote on alleles misses many reversals in the array of a distant ancestry](distant-array-keeps-reversals.md)
 - [`doctor` wrongly said that a gateway and its workers hold different genotypes](doctor-compares-an-old-report.md)
 - [An analyst's `doctor` failed after a coordinator's key was rotated](doctor-fails-analyst-after-rotation.md)
 - [The doctor fails a working site that has removed its array](doctor-fails-removed-array.md)
@@ -294,6 +302,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [`exclude.txt` is ignored at a site that imputes](exclude-ignored-when-imputing.md)
 - [A new `exclude` was ignored once the genotype files were gone](exclude-ignored-without-files.md)
 - [A nameless variant in an `exclude` table cost the site all of X](exclude-table-drops-x.md)
+- [A sequenced site's missing variant shows a carrier](exclusion-shows-carrier.md)
 - [An export's files were replaced one by one](export-files-replaced-one-by-one.md)
 - [The first fix for exports missed links, and could hang](export-guard-gaps.md)
 - [A GWAS-SSF export's name of an MT variant matches nothing](export-name-of-mt-unknown.md)
@@ -382,6 +391,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Haploid dosages are halved or doubled after bcftools has changed the calls](haploid-scale-after-bcftools.md)
 - [A ledger whose head was moved back by damage passed for a whole one](head-moved-back.md)
 - [The header of an `exclude` file left out all of X](header-x-excluded-chromosome.md)
+- [One held step costs a trait all its signals](held-step-drops-all-signals.md)
 - [A changed stratum that is held lets the same stratum of another trait pass](held-stratum-excuses-another.md)
 - [A hold on `rint(PC1)` advises `rint()`](hold-advises-ranks-again.md)
 - [A hold hides that a site's ids match nobody](hold-hides-unmatched-ids.md)
@@ -476,6 +486,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A gateway's log can quote a participant's value](log-quotes-value.md)
 - [A look-up waits for its analyst's long scans](look-up-waits.md)
 - [A look-up leaves out the scans in which a variant has another ID](lookup-drops-renamed-variant.md)
+- [A cancel that the ledger has lost strands its scan](lost-cancel-strands-scan.md)
 - [A damaged event or an unfinished scan's damaged batch holds up scans](lost-event-stops-scans.md)
 - [After a lost history, a sound conditioned scan is held](lost-history-holds-conditioned-scan.md)
 - [With three sites, a lost key can hold every later scan](lost-key-holds-every-scan.md)
@@ -490,6 +501,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [`--males sex=1` takes a site's men for women if it writes `M` and `F`](males-under-another-label.md)
 - [A keeper counts for batches that it lacks, if its mark is beyond the ledger's head](mark-beyond-head.md)
 - [After a flipped bit in its write-ahead log, a keeper can claim batches that it lacks](mark-outlasts-bodies.md)
+- [A mask shows one site's product of two allele counts](mask-shows-one-sites-product.md)
 - [A worker ignores a limit of cgroup version 1, and takes a whole Slurm node's memory as its share](memory-limits-unread.md)
 - [A site that was lost for declining never rejoined](mended-site-never-rejoins.md)
 - [A merged batch that has only HDS in some records was missing there](merged-batch-loses-hds.md)
@@ -511,9 +523,11 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A coordinator's new key can lock out the sites that are leaving](new-key-locks-out-leaving-sites.md)
 - [Three sites with new keys and new names let a one-person difference through](new-keys-and-names-hide-withdrawal.md)
 - [After a new model, a freeze pins the old genotypes](new-model-needs-restart.md)
+- [A site that joins takes every earlier scan for one of release 0.4.0](new-site-suspects-earlier-fill.md)
 - [A record without ALT is lost where the list has two ALTs](no-alt-lost-at-two-alts.md)
 - [A record without ALT is read as a deletion](no-alt-read-as-deletion.md)
 - [Most commands do not fail over from a coordinator without a ledger](no-failover-for-list.md)
+- [Workers stopped reading ahead once a late scan had wrapped around](no-reads-ahead-after-wrap.md)
 - [`ledger check` passed on a rolled-back ledger whose disk was full](no-room-for-note-of-rollback.md)
 - [Imputation noise hides a founder variant](noise-hides-founder-variant.md)
 - [Haploid people without ALT are taken for diploid](noncarrier-taken-for-diploid.md)
@@ -666,6 +680,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Keeping links and owners locked nodes out, and gave records away](replacing-files-locked-nodes-out.md)
 - [The report named another allele than the lead's](report-cuts-alleles.md)
 - [An output replaced a report or a table that was the last copy of its rows](report-replaces-last-copy.md)
+- [A study's report seeks signals among other variants](report-searches-other-variants.md)
 - [One request key was accepted for two traits at once](request-key-accepted-for-two-traits.md)
 - [A request key gave a scan of something else](request-key-gives-another-scan.md)
 - [The key `KEY/TRAIT` hid the scan of `KEY`](request-key-hidden.md)
@@ -688,6 +703,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A restore over a lost PostgreSQL page left a scan unreadable](restore-leaves-stale-index.md)
 - [`ledger restore` stops at the first damaged entry](restore-stops-at-damage.md)
 - [A restored copy published a damaged batch's variants again](restored-batch-published-twice.md)
+- [A restored coordinator waits for a site that has left](restored-coordinator-awaits-removed-site.md)
 - [A coordinator that went back to the middle of a rotation kept its retired key](restored-coordinator-keeps-retired-key.md)
 - [A restored coordinator refused sites that had rotated their keys](restored-coordinator-refuses-sites.md)
 - [A complete scan exported short from the restored copy of a damaged ledger](restored-damage-exports-part.md)
@@ -737,6 +753,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [The search for signals gives up at strong loci, and after a withdrawal](search-gives-up.md)
 - [The page's search of all scans passes off partial and reduced scans as whole](search-hides-gaps.md)
 - [The page's search showed only the first variant of an ID or a position](search-hides-second-allele.md)
+- [No search for signals could follow a scan with offsets and masks](search-refused-after-masks.md)
 - [`--stepwise` breaks ties by chance, and its probabilities are approximate](search-trusts-approximate-rows.md)
 - [A sound scan with two coded covariates was refused](second-coded-covariate-refuses-scan.md)
 - [A second coordinator serves nothing on a full embedded ledger](second-coordinator-on-full-disk.md)
@@ -792,6 +809,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [One wrong call beside an indel changed a site's dosages](split-indel-weak-evidence.md)
 - [Sites count different alleles of a split SNP](split-snps-counted-two-ways.md)
 - [A spreadsheet's error, or an accent's other encoding, is a label of its own](spreadsheet-error-is-a-label.md)
+- [Age and its square cost a band of ages half of its rows](square-of-age-withholds-rows.md)
 - [GWAS-SSF metadata misstated the model](ssf-metadata-omits-model.md)
 - [A GWAS-SSF export does not say that some rows are penalised](ssf-omits-penalty.md)
 - [Acceptances on different days did not add up](staggered-acceptances.md)
@@ -906,6 +924,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Two versions of a trait can differ in one person at variants that others lack](values-among-people-with-calls.md)
 - [A variant's carrying sites were not counted for combinations of columns, or for offsets](variant-counts-miss-combinations.md)
 - [A scan in which 0.2.0 published a variant twice does not export](variant-published-twice-earlier.md)
+- [Linked variants that are reversed together vouch for each other](variants-reversed-together.md)
 - [A vast value rounded a covariate's other values, and rows were wrong](vast-value-rounds-the-others.md)
 - [A VCF that is cut between records is imported](vcf-cut-between-records.md)
 - [`verify` accepted a bgzipped file that hid rows from htslib](verify-ignores-bgzf-size.md)

@@ -29,6 +29,7 @@ We ran bcftools 1.16, PLINK 1.9, plink2 and pandas on pairs of inputs with diffe
 
 The last pair differs if the sound file ends its last line, as pandas's does. Sound files from other tools need not.
 
-**Fix.** None is known. No reader can tell the two apart without a checksum from the file's source.
+**Fix.** No reader can tell the two apart without a checksum from the file's source. Comparing people or sites finds many of them: [reversed variants](../learning-the-vote.md), [faults of one batch](../slices-of-people.md), and [reversed columns that have a trend](../comparing-columns.md#trends).
+People who are at two sites could be found by their genotypes, but only by comparing something of each person between the sites. We have not designed that.
 
 **Cost.** None so far, since nothing has changed.

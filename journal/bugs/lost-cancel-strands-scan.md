@@ -1,6 +1,6 @@
 # A cancel that the ledger has lost strands its scan
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the ledger.
 
@@ -10,15 +10,11 @@ After a second cancel, a resume completed the scan. If the site's phenotypes had
 
 **Cause.** `send_controls` and `show_withdrawals_and_ends` show a site a cancel as soon as it is in the coordinator's database. The site remembers it apart from its copy of the ledger. The resume gets the number that the lost cancel had, and a site obeys only a higher one.
 
-**Fix.** None was built. Two small ones were rejected from reading the code. If a cancel were shown only once it is published, its command could succeed before any site had noted it, whereas now it reaches the sites before the entry that they confirm.
-If a resume overruled a cancel with the same number, a coordinator could run a cancelled scan with a resume that had lost the race for that number. A sound fix has the site report its number, and lets the next request skip past it.
+**Fix.** Every resume by the owner takes a number, so a second one already freed the scan. `scan resume` now sends that second one itself, unless the scan was cancelled or held. It names exactly the next number, so it cannot undo a cancel that came between the two.
 
-**Test.** `test_a_scan_can_be_resumed_after_its_unconfirmed_cancel_was_lost` is expected to fail.
+Two other fixes were rejected from reading the code. If a cancel were shown only once it is published, its command could succeed before any site had noted it, whereas now it reaches the sites before the entry that they confirm.
+If a resume overruled a cancel with the same number, a coordinator could run a cancelled scan with a resume that had lost the race for that number.
 
-## Known issue: Hangs and dead ends, rank 20
+**Cost.** Such a resume takes one more entry. If the ledger has lost several unconfirmed requests for one scan, the command must be repeated, and `study resume` and the web page still send one resume. A site whose phenotypes have changed meanwhile still fails the scan.
 
-**A scan waits for a site that has seen a cancel which the ledger then lost.** The cancel was never confirmed. The status advises `scan resume`, which does nothing.
-
-**Meanwhile.** Cancel the scan again, and then resume it. Submit it again if that site's phenotypes have changed.
-
-**Shown by.** `test_a_scan_can_be_resumed_after_its_unconfirmed_cancel_was_lost`
+**Test.** `test_a_scan_can_be_resumed_after_its_unconfirmed_cancel_was_lost` in `tests/faults`.

@@ -1,6 +1,6 @@
 # A restored coordinator waits for a site that has left
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the operator's tools.
 
@@ -9,14 +9,7 @@ It served after a restart. The finder saw it three times of three. Nothing is lo
 
 **Cause.** From reading the code: if no site reports any voters, the leader presumes the sites of the charter with which it started, and then those of the ledger's edition. A later edition gets into the ledger only after an election.
 
-**Fix.** None was tried. Following the charter file during an election would let an unpublished edition shrink the quorum, which needs more simulation than there was time for.
+**Fix.** When the charter's sites change during an election, the coordinator begins it again and presumes those. We had feared that an unpublished edition could then shrink the quorum.
+But a restart has always done exactly that, and a node may restart at any moment. Voters that any site reports, or that this process has led, still take precedence.
 
-**Test.** `test_a_restored_coordinator_does_not_wait_for_a_site_that_has_left` is expected to fail.
-
-## Known issue: The ledger, rank 30
-
-**A coordinator that is restored with a charter from before a site left waits for that site,** if the other sites have lost their copies too. It advises `skip_witnesses`.
-
-**Meanwhile.** Restart it once its charter file has the removal.
-
-**Shown by.** `test_a_restored_coordinator_does_not_wait_for_a_site_that_has_left`
+**Test.** `test_a_restored_coordinator_does_not_wait_for_a_site_that_has_left` in `tests/faults`.

@@ -2,7 +2,7 @@
 
 **Status.** Open.
 
-**Cause.** [Another page](../../docs/performance.md) has the cause and the figures.
+**Cause.** [Another page](../lone-scans.md) has the cause and the figures.
 
 ## Known issue: Memory, disk and speed, rank 40
 

@@ -49,6 +49,21 @@ def test_a_variant_needs_three_carrying_sites_for_each_formula_of_a_covariate(
         assert cluster.outcome(scan)["state"] == "refused"
 
 
+@pytest.mark.parametrize("trait", ["y", "ill"])
+def test_age_and_its_square_cost_rows_only_where_the_sites_have_other_decades(trait, tmp_path):
+    """At all but the last three sites, the slope of the square on age rounds to the same label."""
+    study = Study(tmp_path, VARIANTS, sites=8)
+    study.table["ill"] = 1 * (study.table.y > 0.5)
+    study.table["age"] = 50 + study.table.index % 10 + 0.5 * study.at("fgh")
+    study.table["onset"] = 50 + study.table.index % 7 + 6 * study.at("fgh")
+    study.dosages[ONE][study.at("gh")] = 0
+    with ConfirmingCluster(study.write(), tmp_path / "state", {}) as cluster:
+        for name, expected in ("age", []), ("onset", [variant_id(ONE)]):
+            words = ("--pheno", trait, "--site-intercepts", "--covar", f"{name},{name}^2")
+            rows = pd.read_csv(cluster.scan(*words), sep="\t")
+            assert list(rows.ID[rows.STATUS != "OK"]) == expected
+
+
 def test_the_alleles_of_each_group_must_be_shared(tmp_path):
     study = Study(tmp_path, VARIANTS, sites=10, people=600)
     study.dosages[ONE][study.at("acde")] = study.table.index[:2400] % 150 == 0

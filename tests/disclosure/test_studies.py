@@ -236,8 +236,20 @@ def test_a_study_states_each_cause_once_and_its_scans_answer_to_their_names(clus
     assert cluster.scan_status("first")["id"] == scans["first"]
     cluster.run("scan", "loci", "the-whole-cohort", "--out", tmp_path / "loci.tsv")
     submit(cluster, "name pheno\nfirst y2\n", name="other")
-    with pytest.raises(Failed, match="2 scans are named first"):
+    with pytest.raises(Failed, match="2 scans are named first.* The newest is other/first"):
         cluster.scan_status("first")
+    assert cluster.scan_status("plan/first")["id"] == scans["first"]
+
+
+def test_a_status_says_once_what_its_scans_share_and_whose_turn_it_is(cluster):
+    blank(cluster, "f", "y2")
+    submit(cluster, "name pheno\nfirst y1\nsecond y2\n", "--site-intercepts")
+    shown = cluster.run("study", "wait", "plan", check=False).stdout
+    assert shown.count("site_intercepts") == 1 and "`cofit history rebuild`" in shown
+    cluster.as_approver("study", "status", "plan")
+    approve(cluster)
+    shown = cluster.run("study", "wait", "plan", check=False).stdout
+    assert "All held scans are approved" in shown and "study approve" not in shown
 
 
 def test_an_analysts_listing_does_not_count_as_the_approvers(cluster):

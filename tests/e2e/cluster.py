@@ -155,6 +155,15 @@ def processes_under(folder):
     return [pid for pid in found if pid != os.getpid()]
 
 
+def require_no_node_under(folder):
+    """Every node must be gone at once. A ledger's helpers end when they see that it has."""
+    for pid in processes_under(folder):
+        with suppress(OSError):
+            program = Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")[0]
+            assert program in (b"", b"cofit-ledger-helper"), f"{program} is still running"
+    until(lambda: not processes_under(folder), "the ledger's helpers to end", 10)
+
+
 class Cluster:
     """`options` go to `local up`: workers, threads, coordinators, ledger, policy, register, groups.
 

@@ -91,13 +91,16 @@ def unsplit(site, people, fault):
 @case()
 def allele_zero(site, people, fault):
     dosages = people.dosages()
-    dosages[VARIANTS[0]][:], dosages[VARIANTS[1]][:] = 0, 2
+    # Everybody has the allele that is commoner elsewhere, or the sites' vote would set these SNPs aside.
+    means = [dosages[variant].mean() for variant in VARIANTS[:7]]
+    all_ref, all_alt = np.argmin(means), np.argmax(means)
+    dosages[VARIANTS[all_ref]][:], dosages[VARIANTS[all_alt]][:] = 0, 2
     through_plink2(site, people, dosages, "--make-bed")
     declare(site, ref="last")
     if fault:
         stem = site / "genotypes"
         rows = [line.split() for line in stem.with_suffix(".bim").read_text().splitlines()]
-        rows[0][4] = rows[1][5] = "0"
+        rows[all_ref][4] = rows[all_alt][5] = "0"
         stem.with_suffix(".bim").write_text("".join("\t".join(row) + "\n" for row in rows))
     return dosages
 
@@ -283,6 +286,15 @@ def other_build(site, people, fault):
 def forgotten_file(site, people, fault):
     write(site, people, [r for r in people.calls() if r.chromosome == "1" or not fault])
     return without(people.dosages(), lambda variant: fault and variant[0] == "X")
+
+
+@case("it adds only to the variants that it has", chromosomes="X")
+def thinner_file(site, people, fault):
+    """It lacks two variants in three, as a site of another ancestry may."""
+    lacked = {r.position for at, r in enumerate(people.calls()) if at % 3 and r.chromosome == "X"}
+    is_lacked = lambda chromosome, position: fault and chromosome == "X" and position in lacked
+    write(site, people, [r for r in people.calls() if not is_lacked(r.chromosome, r.position)])
+    return without(people.dosages(), lambda variant: is_lacked(*variant[:2]))
 
 
 @case()

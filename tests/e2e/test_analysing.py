@@ -34,7 +34,7 @@ def follow(steps, tmp_path):
         )
     finally:
         Cluster(tmp_path / "data", tmp_path / "trial").close()
-    assert done.returncode == 0, done.stderr
+    assert done.returncode == 0, done.stdout + done.stderr
     return done
 
 

@@ -24,6 +24,9 @@ def draw(folder):
     table["height"], table["haemoglobin"] = 170 + 9 * study.normal(), 8.7 + 0.7 * study.normal()
     table["disease"], table["PC1"] = 1 * (random.random(people) < 0.15), 1 + study.normal()
     table["diet"] = random.choice(["mixed", "vegan"], people)
+    older = (table["age"] - table["age"].mean()) / table["age"].std()
+    table["ldl"] = 0.6 * older - 1.2 * (table["statin"] - 0.5) + 0.5 * study.normal()
+    table["frail"] = 1 * (older + study.normal() > 0)
     return study
 
 
@@ -136,6 +139,30 @@ def test_a_milder_use_of_a_column_leaves_it_to_be_confirmed(cluster):
     cluster.scan("--pheno", "y", "--covar", "disease", OWN)
     assert confirm(cluster, "e") == ["disease"]
     cluster.scan("--pheno", "disease", OWN)
+
+
+@pytest.mark.parametrize(
+    "outcome, column, reversed_",
+    [("ldl", "statin", "statin"), ("ldl", "age", "ldl"), ("frail", "age", "frail")],
+)
+def test_a_reversed_column_that_looks_sound_stops_the_scan_by_its_trend(
+    running, cluster, outcome, column, reversed_
+):
+    words = (outcome, "--covar", column, OWN)
+    cluster.wait(cluster.submit("--pheno", *words))
+    cluster.rewrite("b", **{reversed_: lambda it: -it if reversed_ == "ldl" else 1 - it})
+    trend = f"the trend of {outcome} with {column}"
+    reason = failure(cluster, *words)
+    assert f"{trend} is the opposite" in reason and " at site b. " in reason and ";" not in reason
+    assert confirm(cluster, "b") == [trend]
+    cluster.wait(cluster.submit("--pheno", *words))
+
+
+def test_a_confirmed_cohort_of_children_is_not_asked_about_its_trends(cluster):
+    cluster.rewrite("c", age=lambda age: (90 - age) / 4)
+    assert "trend" not in failure(cluster, "ldl", "--covar", "age", OWN)
+    assert confirm(cluster, "c") == ["age"]
+    cluster.wait(cluster.submit("--pheno", "frail", "--covar", "age", OWN))
 
 
 def test_both_sides_of_a_tie_must_answer(cluster):

@@ -168,8 +168,10 @@ def test_after_a_withdrawal_the_search_runs_on_the_remaining_people(tmp_path):
     with Cluster(study.write(), tmp_path / "state") as cluster:
         cluster.wait(scan := cluster.submit("--pheno", "y", "--covar", "age"))
         study.file("withdrawn.txt", "b").write_text("b1\nb2\n")
-        with pytest.raises(Failed, match="history rebuild"):
+        with pytest.raises(Failed, match="history rebuild") as stop:
             stepwise(cluster, scan, tmp_path)
+        assert stop.value.stderr.count(" is held: ") == 1
+        assert all(f"of locus {number}" in stop.value.stderr for number in "123")
         cluster.rebuild()
         table, notices = stepwise(cluster, scan, tmp_path)
         assert_conditional_estimates(table, study, ~study.table.IID.isin(["b1", "b2"]))

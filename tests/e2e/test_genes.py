@@ -1,6 +1,8 @@
 """Gene tests, against statsmodels' fits of pools that are made here from everybody's genotypes."""
 
 import json
+import sqlite3
+from contextlib import closing
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -13,7 +15,7 @@ from oracle.fill import filled
 from scipy import special, stats
 
 from .browser import Browser, login_link
-from .cluster import COFIT, Cluster, Failed, cofit, until
+from .cluster import COFIT, Cluster, Failed, audit_files, cofit, synth, until
 from .test_analysing import blocks, follow
 
 SIZES = [2400, 1500, 1200, 900]
@@ -318,6 +320,42 @@ def test_masks_wait_for_a_lost_site_and_outlast_every_restart(cluster):
         cluster.start(name)
     cluster.wait(scan)
     assert read_masks(cluster, scan).equals(read_masks(cluster, before))
+
+
+def test_a_restart_keeps_the_parts_of_the_masks_that_have_ended(tmp_path):
+    data = synth(tmp_path / "data", None, "--genes", sites=3, people=6000, variants=40_000)
+    with Cluster(data, tmp_path / "state", policy="none") as cluster:
+        options = ("--pheno", "apob", "--masks", "--site-intercepts")
+        cluster.wait(before := cluster.submit(*options))
+        location = f"file:{cluster.state}/ledger/ledger.sqlite?mode=ro"
+
+        def parts(scan):
+            with closing(sqlite3.connect(location, uri=True, timeout=60)) as ledger:
+                names = ledger.execute(
+                    "SELECT name FROM entries WHERE name LIKE ?", [f"masks/{scan}/%"]
+                )
+                return [name.split("/")[-1] for (name,) in names]
+
+        (point := cluster.state / "pause-points/part-of-masks").mkdir(parents=True)
+        scan = cluster.submit(*options)
+        [ended] = until(lambda: parts(scan), "the first part")
+        # The sites have the ledger's end once the scan's status can be read.
+        assert cluster.scan_status(scan)["state"] == "running"
+        cluster.kill(name := cluster.node(role="coordinator")["name"])
+        point.rmdir()
+        state = cluster.node(role="gateway", site="site01")["state_dir"]
+
+        def starts():
+            lines = "".join(it.read_text() for it in audit_files(state))
+            return lines.count(f"part {ended} of the burden masks")
+
+        earlier = starts()
+        cluster.start(name)
+        cluster.wait(scan)
+        assert sorted(parts(scan)) == ["0", "1", "2"] and starts() == earlier == 2
+        masks = read_masks(cluster, scan)
+        assert masks.equals(read_masks(cluster, before)) and masks.BETA.notna().all()
+        assert masks.index.get_level_values("GENE").nunique() > 500
 
 
 def test_no_row_shows_which_sites_carry_a_variant(cluster, truth):

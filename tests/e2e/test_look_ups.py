@@ -6,6 +6,8 @@ from pathlib import Path
 
 import pytest
 from faults.rig import Rig
+from faults.shards import WatchedSite
+from oracle import Data, Scan, compare
 
 from .cluster import Cluster, audit_files, synth, until
 
@@ -83,3 +85,34 @@ def test_a_look_up_overtakes_the_admission_of_many_scans(tmp_path):
         shutil.rmtree(point)
         for scan in week:
             cluster.wait(scan)
+
+
+def test_long_scans_make_way_for_look_ups_and_only_for_them(tmp_path: Path) -> None:
+    data = synth(tmp_path / "data", preset="borealis", sites=3, people=6000, variants=12_000)
+    traits = [f"common{number:02}" for number in range(1, 18)]
+    with Cluster(data, tmp_path / "state", policy="none") as cluster:
+        site = WatchedSite(cluster, "site01")
+
+        def submit_all() -> list[str]:
+            submitted = cluster.run("scan", "submit", "--pheno", *traits, *MODEL[2:], "--json")
+            return json.loads(submitted.stdout)["ids"]
+
+        alone = submit_all()
+        for scan in alone:
+            cluster.wait(scan)
+        assert not site.metric("cofit_paced_messages_total")
+
+        (cancelled, *beside), has_had_faults = submit_all(), False
+        while any(cluster.scan_status(scan)["state"] in ("queued", "running") for scan in beside):
+            look_up = cluster.scan(*MODEL, "--region", "22")
+            if not has_had_faults and site.metric("cofit_paced_messages_total"):
+                # Jobs then end, and a link closes, while their messages are being paced.
+                cluster.run("scan", "cancel", cancelled, check=False)
+                cluster.kill("site02-gateway")
+                cluster.start("site02-gateway")
+                has_had_faults = True
+        assert has_had_faults
+        for first, second in zip(alone[1:], beside, strict=True):
+            assert rows_of(cluster.results(first)) == rows_of(cluster.results(second))
+    model = Scan("height", ["age", "sex"])
+    compare(Data(data), model, look_up, partial=True, sample=20, jobs=1).require()

@@ -8,7 +8,7 @@ import subprocess
 import numpy as np
 import pandas as pd
 import pytest
-from scipy import stats
+from scipy import optimize, stats
 from statsmodels.stats.meta_analysis import combine_effects
 
 from . import outside_files as tools
@@ -56,30 +56,55 @@ def meta(cluster, folder, *files, scans=None):
     return read(folder / "meta.tsv"), done.stderr
 
 
+def common_effect(betas, errors, statistics):
+    """Returns BETA, SE and the statistic from the sum of the log likelihoods that the manual defines."""
+
+    def deviance(beta, peak, se, skewness):
+        t = skewness * (beta - peak)
+        return ((beta - peak) / se) ** 2 * (
+            2 * (np.expm1(t) - t) / t**2 if abs(t) > 1e-6 else 1 + t / 3
+        )
+
+    def curve(peak, se, chisq):
+        def mismatch(skewness):
+            return abs(deviance(0, peak, se, skewness) - chisq)
+
+        if np.isnan(chisq):
+            return peak, se, 0.0
+        if (deviance(0, peak, se, -2) - chisq) * (deviance(0, peak, se, 2) - chisq) > 0:
+            return peak, se, min([-2, 2], key=mismatch)
+        return peak, se, optimize.brentq(lambda it: deviance(0, peak, se, it) - chisq, -2, 2)
+
+    curves = list(map(curve, betas, errors, statistics))
+
+    def total(beta):
+        return sum(deviance(beta, *it) for it in curves)
+
+    beta = optimize.minimize_scalar(total, bracket=(min(betas), max(betas))).x
+    information = (total(beta - 1e-3) - 2 * total(beta) + total(beta + 1e-3)) / 2e-6
+    return beta, information**-0.5, total(0) - total(beta)
+
+
 def check(table, inputs, tolerance=1e-9):
     assert list(table) == COLUMNS and table.ID.equals(inputs[0].ID)
-    beta, se, people = (
-        np.stack([it.set_index("ID")[name].reindex(table.ID) for it in inputs], axis=1)
-        for name in ("BETA", "SE", "N")
-    )
-    for row, b, s, n in zip(table.itertuples(), beta, se, people, strict=True):
+    aligned = [
+        it.set_index("ID").reindex(index=table.ID, columns=["BETA", "SE", "N", "CHISQ"])
+        for it in inputs
+    ]
+    for row, (b, s, n, chisq) in zip(table.itertuples(), np.stack(aligned, axis=2), strict=True):
         has = ~np.isnan(b)
         assert "".join("?" if np.isnan(x) else "0+-"[int(np.sign(x))] for x in b) == row.DIRECTION
         assert has.sum() == row.N_STUDIES and np.isnan(row.Q) == (has.sum() < 2)
         if has.sum() > 1:
             fit = combine_effects(b[has], s[has] ** 2)
-            tails = stats.chi2.logsf(
-                [(fit.mean_effect_fe / fit.sd_eff_w_fe) ** 2, fit.q], [1, fit.df]
-            )
-            expected = [
-                n[has].sum(),
-                fit.mean_effect_fe,
-                fit.sd_eff_w_fe,
-                fit.q,
-                *(-tails / np.log(10)),
-            ]
-            found = [row.N, row.BETA, row.SE, row.Q, row.LOG10P, row.LOG10P_HET]
+            expected = [n[has].sum(), fit.q, -stats.chi2.logsf(fit.q, fit.df) / np.log(10)]
+            found = [row.N, row.Q, row.LOG10P_HET]
             assert found == pytest.approx(expected, rel=tolerance, abs=tolerance)
+            beta, se, statistic = common_effect(b[has], s[has], chisq[has])
+            expected = [beta, se, -stats.chi2.logsf(statistic, 1) / np.log(10)]
+            # An export's CHISQ has six digits, which blurs the skewness of an effect near zero.
+            within = max(tolerance, min(1e-4 + 3e-5 * np.ptp(b[has]) / abs(b[has]).min(), 0.02))
+            assert [row.BETA, row.SE, row.LOG10P] == pytest.approx(expected, rel=within, abs=within)
         elif has.any():
             assert [row.N, row.BETA, row.SE] == pytest.approx(
                 [*n[has], *b[has], *s[has]], tolerance
@@ -102,6 +127,44 @@ def test_each_tools_file_is_aligned_in_either_order_and_on_either_strand(
     check(table, [*cluster.exports, cohort])
     assert "were complemented" in notices and "seem" not in notices
     assert {0, 1, 2, 3} == set(table.N_STUDIES)
+
+
+def strata_and_pooled(cluster, folder, name, *words):
+    """Returns the meta-analysis of a trait in three bands of age, the bands' rows, and the pooled scan's."""
+    model = ("--pheno", name, *words)
+    submitted = cluster.run("scan", "submit", *model, "--by", "age:50,60", "--name", name, "--json")
+    scans = list(json.loads(submitted.stdout)["scans"].values())
+    cluster.run("study", "wait", name)
+    bands = [read(cluster.results(scan)) for scan in scans]
+    return meta(cluster, folder, scans=scans)[0], bands, read(cluster.scan(*model))
+
+
+def test_a_rare_trait_gets_the_pooled_test_and_a_quantitative_one_metals(tmp_path):
+    data, random = (
+        synth(tmp_path / "data", sites=3, people=9000, variants=1500),
+        np.random.default_rng(1),
+    )
+    for path in sorted(data.glob("sites/*/phenotypes.tsv")):
+        table = pd.read_csv(path, sep="\t")
+        table["rare"], table["level"] = (
+            1 * (random.random(len(table)) < 0.01),
+            random.normal(size=len(table)),
+        )
+        table.to_csv(path, sep="\t", index=False, na_rep="NA")
+    with Cluster(data, tmp_path / "state", policy="none") as cluster:
+        table, bands, pooled = strata_and_pooled(cluster, tmp_path, "rare")
+        check(table, bands)
+        excess = (table.LOG10P - pooled.LOG10P)[table.N_STUDIES == 3]
+        # Weights of 1 / SE² overstate several of these rows by over one.
+        assert len(excess) > 1000 and excess.max() < 0.5 and excess.abs().median() < 0.05
+
+        table, bands, _ = strata_and_pooled(cluster, tmp_path, "level")
+        weights, betas = np.array([it.SE**-2 for it in bands]), np.array([it.BETA for it in bands])
+        expected = [(weights * betas).sum(0) / weights.sum(0), weights.sum(0) ** -0.5]
+        has = table.N_STUDIES == 3
+        assert table[has][["BETA", "SE"]].to_numpy() == pytest.approx(
+            np.transpose(expected)[has], 1e-9
+        )
 
 
 @pytest.mark.skipif(not shutil.which("plink2"), reason="needs plink2")

@@ -274,7 +274,17 @@ def test_a_stepwise_search_has_the_offsets_of_its_scan(cluster, tmp_path, trait)
     cluster.run("verify", cluster.results(conditioned.SCAN_COND.iloc[0]))
 
 
+def test_a_stepwise_search_follows_a_scan_with_masks(cluster, tmp_path):
+    cluster.wait(scan := cluster.submit("--pheno", "height", *MODEL, "--masks"))
+    table, notices = stepwise(cluster, scan, tmp_path, "--max-signals", "2", "--p", "1e-12")
+    assert table.CONDITIONED_ON.notna().any() and "refused" not in notices
+
+
 def test_a_damaged_record_of_the_chromosome_ends_is_written_again(cluster):
+    # Earlier tests have saved answers to other questions too.
+    for answer in list((cluster.state / "state/d-gateway").rglob("list-answers/*")):
+        answer.unlink()
+    cluster.scan("--pheno", "height", *MODEL)
     (pin,) = (cluster.state / "state/d-gateway").rglob("list-answers/*")
     sound = pin.read_bytes()
     pin.write_bytes(bytes([sound[0] ^ 1]) + sound[1:])

@@ -150,6 +150,15 @@ def test_neighbours_that_are_reversed_together_are_set_aside(start, tmp_path):
     assert [listed(cluster, site) for site in study.sites] == expected
 
 
+def test_variants_that_one_batch_reversed_before_a_merge_are_set_aside(start, tmp_path):
+    study = linked_study(tmp_path)
+    batch = np.flatnonzero(study.at("a"))[150:]
+    for variant in REVERSED:
+        study.dosages[variant][batch] = 2 - study.dosages[variant][batch]
+    study.write()
+    assert_missing_at_a(drop_reversed(study), start(study))
+
+
 def share_caught(start, study, variants):
     """Reverses these variants at site a, and returns the share of them that it sets aside."""
     for variant in variants:
@@ -179,17 +188,21 @@ def test_reversed_runs_in_the_array_of_a_distant_ancestry_are_set_aside(start, t
     assert share_caught(lambda: start(study), study, runs) >= 0.75
 
 
-def test_most_single_reversals_at_a_site_of_weaker_linkage_are_set_aside(start, tmp_path):
-    study, variants = distant_array(tmp_path, linkage_kept=0.7)
-    assert share_caught(lambda: start(study), study, variants[25::50]) > 0.5
+@pytest.mark.parametrize("linkage_kept", [0.7, 0.4])
+def test_most_single_reversals_in_the_array_of_a_distant_ancestry_are_set_aside(
+    start, tmp_path, linkage_kept
+):
+    study, variants = distant_array(tmp_path, linkage_kept)
+    assert share_caught(lambda: start(study), study, variants[25::50]) >= 0.75
 
 
-def test_a_whole_block_of_rare_alleles_that_is_reversed_is_set_aside(start, tmp_path):
+@pytest.mark.parametrize("frequency", [0.08, 0.25])
+def test_a_whole_block_that_is_reversed_is_set_aside(start, tmp_path, frequency):
     study, block = linked_study(tmp_path), VARIANTS[200:212]
     shape = (2, len(study.home))
-    haplotypes = study.random.random(shape) < 0.08
+    haplotypes = study.random.random(shape) < frequency
     for variant in block:
-        is_own, own = study.random.random(shape) < 0.05, study.random.random(shape) < 0.08
+        is_own, own = study.random.random(shape) < 0.05, study.random.random(shape) < frequency
         truth = 1.0 * np.where(is_own, own, haplotypes).sum(axis=0)
         study.dosages[variant] = np.where(study.at("a"), 2 - truth, truth)
     study.write()
@@ -265,9 +278,10 @@ def test_a_scan_names_a_conditioning_variant_that_a_site_has_set_aside(start, tm
         assert all(f"site a: it has set aside {variant_id(variant)}" in it for it in named)
 
 
-def test_no_two_freezes_differ_by_an_unchanged_sites_part(start, tmp_path):
-    """Three sites are reversed alike and tie with the others, until two correct their files."""
-    study = write_reversed(linked_study(tmp_path, sites=6), "abc")
+@pytest.mark.parametrize("sites", ["abc", "abcdef"])
+def test_no_two_freezes_differ_by_an_unchanged_sites_part(start, tmp_path, sites):
+    """Half or all of the sites are reversed alike, until all but one correct their files."""
+    study = write_reversed(linked_study(tmp_path, sites=6), sites)
     cluster = start(study, rules={})
     assert {row["N_CALLED"] for row in scanned(cluster)[0]} == {"1800"}
     cluster.down()

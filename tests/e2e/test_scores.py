@@ -9,8 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pandas as pd
 import pytest
+import statsmodels.api as sm
 from known_issues.study import Study, snps, variant_id
 from oracle import Data, Variant
+from oracle.fill import filled
 
 from .cluster import Cluster, Failed, pause, synth, until
 from .cohorts import plink2, read_phenotypes
@@ -107,20 +109,18 @@ def test_a_score_is_plink2s(cluster, tmp_path, trait):
     assert_terms(table, expected, people, likelihood_tolerance=1e-3)
 
 
-@pytest.mark.parametrize(
-    "options",
-    [
-        ["--pheno", "PGS1"],
-        ["--pheno", "y", "--covar", "PGS1", "--region", "1"],
-        ["--pheno", "y", "--site-covar", "age*PGS1"],
-        ["--pheno", "y", "--cat-covar", "decile(PGS1)"],
-        ["--pheno", "y", "--covar", "PGS1", "--no-variants", "--condition", variant_id(COMMON[99])],
-    ],
-    ids=" ".join,
-)
-def test_a_score_never_meets_a_variant(cluster, options):
-    status = cluster.outcome(cluster.submit(*options, "--site-intercepts"))
-    assert status["state"] == "refused" and "score PGS1 cannot go with variants" in status["reason"]
+@pytest.mark.parametrize("trait, covariate", [("y", "PGS1"), ("ill", "PGS1"), ("PGS1", "y")])
+def test_a_scan_adjusts_for_a_score_or_has_it_as_the_trait(cluster, trait, covariate):
+    options = ["--pheno", trait, "--covar", covariate, "--site-intercepts"]
+    rows, people = pd.read_csv(cluster.scan(*options), sep="\t").set_index("ID"), cluster.people
+    for variant in COMMON[::25] + RARE[:2]:
+        dosages = filled(cluster.study.dosages[variant], people.site.to_numpy())
+        columns = np.c_[dosages, people[covariate], pd.get_dummies(people.site)].astype(float)
+        model = sm.Logit if trait == "ill" else sm.OLS
+        expected = model(people[trait].to_numpy(), columns).fit(disp=0)
+        row = rows.loc[variant_id(variant)]
+        # plink2 writes six digits of each score.
+        assert (row.BETA, row.SE) == pytest.approx((expected.params[0], expected.bse[0]), abs=5e-6)
 
 
 def test_a_score_can_be_ranked_and_has_deciles(cluster, tmp_path):

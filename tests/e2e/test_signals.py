@@ -305,6 +305,37 @@ def test_a_held_step_stops_the_search_until_it_is_approved(cluster, tmp_path):
     assert list(stepwise(cluster, part, tmp_path)[0].ID) == [lead]
 
 
+def test_a_held_step_leaves_the_other_loci_whole(tmp_path):
+    study = draw(tmp_path)
+    # The second trait lacks two carriers of a lead that both traits have, and others who are no carriers.
+    carries = study.dosages[REGIONS[1][11]] > 0
+    study.table["first"] = (0.4 * study.dosages[REGIONS[1][11]] + study.normal()).round(4)
+    rows = np.arange(len(carries))
+    is_out = np.isin(rows, rows[carries][:2]) | ~carries & (rows % 10 == 0)
+    study.table["y"] = (study.table.y + study.dosages[REGIONS[1][11]]).round(4).mask(is_out)
+    with Cluster(study.write(), tmp_path / "state") as cluster:
+        cluster.scan("--pheno", "first", "--condition", variant_id(REGIONS[1][11]))
+        (tmp_path / "plan.csv").write_text("name,pheno\ny,y\n")
+        cluster.run("study", "submit", tmp_path / "plan.csv", "--name", "paper")
+        report = ("study", "report", "paper", "--stepwise", "--out", tmp_path / "paper")
+        with pytest.raises(Failed, match="y has unfinished loci: scan .* locus 2 is held") as stop:
+            cluster.run(*report)
+        with pytest.raises(Failed, match="of locus 2 is held"):
+            stepwise(cluster, "y", tmp_path)
+        files = [tmp_path / "signals.tsv", tmp_path / "paper/signals.tsv"]
+        partial = [pd.read_csv(file, sep="\t", dtype=str) for file in files]
+        assert "has yet to run" in (tmp_path / "paper/caveats.tsv").read_text()
+
+        cluster.approve(re.search(r"scan (\w+) of locus", str(stop.value))[1])
+        whole = stepwise(cluster, "y", tmp_path)[0]
+        assert whole.FLAGS.isna().all() and list(whole.LOCUS) == ["1", "1", "1", "2"]
+        for table in partial:
+            pd.testing.assert_frame_equal(table[whole.columns][:3], whole[:3])
+            assert list(table.FLAGS[3:]) == ["UNFINISHED"]
+        cluster.run(*report)
+        assert "has yet to run" not in (tmp_path / "paper/caveats.tsv").read_text()
+
+
 def test_another_coding_is_refused(cluster, tmp_path):
     scan = cluster.submit("--pheno", "y", "--coding", "dominant")
     cluster.wait(scan)

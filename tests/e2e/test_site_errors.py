@@ -23,6 +23,8 @@ from .cohorts import (
 # The second site is wholly of a distant ancestry, and the third is admixed.
 DIVERSE = ["--preset", "diverse", "--sites", 6, "--people", 24_000, "--variants", 1500, "--seed", 2]
 MODEL = ["--covar", "age,sex,PC1-PC4", "--site-intercepts"]
+# With age or sex, a reversed trait would be stopped by its trend before any row.
+WITHOUT_TRENDS = ["--covar", "PC1-PC4", "--site-intercepts"]
 
 
 def diverse(out, *errors, options=()):
@@ -113,7 +115,7 @@ def test_real_genotypes_raise_no_alarm(cohort, tmp_path):
 def test_an_error_in_the_phenotypes_names_its_site(clean, tmp_path, error, trait, words):
     copy_phenotypes(diverse(tmp_path, error, options=["--no-genotypes"]), clean.data)
     site = error.split(":")[0]
-    found = verdicts(clean, "--pheno", trait, *MODEL)
+    found = verdicts(clean, "--pheno", trait, *WITHOUT_TRENDS)
     assert_only(found, {site: words})
     assert found[site][0] in clean.log(f"{site}-gateway")
 
@@ -156,8 +158,8 @@ def test_a_unit_a_thousand_times_too_small_blames_no_other_site(clean):
 
 def test_no_verdict_rests_on_variants_that_the_analyst_chose(clean):
     standardise(clean, negated_at="site03")
-    assert verdicts(clean, "--pheno", "height", *MODEL, "--chr", "1-21") == {}
-    assert_only(verdicts(clean, "--pheno", "height", *MODEL), {"site03": "wrong sign"})
+    assert verdicts(clean, "--pheno", "height", *WITHOUT_TRENDS, "--chr", "1-21") == {}
+    assert_only(verdicts(clean, "--pheno", "height", *WITHOUT_TRENDS), {"site03": "wrong sign"})
     assert "trait sign" in own_report(clean, "site03")[0]
 
 
@@ -167,7 +169,9 @@ def test_a_site_with_most_of_the_people_is_outvoted(tmp_path):
         shutil.rmtree(data / "sites" / site)
     with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
         standardise(cluster, negated_at="site01")
-        assert_only(verdicts(cluster, "--pheno", "height", *MODEL), {"site01": "wrong sign"})
+        assert_only(
+            verdicts(cluster, "--pheno", "height", *WITHOUT_TRENDS), {"site01": "wrong sign"}
+        )
 
 
 def test_a_site_that_restarted_during_the_scan_is_still_checked(tmp_path):
@@ -175,7 +179,7 @@ def test_a_site_that_restarted_during_the_scan_is_still_checked(tmp_path):
     with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
         standardise(cluster, negated_at="site03")
         cluster.signal("site03-gateway", signal.SIGSTOP)
-        scan_id = cluster.submit("--pheno", "height", *MODEL)
+        scan_id = cluster.submit("--pheno", "height", *WITHOUT_TRENDS)
         cluster.hold_midway(scan_id, "site03-gateway")
         cluster.kill("site03-gateway")
         cluster.start("site03-gateway")
@@ -192,6 +196,8 @@ def test_a_check_that_cannot_be_made_does_not_hold_the_scan_up(tmp_path):
         cluster.down()
         folder = cluster.state / "state/site02-gateway/store"
         shutil.rmtree(folder)
+        # The survey that the freeze took is lost too, so the checks must take it again.
+        (folder.parent / "quality").unlink()
         cofit("import", "--gateway", cluster.config("site02-gateway"), "--threads", 1)
         cluster.up()
         # The end of the store is lost for good. The scan does not read it, but the checks do.

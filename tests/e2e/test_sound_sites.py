@@ -61,6 +61,8 @@ def test_reversed_alleles_are_named_although_the_stratum_has_few_of_the_sites_pe
     study = Study(tmp_path, snps(400), people=500)
     place = study.table.groupby(study.home).cumcount().to_numpy()
     study.table["smokes"] = 1 * (place < np.where(study.at("a"), 25, 200))
-    for marker in snps(400)[::10]:
-        study.dosages[marker] = 1.0 * study.random.binomial(2, np.where(study.at("a"), 0.85, 0.15))
+    # Site a opposes half of the middling frequencies too, or the freeze would set the reversed ones aside.
+    for place, marker in enumerate(snps(400)):
+        own, others = (0.85, 0.22) if place % 10 == 0 else ((0.33, 0.67)[place % 2], 0.33)
+        study.dosages[marker] = 1.0 * study.random.binomial(2, np.where(study.at("a"), own, others))
     assert "wrong sign" in notices(study, "--stratum", "smokes=1")

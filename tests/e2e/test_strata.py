@@ -169,6 +169,7 @@ def test_strata_that_cannot_run_submit_nothing(cluster, options, cause):
         (("--pheno", "ldl", "--keep-if", "age>=50"), "may overlap"),
         (("--pheno", "ldl", "--stratum", "sex=1"), "may overlap"),
         (("--pheno", "height", "--keep-if", "age>50"), "--pheno is"),
+        (("--pheno", "height"), "--pheno is"),
         (("--pheno", "ldl", "--keep-if", "age>50", "--coding", "dominant"), "--coding is"),
     ],
 )
@@ -192,6 +193,7 @@ def test_python_and_the_web_page_give_the_commands_tests(cluster, tmp_path, monk
         "ldl", "sex", name="ldl-sex", covar="age,sex", site_intercepts=True
     )
     assert study.compare().BETA_INT.equals(table.BETA_INT)
+    assert consortium.compare(["ldl-sex/1", "ldl-sex/0"]).BETA_INT.equals(table.BETA_INT)
     outside = cluster.data / "outside"
     meta = consortium.meta(study, files=outside / "biobank_ldl.regenie")
     assert meta.N_STUDIES.max() == 3 and "+++" in set(meta.DIRECTION)

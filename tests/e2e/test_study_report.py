@@ -9,7 +9,8 @@ import pandas as pd
 import pytest
 from scipy import stats
 
-from .cluster import NO_ADMISSION, Cluster, Failed, synth
+from .browser import Browser, login_link
+from .cluster import NO_ADMISSION, Cluster, Failed, synth, until
 from .consumers import programs
 from .test_exports import python
 from .test_fine_mapping import draw
@@ -78,6 +79,56 @@ def test_loci_and_signals_are_those_of_each_scan(cluster, tmp_path, file, option
         assert [it for it in table if it in expected] == list(expected)
         pd.testing.assert_frame_equal(of_scan(table, name)[expected.columns], expected)
     assert set(table.GENE) == {"'" + GENE}
+
+
+@pytest.mark.parametrize("region", ["2", "2,3", "1:1001000-1019000"])
+def test_a_scan_of_some_variants_has_the_signals_of_its_own_search(cluster, tmp_path, region):
+    name = f"part{len(region)}"
+    ids = submit(cluster, tmp_path, name, "name,pheno\npart,y\n", "--covar=age", "--region", region)
+    cluster.run("study", "report", name, "--out", tmp_path / "out", "--stepwise")
+    cluster.run("scan", "loci", ids["part"], "--out", tmp_path / "one.tsv", "--stepwise")
+    expected, found = read(tmp_path / "one.tsv"), read(tmp_path / "out/signals.tsv")
+    assert expected.CREDIBLE_SET.notna().any()
+    pd.testing.assert_frame_equal(of_scan(found, "part")[expected.columns], expected)
+
+
+def test_more_scans_than_are_searched_together_keep_their_order_and_signals(cluster, tmp_path):
+    names = [f"scan{number}" for number in range(20)]
+    traits = dict(zip(names, ["y", "ill", "ill"] * 7))
+    plan = "name,pheno\n" + "".join(f"{name},{trait}\n" for name, trait in traits.items())
+    submit(cluster, tmp_path, "many", plan, "--covar=age")
+    done = cluster.run("study", "report", "many", "--out", tmp_path / "out", "--stepwise")
+    assert done.stderr.count("GWAS Catalog") == 1 and "for 20 of the scans" in done.stderr
+    found, alone = read(tmp_path / "out/signals.tsv"), read(cluster.out / "signals.tsv")
+    assert list(found.NAME.unique()) == names
+    for name, trait in traits.items():
+        columns = ["LOCUS", "SIGNAL", "ID", "BETA_COND", "CREDIBLE_SET", "PIP"]
+        pd.testing.assert_frame_equal(of_scan(found, name)[columns], of_scan(alone, trait)[columns])
+
+
+def test_a_threshold_that_chance_passes_gets_a_notice(cluster, tmp_path):
+    loci = ["scan", "loci", cluster.ids["ill"], "--out", tmp_path / "x.tsv", "--stepwise"]
+    assert "by chance" not in cluster.run(*loci, "--signal-p", "1e-4").stderr
+    notices = cluster.run(*loci, "--signal-p", "0.9", "--max-signals", "1").stderr
+    assert "--signal-p 0.9 is passed by chance" in notices
+
+
+def test_the_web_page_has_the_scans_and_the_loci_of_the_report(cluster, tmp_path):
+    loci = read(cluster.out / "loci.tsv")
+    with Browser(tmp_path) as page:
+        page.driver.get(login_link(cluster, "paper/ill"))
+        page.wait_for("#model", "study paper")
+        page.find("#model a").click()
+        page.wait_for("#trait-title", "Study paper")
+        page.wait_for("#study", f"Loci {len(loci)} with p")
+        rows = [row.split() for row in page.text("#study table").splitlines()[1:]]
+        assert sorted((row[0], row[2]) for row in rows) == sorted(zip(loci.ID, loci.NAME))
+        links = page.driver.find_elements("css selector", "#trait-table td:first-child")
+        assert {link.text for link in links} == set(cluster.ids)
+        page.find("#search-all a").click()
+        page.wait_for("#trait-title", "Traits")
+        until(lambda: not page.text("#study"), "the study's loci to go")
+        assert page.complaints() == []
 
 
 def test_pairs_and_fits_are_those_of_their_commands(cluster, tmp_path):

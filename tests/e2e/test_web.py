@@ -241,7 +241,9 @@ def test_a_poll_gets_only_what_has_changed(cluster, finished):
     address, token = sign_in(cluster)
 
     def poll(version):
-        return json.loads(fetch(f"{address}/api/consortium?scans={version}&scan={finished}", token)[1])
+        return json.loads(
+            fetch(f"{address}/api/consortium?scans={version}&scan={finished}", token)[1]
+        )
 
     first = poll(0)
     assert finished in dict(first["scans"]["items"]) and first["shown"]["id"] == finished

@@ -173,3 +173,26 @@ def test_reads_of_replaced_genotypes_are_not_used_for_the_same_design(tmp_path):
         cofit(*freeze, "--profile", cluster.state / "approver.toml")
         rows = cluster.scan(*MODEL)
     compare(Data(data), Scan("disease", ["age", "sex"]), rows, sample=200, jobs=1).require()
+
+
+def test_a_large_site_reads_several_chunks_at_once_and_changes_no_row(tmp_path):
+    """The first site has 57,000 people. Without a scratch folder it reads nothing ahead."""
+    data = synth(tmp_path / "data", sites=3, people=100_000, variants=40_000)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=1, threads=1) as cluster:
+        (name,) = (node["name"] for node in cluster.nodes(role="worker", site="site01"))
+        worker, scratch = WatchedWorker(cluster, name), tmp_path / "scratch"
+        scratch.touch()
+        amend(cluster.config(name), scratch=scratch)
+        cluster.kill(name)
+        cluster.start(name)
+        expected = cluster.scan(*MODEL).read_text()
+        assert worker.reads("made") == 0
+        cluster.kill(name)
+        scratch.unlink()
+        scratch.mkdir()
+        cluster.start(name)
+        with read_ahead(cluster, [worker]) as scan:
+            pass
+        cluster.wait(scan)
+        assert cluster.results(scan).read_text() == expected
+        assert worker.reads("used") >= 10

@@ -1,6 +1,7 @@
 """A retired scan frees every disk, reads the same from either archive, and comes back whole."""
 
 import json
+import re
 import shutil
 import sqlite3
 import subprocess
@@ -15,6 +16,7 @@ from e2e.settings import amend
 from upgrade.consortia import stored_consortium
 from upgrade.fixture import BUILDS
 
+from .failing_disk import FailingDisk
 from .plain_postgres import Server
 from .test_keepers import copy_of, lose_coordinators_disk, wait_for_upload
 from .test_ledger_damage import COORDINATOR, batch_of, ledger, wait_until_sound
@@ -162,6 +164,47 @@ def test_nothing_is_deleted_without_an_approver_and_two_sound_archives(start, tm
     assert min(until(lambda: count_bodies(cluster), "the counts")) >= 100
 
 
+def test_the_sites_archives_outlast_an_approver_who_destroys_both_of_its_own(start):
+    cluster = start()
+    move(cluster, "retire")
+    wait_until_deleted(cluster)
+    destroy_archives(cluster)
+    for site in SITES:
+        amend(cluster.profile, archives=[cluster.state / "retired" / site])
+        require_same_rows(cluster)
+    amend(cluster.state / "approver.toml", archives=[cluster.state / "retired" / SITES[0]])
+    move(cluster, "recall")
+    shutil.rmtree(cluster.state / "retired")
+    require_same_rows(cluster)
+
+
+def test_a_keeper_without_an_archive_of_its_own_stops_a_retirement(start):
+    cluster = start()
+    config = cluster.config(gateway := "site02-gateway")
+    config.write_text(re.sub(r"(?m)^archive_dir = .*", "", config.read_text()))
+    cluster.kill(gateway)
+    cluster.start(gateway)
+    refusal = move(cluster, "retire", check=False)
+    assert refusal.returncode == 1 and re.search("site02; .*`archive_dir`", refusal.stderr)
+    assert cluster.scan_status(cluster.scan)["archives"] == []
+    assert min(until(lambda: count_bodies(cluster), "the counts")) >= 100
+
+
+def test_new_rows_are_kept_while_a_keepers_archive_hangs(start, tmp_path):
+    cluster, disk = start(), FailingDisk(tmp_path)
+    disk.restart(cluster, "site01-gateway")
+    words = ["ledger", "retire", cluster.scan, "--profile", cluster.state / "approver.toml"]
+    with ExitStack() as undo:
+        with disk.fault("stall", ".rows"):
+            retire = undo.enter_context(subprocess.Popen([COFIT, *words]))
+            undo.callback(retire.kill)
+            until(disk.calls, "the archive to hang")
+            cluster.wait(cluster.submit("--pheno", "disease"))
+            assert retire.poll() is None
+        assert retire.wait() == 0
+    require_same_rows(cluster)
+
+
 def test_either_archive_mends_the_other(start):
     cluster = start()
     move(cluster, "retire")
@@ -245,6 +288,10 @@ def test_an_archive_gives_back_rows_whose_retirement_was_lost(start, tmp_path):
 def test_an_earlier_releases_scans_are_retired_and_recalled(tmp_path, give_archives, release):
     with stored_consortium(BUILDS / release / "standard.tar.xz", tmp_path) as cluster, cluster:
         give_archives(cluster)
+        for gateway in cluster.nodes(role="gateway"):
+            amend(cluster.config(gateway["name"]), archive_dir=tmp_path)
+            cluster.kill(gateway["name"])
+            cluster.start(gateway["name"])
         scans = cluster.scans.items()
         ids = {name: it["id"] for name, it in scans if it["status"]["state"] == "complete"}
 

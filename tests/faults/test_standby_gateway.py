@@ -24,16 +24,18 @@ class Standby:
         self.cluster, self.site, self.primary = cluster, site, f"{site}-gateway"
         self.folder = cluster.state / f"{site}-standby"
         self.settings = cluster.config(self.primary).with_name(f"{site}-standby.toml")
-        address, worker = f"127.0.0.1:{free_port()}", f"{site}-worker-1"
+        address = f"127.0.0.1:{free_port()}"
         store = Path(cluster.node(name=self.primary)["state_dir"], "store")
         self.folder.mkdir()
         shutil.copy(cluster.config(self.primary), self.settings)
         folders = {name: self.folder / name for name in ("state_dir", "history_dir")}
         amend(self.settings, role="standby", listen=address, store=store, **folders)
-        amend(cluster.config(worker), standby_gateway=address)
+        workers = [node["name"] for node in cluster.nodes(role="worker", site=site)]
+        for worker in workers:
+            amend(cluster.config(worker), standby_gateway=address)
         if tells_primary:
             amend(cluster.config(self.primary), role="primary")
-        for name in (self.primary, worker):
+        for name in (self.primary, *workers):
             cluster.kill(name)
             cluster.start(name)
 

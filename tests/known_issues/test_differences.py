@@ -52,3 +52,23 @@ def test_four_scans_do_not_leave_one_person_among_the_carrying_sites(start, tmp_
     )
     found = sum(each) - neither - everyone
     require(not shows(study, found, 30), "four rows leave one person's genotype")
+
+
+@known_issue("the test of one site's difference draws new noise for each model")
+def test_a_further_covariate_does_not_change_whether_one_site_dominates(start, tmp_path):
+    study, row = Study(tmp_path, snps(100), sites=8, people=600), np.arange(4800) % 600
+    out = study.at("abcd") & (row < 100)
+    # Among those who are left out, site a has all carriers of one variant, and about 90% of another's variance.
+    for variant, elsewhere in zip(snps(2), [0, 1]):
+        study.dosages[variant][out] = (row < np.where(study.at("a"), 40, elsewhere))[out]
+    study.table["kept"], covariates = 1 * ~out, [f"x{number}" for number in range(30)]
+    for name in covariates:
+        study.table[name] = study.normal()
+    cluster = start(study.write(), STANDARD)
+    model = ["--pheno", "y", "--site-intercepts"]
+    cluster.scan(*model)
+    trial = ["scan", "submit", *model, "--keep-if", "kept=1", "--dry-run"]
+    verdicts = [cluster.run(*trial, "--covar", name, check=False) for name in covariates]
+    held = [it for it in verdicts if it.returncode]
+    assert all("mostly at one site" in it.stdout + it.stderr for it in held)
+    require(len(held) in (0, len(covariates)), f"{len(held)} of the same people's scans are held")

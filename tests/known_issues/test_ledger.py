@@ -1,9 +1,6 @@
 """The ledger heals with no operator, and takes no more room than it must."""
 
-import shutil
-import subprocess
-
-from e2e.cluster import COFIT, cofit, until
+from e2e.cluster import cofit
 from faults.test_keepers import (
     copy_of,
     fill,
@@ -18,17 +15,12 @@ from faults.test_lost_end import (
 )
 from upgrade.consortia import ARCHIVES, stored_consortium
 
-from .marker import inconclusive, known_issue, require
+from .marker import known_issue, require
 from .support import (
     HEIGHT,
-    completes_soon,
-    disk,
     finish,
-    kill,
     ledger,
     soon,
-    start_nodes,
-    state,
 )
 from .test_serving import require_served
 
@@ -76,29 +68,6 @@ def test_a_backup_succeeds_once_lost_rows_are_given_up(start, tmp_path):
     accepted = cluster.as_approver("ledger", "accept-loss", "--reason", "a fire", check=False)
     done = ledger(cluster, "backup", tmp_path / "backup")
     require(done.returncode == 0, accepted.stderr + done.stderr)
-
-
-@known_issue("a site acts on a cancel before it is published")
-def test_a_scan_can_be_resumed_after_its_unconfirmed_cancel_was_lost(start):
-    cluster, gateways = start(), [f"site0{number}-gateway" for number in (1, 2, 3)]
-    (point := cluster.state / "pause-points/batch").mkdir(parents=True)
-    scan = cluster.submit(*HEIGHT)
-    until(lambda: state(cluster, scan) == "running", "the plan")
-    wait_for_upload(cluster)
-    kill(cluster, *gateways[1:])
-    has_columns = lambda: any(disk(cluster, gateways[0]).glob(f"columns/{scan}*"))
-    assert has_columns()
-    with subprocess.Popen([COFIT, "scan", "cancel", scan, "--profile", cluster.profile]) as cancel:
-        has_arrived = soon(lambda: not has_columns())
-        cancel.kill()
-    if not has_arrived:
-        inconclusive("the cancel has not reached the site")
-    cluster.down()
-    for folder in cluster.state / "ledger", copy_of(cluster, "site01"), point:
-        shutil.rmtree(folder)
-    start_nodes(cluster, *[node["name"] for node in cluster.nodes()])
-    until(lambda: cluster.run("scan", "resume", scan, check=False).returncode == 0, "the resume")
-    require(completes_soon(cluster, scan), cluster.scan_status(scan)["reason"])
 
 
 @known_issue("a coordinator takes no entries from a database that it has set aside")

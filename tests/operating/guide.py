@@ -17,6 +17,8 @@ from e2e.settings import settings_of
 from .support import ROOT, is_listening
 
 SITES = ["north", "south", "west"]
+# Each page goes on with the consortium that the one before it leaves.
+PAGES = ["operating.md", "running-a-site.md", "charter.md"]
 
 SCP = r"""
 scp() {
@@ -37,7 +39,8 @@ def section(page, anchor):
 
 def steps():
     """Each machine and command, in order, with the sites' page read where the guide says to."""
-    guide, joining = ((ROOT / "docs" / name).read_text() for name in ("operating.md", "joining.md"))
+    guide = "".join((ROOT / "docs" / name).read_text() for name in PAGES)
+    joining = (ROOT / "docs/joining.md").read_text()
     follows = r"follows \[[^]]*\]\(joining\.md#([\w-]+)\)"
     whole = re.sub(follows, lambda link: "\n" + section(joining, link[1]), guide)
     blocks = re.findall(r"(?ms)^```sh\n(.*?)\n(.*?)^```", whole)

@@ -6,9 +6,10 @@ import shutil
 import pytest
 from e2e.cluster import cofit, synth
 from e2e.cohorts import restore_ref
+from e2e.printed import require_real_output
 from oracle import Data, Scan, compare
 
-from .guide import SITES, Machines, steps
+from .guide import PAGES, SITES, Machines, steps
 from .support import ROOT
 
 
@@ -22,6 +23,7 @@ def test_the_guide_from_keys_to_upgrades(tmp_path):
             )
         shutil.rmtree(data / "sites/east")
         printed = [(command, machines.run(machine, command)) for machine, command in steps()]
+        require_real_output("".join(output for _, output in printed), *PAGES)
         ada, ben = machines.home("ada"), machines.home("ben")
 
         scan = Scan("disease", ["age", "sex", "PC1", "PC2"], site_intercepts=True, min_carriers=20)
@@ -61,3 +63,13 @@ def test_every_setting_is_documented(tmp_path, title):
     words = ("scan", "list", "--profile") if role == "analyst" else (role, "--config")
     known = cofit(*words, config, check=False).stderr.partition("expected")[2]
     assert set(re.findall(r"`(\w+)`", known)) == documented(title) != set()
+
+
+@pytest.mark.parametrize(
+    "command",
+    ["charter accept", "phenotypes confirm", "qc --out x", "site check", "withdrawals review"],
+)
+@pytest.mark.parametrize("option", ["--config", "--gateway"])
+def test_a_sites_commands_take_its_settings_by_either_name(tmp_path, command, option):
+    absent = tmp_path / "absent.toml"
+    assert f"cannot read {absent}" in cofit(*command.split(), option, absent, check=False).stderr

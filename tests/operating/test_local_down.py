@@ -5,7 +5,7 @@ import os
 import subprocess
 
 import pytest
-from e2e.cluster import NO_ADMISSION, Cluster, cofit, processes_under, synth
+from e2e.cluster import NO_ADMISSION, Cluster, cofit, require_no_node_under, synth
 
 
 @pytest.fixture
@@ -50,7 +50,7 @@ def test_failing_locks_kill_nobody(cluster, stranger):
 
 def test_nodes_are_stopped_although_their_locks_are_not_seen(cluster):
     assert down(cluster, "int flock() { return 0; }").returncode == 0
-    assert not processes_under(cluster.state)
+    require_no_node_under(cluster.state)
 
 
 def test_a_cluster_of_another_machine_is_left_alone_until_it_has_stopped(cluster, stranger):

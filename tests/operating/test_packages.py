@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pandas as pd
 import pytest
-from e2e.cluster import COFIT, HANG_TIMEOUT_S, NO_ADMISSION, Cluster, processes_under, synth
+from e2e.cluster import COFIT, HANG_TIMEOUT_S, NO_ADMISSION, Cluster, require_no_node_under, synth
 from e2e.consumers import offline_pip
 from test_docs import broken_links
 
@@ -38,7 +38,8 @@ def check_demo(programs, folder):
     env = {"PATH": str(programs), "TMPDIR": folder, "COFIT_PORTS": os.environ["COFIT_PORTS"]}
     printed = run("cofit", "demo", cwd=folder, env=env, timeout=HANG_TIMEOUT_S)
     rows = pd.read_csv(folder / "cofit-demo.tsv", sep="\t")
-    assert rows.ID[rows.LOG10P.idxmax()] in printed and not processes_under(folder)
+    assert rows.ID[rows.LOG10P.idxmax()] in printed
+    require_no_node_under(folder)
 
 
 @pytest.fixture(scope="module")

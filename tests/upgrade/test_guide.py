@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from e2e.cluster import COFIT, HANG_TIMEOUT_S, cofit
+from e2e.printed import require_real_output
 
 from .fixture import RELEASES, restore
 
@@ -17,7 +18,7 @@ PAGE = Path(__file__).resolve().parents[2] / "docs/upgrading.md"
 @pytest.mark.parametrize("release", [RELEASES / "0.1.0"], ids=["0.1.0"], indirect=True)
 def test_the_steps_with_nodes_started_one_by_one(release, tmp_path):
     scans, cluster = json.loads((release / "scans.json").read_text()), restore(release, tmp_path)
-    blocks = re.findall(r"(?s)```sh\n(.*?)```", PAGE.read_text().partition("\n## What changes")[0])
+    blocks = re.findall(r"(?s)```sh\n(.*?)```", PAGE.read_text().partition("\n### What changes")[0])
     assert len(blocks) == 2
     env = {
         "PATH": f"{COFIT.parent}:{os.environ['PATH']}",
@@ -28,12 +29,14 @@ def test_the_steps_with_nodes_started_one_by_one(release, tmp_path):
 
     def follow(block):
         command = ["bash", "-euc", block]
-        subprocess.run(command, cwd=tmp_path, env=env, check=True, timeout=HANG_TIMEOUT_S)
+        return subprocess.check_output(
+            command, cwd=tmp_path, env=env, text=True, timeout=HANG_TIMEOUT_S
+        )
 
     try:
         for node in cluster.status()["nodes"]:
             cluster.run("local", "start", "--state", cluster.state, node["name"])
-        follow(blocks[0])
+        require_real_output(follow(blocks[0]), PAGE.name)
         early = cluster.run("scan", "submit", *scans["new"], check=False)
         assert early.returncode != 0 and "cofit freeze" in early.stderr
         follow(blocks[1])

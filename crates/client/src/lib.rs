@@ -19,7 +19,6 @@
 //! ```
 
 mod approver;
-mod archive;
 mod connection;
 mod copied_rows;
 mod evidence;
@@ -104,7 +103,7 @@ pub struct Analyst {
     /// The folders to which scans are retired, and in which retired ones are looked for.
     pub archives: Vec<PathBuf>,
     /// The retired scan that was last read.
-    open_archive: Option<archive::ArchivedScan>,
+    open_archive: Option<cofit_archive::ArchivedScan>,
     identity: Identity,
     dialer: Arc<dyn Dial>,
     link: Option<Link>,
@@ -406,11 +405,45 @@ impl Analyst {
     /// Returns [`Error::Rejected`] on an attempt to change another analyst's scan without the right
     /// to, or to resume one that was refused or failed.
     pub async fn control(&mut self, id: &ScanId, control: ScanControl) -> Result<(), Error> {
+        self.numbered_control(id, control).await.map(drop)
+    }
+
+    /// Resumes a scan, also at any site that has seen a cancel which was never confirmed, and which the ledger
+    /// has lost. That site obeys only a higher number than the cancel's, so a second resume follows the first.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Self::control`] does.
+    pub async fn resume(&mut self, id: &ScanId) -> Result<(), Error> {
+        use cofit_protocol::analyst::ScanState::{Incomplete, Queued, Running};
+        let state = self.progress(id).await.map(|status| status.state);
+        let number = self.numbered_control(id, ScanControl::Resume).await?.saturating_add(1);
+        if matches!(state, Ok(Queued | Running | Incomplete)) {
+            // If anybody else has taken the number, or the scan has failed meanwhile, that stands.
+            match self.send_control(id, number, ScanControl::Resume).await {
+                Ok(_) | Err(Error::Rejected(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    async fn send_control(
+        &mut self,
+        id: &ScanId,
+        number: u64,
+        control: ScanControl,
+    ) -> Result<Reply, Error> {
+        let request = cofit_protocol::ControlRequest { scan: id.clone(), number, control };
+        self.ask(Request::ScanControl(Signed::new(request, &self.identity))).await
+    }
+
+    /// Does what [`Self::control`] does, and returns the request's number.
+    async fn numbered_control(&mut self, id: &ScanId, control: ScanControl) -> Result<u64, Error> {
         let mut number = ask!(self, Request::ControlNumber(id.clone()), ControlNumber);
         for _ in 0..MAX_CONTROL_ATTEMPTS {
-            let request = cofit_protocol::ControlRequest { scan: id.clone(), number, control };
-            match self.ask(Request::ScanControl(Signed::new(request, &self.identity))).await? {
-                Reply::Done => return Ok(()),
+            match self.send_control(id, number, control).await? {
+                Reply::Done => return Ok(number),
                 Reply::ControlNumber(next) => number = next,
                 _ => return Err(untrusted("the reply does not match the request")),
             }

@@ -494,16 +494,22 @@ impl ScanReader {
             self.planned += 1;
         }
         if self.lacks_masks() {
-            let bytes = document(source, keys::masks(&self.request().id())).await?;
-            let record = Certified::<Masks>::from_bytes(&bytes).ok();
-            let record = record.and_then(|it| it.verify_published(source.charter()).ok());
-            let request = self.request();
-            let record = record
-                .filter(|it| it.scan == request.digest() && it.sites == request.body.sites)
-                .ok_or_else(|| {
-                    untrusted("its masks are not those that the sites signed for this scan")
-                })?;
-            (results.masks, self.has_masks) = (Some(record.into_estimates()), true);
+            let (request, mut masks) = (self.request(), BTreeMap::new());
+            for part in request.body.mask_parts() {
+                let bytes = document(source, keys::masks(&request.id(), part)).await?;
+                let record = Certified::<Masks>::from_bytes(&bytes).ok();
+                let record = record.and_then(|it| it.verify_published(source.charter()).ok());
+                let record = record
+                    .filter(|it| {
+                        (it.scan, &it.sites, it.part)
+                            == (request.digest(), &request.body.sites, part)
+                    })
+                    .ok_or_else(|| {
+                        untrusted("its masks are not those that the sites signed for this scan")
+                    })?;
+                masks.extend(record.into_estimates());
+            }
+            (results.masks, self.has_masks) = (Some(masks), true);
         }
         if self.lacks_heterogeneity() {
             let bytes = document(source, keys::heterogeneity(&self.request().id())).await?;

@@ -9,23 +9,23 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use cofit_archive::{ArchivedScan, NewFile};
 use cofit_core::LogEntry;
 use cofit_protocol::analyst::{Reply, Request};
 use cofit_protocol::retirement::{ArchiveReply, ArchiveRequest, MIN_ARCHIVES, Retirement};
 use cofit_protocol::{CharterChain, ScanId, Signed, bundle};
 use cofit_report::Results;
 
-use crate::archive::{ArchivedScan, NewFile};
 use crate::significant::SeenVariants;
 use crate::{Analyst, CoordinatorApi, Error, ScanReader, snapshot, untrusted};
 
-/// How long keepers delete rows on the strength of one signature. The value is a choice: it outlasts a site's
-/// holidays, and bounds the time for which a coordinator could use the signature again after a recall.
+/// How long keepers move rows to their archives on the strength of one signature. The value is a choice: it
+/// outlasts a site's holidays, and bounds the time for which a coordinator could use it again after a recall.
 const RETIREMENT_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
 /// A page of batches or an upload takes no further body once it has this size.
 const MAX_PAGE_BYTES: usize = 8 << 20;
-/// The pause between two questions about a recall's keepers.
-const RECALL_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The pause between two questions about a scan's keepers.
+const KEEPER_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 fn at(path: &Path, problem: impl Display) -> Error {
     Error::Archive(format!("{}: {problem}", path.display()))
@@ -37,15 +37,20 @@ fn mismatch() -> Error {
 
 impl Analyst {
     /// Gives each of [`Self::archives`] the file of a complete scan, verifies all of its rows there, and then lets
-    /// the ledger delete them. For a scan that is retired, it mends any damaged file and signs afresh.
+    /// the keepers move them to their own. For a scan that is retired, it mends any damaged file and signs afresh.
+    /// While it waits for keepers, it calls `report` with their number.
     ///
     /// Returns how many files it has written.
     ///
     /// # Errors
     ///
     /// Returns [`Error::Archive`] if an archive cannot be written, or if some rows are nowhere. It returns
-    /// [`Error::Rejected`] if the scan is not complete, or this client's key is no approver's.
-    pub async fn retire(&mut self, id: &ScanId) -> Result<usize, Error> {
+    /// [`Error::Rejected`] if the scan is not complete, a keeper has no archive, or this client's key is no approver's.
+    pub async fn retire(
+        &mut self,
+        id: &ScanId,
+        mut report: impl FnMut(usize),
+    ) -> Result<usize, Error> {
         let archives = self.archives.clone();
         if archives.len() < MIN_ARCHIVES {
             return Err(Error::Archive(
@@ -77,9 +82,13 @@ impl Analyst {
         let retirement = Retirement { scan: id.clone(), step, root: scan.root(), archives };
         let signed =
             Signed::expiring(retirement, &self.identity, SystemTime::now() + RETIREMENT_LIFETIME);
-        match self.ask_archive(id, ArchiveRequest::Retire(Box::new(signed))).await? {
-            ArchiveReply::Done => Ok(written),
-            _ => Err(mismatch()),
+        loop {
+            match self.ask_archive(id, ArchiveRequest::Retire(Box::new(signed.clone()))).await? {
+                ArchiveReply::Done => return Ok(written),
+                ArchiveReply::Copying(keepers) => report(keepers),
+                _ => return Err(mismatch()),
+            }
+            tokio::time::sleep(KEEPER_POLL_INTERVAL).await;
         }
     }
 
@@ -101,7 +110,7 @@ impl Analyst {
                 ArchiveReply::Lacks(wanted) => wanted,
                 ArchiveReply::Copying(keepers) => {
                     report(keepers);
-                    tokio::time::sleep(RECALL_POLL_INTERVAL).await;
+                    tokio::time::sleep(KEEPER_POLL_INTERVAL).await;
                     continue;
                 }
                 _ => return Err(mismatch()),
@@ -110,7 +119,8 @@ impl Analyst {
                 scan.bodies.iter().filter(|it| wanted.binary_search(&it.0).is_ok()).peekable();
             wanted.peek().ok_or_else(|| untrusted("it asks for rows that are not the scan's"))?;
             while wanted.peek().is_some() {
-                let page = scan.page(&mut wanted)?.into_iter().map(|(at, body)| (at, body.into()));
+                let page =
+                    page_of(&scan, &mut wanted)?.into_iter().map(|(at, body)| (at, body.into()));
                 self.ask_archive(id, ArchiveRequest::Upload(page.collect())).await?;
             }
         }
@@ -133,7 +143,7 @@ impl Analyst {
                 scan.path(Path::new("")).display()
             )));
         }
-        self.open_archive.insert(scan).batches(after)
+        batches_of(self.open_archive.insert(scan), after)
     }
 
     async fn ask_archive(
@@ -215,36 +225,34 @@ impl Analyst {
     }
 }
 
-impl ArchivedScan {
-    /// Reads the next of the `listed` bodies, as many as one message should have.
-    fn page<'a>(
-        &self,
-        listed: impl Iterator<Item = &'a (u64, cofit_core::Digest)>,
-    ) -> Result<Vec<(u64, Vec<u8>)>, Error> {
-        let (mut page, mut bytes) = (Vec::new(), 0);
-        for &listed in listed {
-            let body = self.body(listed).ok_or_else(|| {
+/// Reads the next of the `listed` bodies, as many as one message should have.
+fn page_of<'a>(
+    scan: &ArchivedScan,
+    listed: impl Iterator<Item = &'a (u64, cofit_core::Digest)>,
+) -> Result<Vec<(u64, Vec<u8>)>, Error> {
+    let (mut page, mut bytes) = (Vec::new(), 0);
+    for &listed in listed {
+        let body = scan.body(listed).ok_or_else(|| {
                 let problem = format!("none of the profile's `archives` has a sound copy of its entry {}; add one that does", listed.0);
-                at(&self.path(Path::new("")), problem)
+                at(&scan.path(Path::new("")), problem)
             })?;
-            bytes += body.len();
-            page.push((listed.0, body));
-            if bytes >= MAX_PAGE_BYTES {
-                break;
-            }
+        bytes += body.len();
+        page.push((listed.0, body));
+        if bytes >= MAX_PAGE_BYTES {
+            break;
         }
-        Ok(page)
     }
+    Ok(page)
+}
 
-    /// Returns the page of batches after entry `after`, as a coordinator would.
-    fn batches(&self, after: u64) -> Result<Reply, Error> {
-        let page =
-            self.page(self.bodies[self.bodies.partition_point(|it| it.0 <= after)..].iter())?;
-        let batches = page.iter().flat_map(|(sequence, body)| {
-            bundle::split(body).into_iter().map(|(_, batch)| (*sequence, batch.to_vec().into()))
-        });
-        Ok(Reply::Batches(batches.collect()))
-    }
+/// Returns the page of batches after entry `after`, as a coordinator would.
+fn batches_of(scan: &ArchivedScan, after: u64) -> Result<Reply, Error> {
+    let page =
+        page_of(scan, scan.bodies[scan.bodies.partition_point(|it| it.0 <= after)..].iter())?;
+    let batches = page.iter().flat_map(|(sequence, body)| {
+        bundle::split(body).into_iter().map(|(_, batch)| (*sequence, batch.to_vec().into()))
+    });
+    Ok(Reply::Batches(batches.collect()))
 }
 
 /// A source that takes a scan's batches from its files, whether or not the ledger still has them.
@@ -257,7 +265,7 @@ impl CoordinatorApi for FromArchives<'_> {
 
     async fn ask(&mut self, request: Request) -> Result<Reply, Error> {
         match request {
-            Request::Batches { after, .. } => self.1.batches(after),
+            Request::Batches { after, .. } => batches_of(self.1, after),
             request => self.0.ask(request).await,
         }
     }

@@ -172,17 +172,17 @@ pub fn check_combinable<'a>(scans: impl IntoIterator<Item = &'a Stratum>) -> Res
     for (place, one) in scans.iter().enumerate() {
         for other in &scans[..place] {
             let both = format!("scans {} and {}", other.name, one.name);
-            if !one.is_disjoint_from(other) {
-                return Err(format!(
-                    "{both} may overlap in their people, who would count twice. Combine only scans of \
-                     different sites, or of different levels or bands of one column, as `--by` makes them"
-                ));
-            }
             let mut settings = other.effect().into_iter().zip(one.effect());
             if let Some(((option, a), (_, b))) = settings.find(|(a, b)| a != b) {
                 return Err(format!(
                     "{both} estimate different effects, since {option} is {a:?} in one and {b:?} in the \
                      other. Combine only scans of one trait and model"
+                ));
+            }
+            if !one.is_disjoint_from(other) {
+                return Err(format!(
+                    "{both} may overlap in their people, who would count twice. Combine only scans of \
+                     different sites, or of different levels or bands of one column, as `--by` makes them"
                 ));
             }
         }

@@ -118,6 +118,9 @@ pub struct GatewayConfig {
     /// The size at which the ledger's copy takes no more rows, by default 200,000. Rows also leave
     /// the last 2 GB of the disk, or a tenth of a small one.
     pub ledger_quota_mb: Option<NonZeroU32>,
+    /// An existing directory that only this site can change, to which the rows of retired scans move.
+    /// Without it, no scan that the site keeps can be retired.
+    pub archive_dir: Option<PathBuf>,
     /// Whether the site consents to whatever an approver signs.
     #[serde(default)]
     pub delegate_consent: bool,

@@ -34,8 +34,8 @@ pub(crate) enum HistoryCommand {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
         /// A held scan's id; `changes` for the next rebuild to accept your files as they are now;
-        /// or `freeze` for your present genotypes
-        #[arg(value_name = "ID|changes|freeze")]
+        /// `freeze` for your present genotypes, or `pools` for rows of your changed pools
+        #[arg(value_name = "ID|changes|freeze|pools")]
         subject: Option<String>,
         /// Consent to this study's approved scans that you were last shown, or else to all that ask now
         #[arg(long, value_name = "NAME", conflicts_with = "subject")]
@@ -163,14 +163,14 @@ async fn consent(gateway: &Gateway, dialer: &dyn Dial, name: &str, output: &Prin
         let seen = ShownHolds::to_operator(&gateway.history_dir).read()?.unwrap_or_default();
         // Every freeze has the same name, so an old listing says nothing about a new one.
         ensure!(
-            name == ConsentRequest::FREEZE
+            [ConsentRequest::FREEZE, ConsentRequest::POOLS].contains(&name)
                 || seen.get(name).is_none_or(|&it| it == request.subject),
             "the request for scan {name} has changed since you listed it; list the requests again, and repeat this command"
         );
         (request.subject, request.description)
     };
     consents.give(name, subject).context("cannot write to `history_dir`")?;
-    if ![ConsentRequest::CHANGES, ConsentRequest::FREEZE].contains(&name) {
+    if ![ConsentRequest::CHANGES, ConsentRequest::FREEZE, ConsentRequest::POOLS].contains(&name) {
         announce(gateway, dialer).await.with_context(|| {
             format!("the consent is saved, but no coordinator knows; run this again, or `cofit scan resume {name}`")
         })?;

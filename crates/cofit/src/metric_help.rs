@@ -27,6 +27,10 @@ const METRICS: &[(&str, &[(&str, &str)])] = &[
             ("cofit_copied_batches_total", "The batches sent to keepers in the background"),
         ],
     ),
+    (
+        "coordinator and gateway",
+        &[("cofit_paced_messages_total", "The long messages that were slowed for a look-up")],
+    ),
     ("gateway and worker", &[("cofit_link_up", "1 if the link to the `peer` is up")]),
     (
         "gateway",

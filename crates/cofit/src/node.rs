@@ -220,6 +220,7 @@ pub fn configured_gateway(config: &Loaded<GatewayConfig>) -> Result<Gateway> {
         history_dir: config.path(&settings.history_dir),
         variant_list: list.transpose()?,
         clock_start: None,
+        archive_dir: settings.archive_dir.as_ref().map(|path| config.path(path)),
         ledger_copy: Arc::new(LedgerCopy::new(
             &config.path(&settings.history_dir),
             settings.ledger_quota_bytes(),

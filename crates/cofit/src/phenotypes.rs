@@ -18,7 +18,7 @@ pub(crate) enum PhenotypesCommand {
     /// some columns, the files have lost rows or codes, or recode.txt names an absent column
     Confirm {
         /// The gateway's settings
-        #[arg(long, value_name = "FILE")]
+        #[arg(long, visible_alias = "config", value_name = "FILE")]
         gateway: PathBuf,
     },
 }

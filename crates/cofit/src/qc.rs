@@ -25,7 +25,7 @@ const MAX_LISTED_VARIANTS: usize = 25;
 #[derive(clap::Args)]
 pub(crate) struct QcArgs {
     /// The gateway's settings
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, visible_alias = "config", value_name = "FILE")]
     gateway: PathBuf,
     /// Where to write the report
     #[arg(long, value_name = "FILE", default_value = "qc.html")]

@@ -15,6 +15,9 @@ use crate::output::Printer;
 /// The number by which Linux names a file system in memory.
 const TMPFS: rustix::fs::FsWord = 0x0102_1994;
 
+const WAITING_FOR_KEEPERS: &str =
+    "the rows are being copied to their keepers, which must be connected and have room";
+
 /// The scans that are to move.
 #[derive(clap::Args)]
 pub(crate) struct ScanChoice {
@@ -50,8 +53,13 @@ pub(crate) async fn retire(
 ) -> Result<()> {
     approver.archives = separate_archives(&approver.archives)?;
     let (ids, mut written) = (choice.ids(&mut approver).await?, 0);
+    let mut print = crate::waiting::print_once();
     for id in &ids {
-        written += approver.retire(id).await.with_context(|| format!("cannot retire scan {id}"))?;
+        let report = |_| print(WAITING_FOR_KEEPERS);
+        written += approver
+            .retire(id, report)
+            .await
+            .with_context(|| format!("cannot retire scan {id}"))?;
     }
     let text = format!(
         "scans that are retired: {}; files written: {written}. Every archive's files were verified",
@@ -68,11 +76,7 @@ pub(crate) async fn recall(
 ) -> Result<()> {
     let (ids, mut print) = (choice.ids(&mut approver).await?, crate::waiting::print_once());
     for id in &ids {
-        let report = |_| {
-            print(
-                "the rows are being copied to their keepers, which must be connected and have room",
-            )
-        };
+        let report = |_| print(WAITING_FOR_KEEPERS);
         approver.recall(id, report).await.with_context(|| format!("cannot recall scan {id}"))?;
     }
     output.print(

@@ -44,7 +44,12 @@ pub(crate) enum SiteCommand {
     /// Run the import's tests on a site's files, and draft the declarations that they need
     Check {
         /// The gateway's settings, or those of a worker that imports its own store
-        #[arg(long, value_name = "FILE", default_value = "gateway.toml")]
+        #[arg(
+            long,
+            visible_alias = "gateway",
+            value_name = "FILE",
+            default_value = "gateway.toml"
+        )]
         config: PathBuf,
     },
 }

@@ -22,7 +22,7 @@ pub(crate) enum WithdrawalsCommand {
     /// List the entries that the gateway has found to be in doubt, and those that the ledger lacks
     Review {
         /// The gateway's settings
-        #[arg(long, value_name = "FILE")]
+        #[arg(long, visible_alias = "config", value_name = "FILE")]
         gateway: PathBuf,
     },
     /// Declare that entries are right as they are, such as one for somebody who was never genotyped
@@ -30,7 +30,7 @@ pub(crate) enum WithdrawalsCommand {
     /// Declare that the list is complete, after a loss in the ledger or if the gateway cannot read the ledger's copy
     ConfirmList {
         /// The gateway's settings
-        #[arg(long, value_name = "FILE")]
+        #[arg(long, visible_alias = "config", value_name = "FILE")]
         gateway: PathBuf,
     },
     /// Declare that entries which are no longer on the list were mistakes, and withdraw nobody
@@ -41,7 +41,7 @@ pub(crate) enum WithdrawalsCommand {
 #[derive(clap::Args)]
 pub(crate) struct EntryArgs {
     /// The gateway's settings
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, visible_alias = "config", value_name = "FILE")]
     gateway: PathBuf,
     /// Whole entries, as `review` shows them
     #[arg(required = true, value_name = "ENTRY")]

@@ -27,10 +27,10 @@ const LIST_EXPANSION: usize = 16;
 /// A shorter list loads in a fraction of a second.
 const MIN_PRELOADED_VARIANTS: u32 = 500_000;
 
-/// The list that was last asked for, with its freeze's digest. One of 9 million variants takes
-/// about 300 MB, so no more are kept.
+/// The list that was last asked for or checked, with the digest of its freeze once that is known. One of
+/// 9 million variants takes about 300 MB, so no more are kept.
 #[derive(Default)]
-pub(crate) struct ExcerptCache(Mutex<Option<(Digest, Arc<ExcerptSource>)>>);
+pub(crate) struct ExcerptCache(Mutex<Option<(Option<Digest>, Arc<ExcerptSource>)>>);
 
 impl ExcerptCache {
     /// Answers `query`. It returns `None` if the query is too large or the freeze is unreadable, and
@@ -54,7 +54,7 @@ impl ExcerptCache {
         coordinator: &Coordinator,
         request: &FreezeRequest,
     ) -> Result<Option<Entry>, RequestError> {
-        let _guard = self.0.lock().await;
+        let mut cached = self.0.lock().await;
         let bytes = list_bytes(coordinator, &request.parts).await;
         let bytes = bytes.map_err(request_error)?.ok_or_else(|| {
             rejected(
@@ -73,9 +73,12 @@ impl ExcerptCache {
                 "the freeze's parts are not the variant list that it describes; run `cofit freeze`",
             )
         })?;
-        let key = keys::list_hashes(&request.list);
-        Ok((source.list().len() >= MIN_PRELOADED_VARIANTS)
-            .then(|| Entry::Document { key, body: source.block_hashes() }))
+        if source.list().len() < MIN_PRELOADED_VARIANTS {
+            return Ok(None);
+        }
+        let (key, body) = (keys::list_hashes(&request.list), source.block_hashes());
+        *cached = Some((None, Arc::new(source)));
+        Ok(Some(Entry::Document { key, body }))
     }
 
     /// Returns a freeze's whole list, or `None` if it is too large or unreadable.
@@ -85,9 +88,9 @@ impl ExcerptCache {
         freeze: Digest,
     ) -> Result<Option<Arc<ExcerptSource>>, LedgerError> {
         let mut cached = self.0.lock().await;
-        cached.take_if(|(other, _)| *other != freeze);
-        if cached.is_none() {
-            *cached = load(coordinator, freeze).await?.map(|source| (freeze, Arc::new(source)));
+        if cached.as_ref().is_none_or(|(known, _)| *known != Some(freeze)) {
+            let last = cached.take().map(|(_, source)| source);
+            *cached = load(coordinator, freeze, last).await?.map(|source| (Some(freeze), source));
         }
         Ok(cached.as_ref().map(|(_, source)| source.clone()))
     }
@@ -110,26 +113,31 @@ pub(crate) async fn preload(coordinator: Arc<Coordinator>) {
     }
 }
 
+/// Reads a freeze's list, unless it is the `last` one.
 async fn load(
     coordinator: &Coordinator,
     freeze: Digest,
-) -> Result<Option<ExcerptSource>, LedgerError> {
+    last: Option<Arc<ExcerptSource>>,
+) -> Result<Option<Arc<ExcerptSource>>, LedgerError> {
     let record = coordinator.view.document(&keys::freeze(&freeze)).await?;
     let outline = Certified::<Freeze>::from_bytes(&record)
         .and_then(|certified| certified.verify_outline(&coordinator.charter()));
     let Ok(outline) = outline else { return Ok(None) };
+    if let Some(same) = last.filter(|it| it.list().digest() == outline.list) {
+        return Ok(Some(same));
+    }
     let bytes = list_bytes(coordinator, &outline.parts).await?;
     let hashes = coordinator.view.ledger.document(&keys::list_hashes(&outline.list)).await;
     let hashes = hashes.map_err(|error| coordinator.view.invalidate_if_corrupt(error))?;
     Ok(block_in_place(|| {
         let list =
             VariantList::from_bytes(&bytes?).ok().filter(|it| it.digest() == outline.list)?;
-        Some(match hashes.zip(outline.identities) {
+        Some(Arc::new(match hashes.zip(outline.identities) {
             Some((hashes, identities)) => {
                 ExcerptSource::with_block_hashes(list, &hashes, identities)
             }
             None => ExcerptSource::new(list),
-        })
+        }))
     }))
 }
 

@@ -204,6 +204,8 @@ pub enum ImportTest {
     Frequency,
     /// The header records no step that made up calls.
     FilledCalls,
+    /// No listed variant is missing because a sequenced file has a record of it with only a few carriers.
+    Absent,
 }
 
 impl ImportTest {

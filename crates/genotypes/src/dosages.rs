@@ -163,6 +163,6 @@ impl Dosages {
     }
 }
 
-fn value_of(code: u16, denominator: u16) -> f64 {
+pub(crate) fn value_of(code: u16, denominator: u16) -> f64 {
     if code == MISSING { f64::NAN } else { f64::from(code) / f64::from(denominator) }
 }

@@ -28,6 +28,7 @@
 //! ```
 
 mod alleles;
+mod carriers;
 mod declarations;
 mod dosages;
 mod error;
@@ -44,6 +45,7 @@ mod text_table;
 mod variants;
 
 pub use alleles::{AlleleKind, AlleleMatch, AlleleMatcher, FileRecord, ListIndex, RefEvidence};
+pub use carriers::Carriers;
 pub use declarations::{
     Absent, Declarations, HaploidScale, ImportTest, RefAllele, SexSource, Strand,
 };

@@ -59,6 +59,16 @@ impl ScoreWeights {
             .to_string()
     }
 
+    /// Returns the largest share that one variant has of the score's variance, if the variants are not linked.
+    pub fn largest_share(&self) -> f64 {
+        let variances = self
+            .weights
+            .iter()
+            .map(|it| it.weight * it.weight * it.frequency * (1.0 - it.frequency));
+        let total: f64 = variances.clone().sum();
+        if total > 0.0 { variances.fold(0.0, f64::max) / total } else { 1.0 }
+    }
+
     /// Returns the text of the file. `notes` are further keys and values for its head, which only people read.
     pub fn to_text(&self, list: &VariantList, notes: &[(&str, &str)]) -> String {
         let mut text = format!("{FIRST_LINE}\n##list={}\n", self.list);

@@ -15,6 +15,8 @@ use crate::simd::{Doubles, SimdVector, Vectorised, dispatch};
 
 /// Dosages are rounded to this many steps for each allele, so that one fits a byte.
 pub const STEPS_PER_ALLELE: u16 = 127;
+/// The largest denominator that is a power of two, which is that of a PGEN.
+const FINEST_GRID: u16 = 1 << Dosages::MAX_DENOMINATOR.ilog2();
 /// The number of float64 in a vector.
 const LANES: usize = 8;
 /// The rows and the columns of one tile. Its 20 sums or weights stay in AVX-512's registers.
@@ -146,20 +148,31 @@ impl Round<'_> {
     #[inline(always)]
     fn round(self) {
         let Self { dosages, people, row } = self;
-        let round = |dosage: f64| {
-            // Adding 2⁵² rounds half to even, and leaves the whole number in the lowest bits.
-            (dosage * f64::from(STEPS_PER_ALLELE) + (1u64 << 52) as f64).to_bits() as u16
-        };
-        if let Dosages::Dense { codes, denominator } = dosages {
-            let unit = 1.0 / f64::from(*denominator);
-            for (steps, &code) in row.iter_mut().zip(codes) {
-                *steps = if code == MISSING { MISSING } else { round(f64::from(code) * unit) };
+        match *dosages {
+            Dosages::Dense { ref codes, denominator } if denominator.is_power_of_two() => {
+                let shift = FINEST_GRID.ilog2() - denominator.ilog2();
+                for (steps, &code) in row.iter_mut().zip(codes) {
+                    *steps = if code == MISSING { MISSING } else { round_code(code << shift) };
+                }
             }
-        } else {
-            let mut values = Vec::new();
-            dosages.to_f64(&mut values);
-            for (steps, dosage) in row.iter_mut().zip(values) {
-                *steps = if dosage.is_nan() { MISSING } else { round(dosage) };
+            Dosages::Dense { ref codes, denominator } => {
+                let unit = 1.0 / f64::from(denominator);
+                for (steps, &code) in row.iter_mut().zip(codes) {
+                    *steps = if code == MISSING { MISSING } else { round(f64::from(code) * unit) };
+                }
+            }
+            Dosages::Sparse { base, ref indices, ref codes, denominator, .. } => {
+                let steps = |code| match code {
+                    MISSING => MISSING,
+                    _ => round(f64::from(code) / f64::from(denominator)),
+                };
+                row.fill(steps(base));
+                indices.iter().zip(codes).for_each(|(&at, &code)| row[at as usize] = steps(code));
+            }
+            Dosages::Float(ref values) => {
+                for (steps, &dosage) in row.iter_mut().zip(values) {
+                    *steps = if dosage.is_nan() { MISSING } else { round(dosage) };
+                }
             }
         }
         let mut largest = 0;
@@ -178,6 +191,22 @@ impl Round<'_> {
             row.iter_mut().for_each(|steps| *steps = if *steps == MISSING { mean } else { *steps });
         }
     }
+}
+
+/// Rounds a dosage to the nearest step, and a half to an even one.
+#[inline(always)]
+fn round(dosage: f64) -> u16 {
+    // Adding 2⁵² leaves the whole number in the lowest bits.
+    (dosage * f64::from(STEPS_PER_ALLELE) + (1u64 << 52) as f64).to_bits() as u16
+}
+
+/// Does the same for a code whose denominator is [`FINEST_GRID`], in lanes that are a quarter as wide.
+#[inline(always)]
+fn round_code(code: u16) -> u16 {
+    const FACTOR: u16 = STEPS_PER_ALLELE * (u16::MAX / FINEST_GRID + 1);
+    let whole = ((u32::from(code) * u32::from(FACTOR)) >> 16) as u16;
+    // The fraction is even, so its last bit is free to break a tie.
+    whole.wrapping_add(u16::from(code.wrapping_mul(FACTOR) | (whole & 1) > 1 << 15))
 }
 
 /// Where a tile lies in the rows and in the vectors.
@@ -312,6 +341,22 @@ mod tests {
         rows.push(&Dosages::Dense { codes: vec![0, 2, MISSING, 2], denominator: 1 }, &people);
         rows.push(&Dosages::Float(vec![0.1, 0.3, f64::NAN, 2.0]), &people);
         assert_eq!(Vec::from_iter(rows.iter()), [[0, 254, 127, 0], [13, 38, 26, 0]]);
+    }
+
+    #[test]
+    fn every_code_rounds_as_its_dosage_does() {
+        for denominator in (0..=FINEST_GRID.ilog2()).map(|power| 1 << power) {
+            let codes = Vec::from_iter((0..=2 * denominator).chain([MISSING]));
+            let (sample_count, mut floats) = (codes.len() as u32, Vec::new());
+            let dense = Dosages::Dense { codes: codes.clone(), denominator };
+            let (indices, codes) = ((1..sample_count).collect(), codes[1..].to_vec());
+            let sparse = Dosages::Sparse { sample_count, base: 0, indices, codes, denominator };
+            dense.to_f64(&mut floats);
+            let (mut rows, people) = (DosageRows::new(floats.len()), vec![true; floats.len()]);
+            [Dosages::Float(floats), dense, sparse].iter().for_each(|it| rows.push(it, &people));
+            let rows = Vec::from_iter(rows.iter());
+            assert!(rows[0] == rows[1] && rows[0] == rows[2], "{denominator}");
+        }
     }
 
     #[test]

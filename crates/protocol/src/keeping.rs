@@ -54,8 +54,10 @@ pub enum KeeperRequest {
     Discard(Discard),
     /// Asks for a new [report](FromKeeper::Report), which a site whose copy is sound sends after its reply.
     Report,
-    /// Asks the site to delete some of the bodies of a retired scan, whose whole list is given.
+    /// Asks the site to move some of the bodies of a retired scan, whose whole list is given, to its archive.
     Retire(Box<Signed<Retirement>>, BodyList),
+    /// Asks the site to write its bodies of a scan that is to be retired to its archive, and to delete none.
+    Archive(Box<Signed<Retirement>>, BodyList),
 }
 
 /// A site's signed word that it had some bodies on its disk, after another site had made a challenge.
@@ -150,10 +152,12 @@ pub enum KeeperReply {
     Receipt(Receipt),
     /// The site has deleted the bodies, or has reported.
     Done,
-    /// The site lacks a body that it was to vouch for, or the proof for a deletion.
+    /// The site lacks a body that it was to vouch for, the proof for a deletion, or an archive that it can write.
     Refused,
     /// The site has deleted some of a retired scan's bodies, and has more.
     Unfinished,
+    /// The site's archive has all of a scan's bodies, except those with these digests.
+    Archived(Vec<Digest>),
 }
 
 /// A message from a keeper.

@@ -7,10 +7,20 @@ use cofit_core::{Coding, Digest, Estimate, SiteSet, VariantIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::rounding::RoundedEstimate;
-use crate::{JobRecord, OnSiteLoss, ScanRequest, Signable};
+use crate::{Certified, JobRecord, OnSiteLoss, ScanRequest, Signable};
+
+/// The most parts of a scan's masks, which bounds what preparing each one costs.
+const MAX_MASK_PARTS: u64 = 64;
 
 impl ScanRequest {
-    /// Returns whether the scan needs a [`Masks`] record to be complete.
+    /// Returns the numbers of the scan's [`Masks`] records. Each is published alone, so a lost node costs at most the
+    /// parts that were running. Nine million variants have 47.
+    pub fn mask_parts(&self) -> std::ops::Range<u32> {
+        let parts = (self.variants.count().isqrt() / 64 + 1).min(MAX_MASK_PARTS);
+        0..if self.fits_masks() { parts as u32 } else { 0 }
+    }
+
+    /// Returns whether the scan needs [`Masks`] records to be complete.
     pub fn fits_masks(&self) -> bool {
         self.analysis.options.masks && !self.dry_run
     }
@@ -38,13 +48,17 @@ impl ScanRequest {
     }
 }
 
-/// The record of a scan's burden masks, which its sites sign after its last row.
+/// The record of one part of a scan's burden masks, which its sites sign after its last row.
 #[derive(Serialize, Deserialize)]
 pub struct Masks {
     /// The digest of the scan's request.
     pub scan: Digest,
     /// The sites that signed the record.
     pub sites: SiteSet,
+    /// The number of the part.
+    pub part: u32,
+    /// The number of masks that were not fitted, since only one or two sites carry some pair of their units.
+    pub withheld: u32,
     /// The residual degrees of freedom of a least-squares fit.
     freedom: u32,
     /// The units of each mask that has several, and an estimate.
@@ -53,8 +67,8 @@ pub struct Masks {
 
 impl Masks {
     /// Returns a record without any mask.
-    pub fn new(scan: Digest, sites: SiteSet, freedom: u32) -> Self {
-        Self { scan, sites, freedom, rows: Vec::new() }
+    pub fn new(scan: Digest, sites: SiteSet, part: u32, freedom: u32) -> Self {
+        Self { scan, sites, part, withheld: 0, freedom, rows: Vec::new() }
     }
 
     /// Adds the mask of these `units`, rounded as a row is.
@@ -70,6 +84,13 @@ impl Masks {
     /// Returns each mask's published estimate, by its units.
     pub fn into_estimates(self) -> BTreeMap<Vec<VariantIndex>, Estimate> {
         self.rows.into_iter().map(|(units, it)| (units, it.expand(self.freedom))).collect()
+    }
+}
+
+impl Certified<Masks> {
+    /// Returns the record without checking its signatures.
+    pub fn stated_masks(&self) -> Option<Masks> {
+        self.read_unchecked(Masks::from_format).ok()
     }
 }
 

@@ -85,7 +85,8 @@ impl ScanRequest {
             let (conditioning, segments) = Default::default();
             let mut model =
                 Analysis { conditioning, segments, full_newton: false, ..analysis.clone() };
-            (model.options.heterogeneity, model.options.case_frequencies) = (false, false);
+            let options = &mut model.options;
+            (options.heterogeneity, options.case_frequencies, options.masks) = Default::default();
             model
         };
         let is_same = (self.freeze, &self.sites, model(own))

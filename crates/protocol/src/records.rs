@@ -44,6 +44,9 @@ pub struct FreezeDetails {
     /// What each site has set aside, in site order, if any site has.
     #[n(1)]
     pub reversed: Option<Vec<ReversedVariants>>,
+    /// The genes' units that are withheld because some site's pools have changed, in ascending order, if any are.
+    #[n(2)]
+    pub changed_units: Option<Vec<VariantIndex>>,
 }
 
 /// The variants at which the other sites have outvoted one, which so seems to count the other allele.
@@ -60,6 +63,11 @@ pub struct ReversedVariants {
 }
 
 impl Freeze {
+    /// Returns the units that are withheld because some site's pools have changed, in ascending order.
+    pub fn changed_units(&self) -> &[VariantIndex] {
+        self.details.0.changed_units.as_deref().unwrap_or_default()
+    }
+
     /// Returns what `site` has set aside.
     pub fn reversed_at(&self, site: &SiteName) -> &ReversedVariants {
         const NONE: &ReversedVariants =
@@ -279,9 +287,9 @@ pub mod keys {
         format!("plan/{scan}/{:.16}", Digest::of("cofit site set", sites))
     }
 
-    /// Returns the key of a scan's certified burden masks.
-    pub fn masks(scan: &ScanId) -> String {
-        format!("masks/{scan}")
+    /// Returns the key of one part of a scan's certified burden masks.
+    pub fn masks(scan: &ScanId, part: u32) -> String {
+        format!("masks/{scan}/{part}")
     }
 
     /// Returns the key of a scan's certified tests of heterogeneity.

@@ -9,7 +9,7 @@ use serde_bytes::ByteBuf;
 
 use crate::{Charter, ScanId, Signable, Signed};
 
-/// The fewest archives that must have a scan's rows before any other copy is deleted.
+/// The fewest of an approver's archives that must have a scan's rows before any other copy is deleted.
 pub const MIN_ARCHIVES: usize = 2;
 /// The most bytes that the names of a scan's archives take together. The value is a choice.
 const MAX_NAME_BYTES: usize = 4096;
@@ -47,7 +47,7 @@ impl Retirement {
 }
 
 impl Signed<Retirement> {
-    /// Checks that this allows a keeper to delete rows now.
+    /// Checks that this allows a keeper to move rows to its archive now.
     ///
     /// # Errors
     ///
@@ -91,6 +91,6 @@ pub enum ArchiveReply {
     Bodies(Vec<(u64, ByteBuf)>),
     /// The sequence numbers of some bodies that a recall needs.
     Lacks(Vec<u64>),
-    /// A recall waits for its keepers, of which this many lack rows.
+    /// A retirement or a recall waits for its keepers, of which this many lack rows.
     Copying(usize),
 }

@@ -169,10 +169,12 @@ pub enum Job {
         /// The context that holds the scan's request.
         scan: ContextId,
     },
-    /// Fits a scan's burden masks, and produces its [`Masks`](crate::Masks).
+    /// Fits one part of a scan's burden masks, and produces its [`Masks`](crate::Masks).
     Masks {
         /// The context that holds the scan's plan.
         plan: ContextId,
+        /// The number of the part.
+        part: u32,
     },
 }
 

@@ -36,8 +36,7 @@ mod survey;
 mod votes;
 
 pub use alleles::{
-    Linkage, LinkageSource, MIN_VOTE_CALLS, StrandVerdict, VotedVariant, compare_alleles,
-    neighbour_pairs,
+    LinkageSource, MIN_VOTE_CALLS, MeasuredLinkage, StrandVerdict, VotedVariant, compare_alleles,
 };
 pub use columns::{
     Confirmations, OutvotedColumns, OwnColumns, ProfileCache, compare_columns, compares_sex,

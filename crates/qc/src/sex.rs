@@ -167,6 +167,11 @@ pub(crate) struct OtherCoding {
 }
 
 impl SexCoding {
+    /// Returns whether any label is known to stand for one sex.
+    pub(crate) fn names_a_sex(&self) -> bool {
+        self.is_male.iter().any(Option::is_some)
+    }
+
     pub(crate) fn tally<'a>(codings: impl Iterator<Item = &'a Self>) -> SexVotes {
         let mut totals = SexVotes::default();
         for (label, sex) in codings.flat_map(Self::votes) {

@@ -126,20 +126,20 @@ fn count_carriers(
     (DosageCounts { variation, ..DosageCounts::of(&mut analysed) }, groups)
 }
 
-/// Returns the place of the first variant that has carriers, but at too few of the sites that supply the
+/// Returns whether each variant has carriers, but at too few of the sites that supply the
 /// trait or a covariate. `carries` says for each variant whether this site has a carrier. `votes` are
 /// the result of [`supplier_sets`](crate::supplier_sets) for the model without the variants.
 ///
 /// # Cancel safety
 ///
 /// Dropping the future leaves `sum` out of step with the other sites, so it must not be used again.
-pub async fn first_with_few_suppliers(
+pub async fn have_few_suppliers(
     carries: &[bool],
     votes: &[bool],
     sum: &mut impl SecureSum,
-) -> Option<usize> {
-    if votes.is_empty() {
-        return None;
+) -> Vec<bool> {
+    if votes.is_empty() || carries.is_empty() {
+        return vec![false; carries.len()];
     }
     let (sets, mut mine) = ([&[true], votes].concat(), Vec::new());
     for &carries in carries {
@@ -147,7 +147,33 @@ pub async fn first_with_few_suppliers(
     }
     let totals = sum.sum_i64(mine).await;
     let is_too_few = |&sites: &i64| sites < MIN_VOTERS.into();
-    totals.chunks(sets.len()).position(|sites| sites[0] > 0 && sites[1..].iter().any(is_too_few))
+    totals
+        .chunks(sets.len())
+        .map(|sites| sites[0] > 0 && sites[1..].iter().any(is_too_few))
+        .collect()
+}
+
+/// Returns whether each variant passes the minimum-carrier filter and the test of the sites' shares, given this site's
+/// counts. It needs no null model, and so can precede a fit whose covariate is made of the variants.
+///
+/// # Errors
+///
+/// Fails if a total is malformed.
+///
+/// # Cancel safety
+///
+/// Dropping the future leaves `sum` out of step with the other sites, so it must not be used again.
+pub async fn pass_as_covariates(
+    counted: &[(VariantIndex, DosageCounts)],
+    share_rule: &ShareRule,
+    thresholds: &DisclosureThresholds,
+    sum: &mut impl SecureSum,
+) -> Result<Vec<bool>, crate::BatchError> {
+    let carriers = Vec::from_iter(counted.iter().map(|it| it.1.counted_carriers));
+    let are_enough = carrier_filter::are_enough(&carriers, thresholds, sum).await?;
+    let kept = Vec::from_iter(counted.iter().zip(&are_enough).filter(|it| *it.1).map(|it| *it.0));
+    let mut are_shared = share_rule.pool(sum).await?.are_shared(&kept, sum).await?.into_iter();
+    Ok(are_enough.into_iter().map(|is| is && are_shared.next() == Some(true)).collect())
 }
 
 /// Returns whether only some sites supply one of the offsets, and too few of them carry the variant.

@@ -59,11 +59,12 @@ mod variation;
 pub use ancestry::{Ancestry, AncestryCoordinates};
 pub use batch::{
     BatchError, CaseFrequencies, FittedBatch, IterationBudget, MaskColumn, MaskModel,
-    PrivacyGroups, WeightlessPeople, fit_batch,
+    NonCarrierSums, PrivacyGroups, UnitPairs, WeightlessPeople, fit_batch,
 };
 pub use carrier_count::{CarrierLimit, CovariateRows};
 pub use conditioning::{
-    conditioning_column, dosage_if_no_carriers, first_with_few_suppliers, mean_if_enough_carriers,
+    conditioning_column, dosage_if_no_carriers, have_few_suppliers, mean_if_enough_carriers,
+    pass_as_covariates,
 };
 pub use cox::{CoxDesign, CoxError, CoxNull};
 pub use design::{Design, DesignShape, MaleSamples, PooledSize, raw};

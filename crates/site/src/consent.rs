@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 /// Something that needs the operator's consent.
 #[derive(Serialize, Deserialize)]
 pub struct ConsentRequest {
-    /// What the operator calls it on the command line: a scan's id, or `freeze`.
+    /// What the operator calls it on the command line: a scan's id, `freeze` or `pools`.
     pub name: String,
     /// A digest of exactly what is consented to, which includes this site's data.
     pub subject: Digest,
@@ -39,6 +39,8 @@ impl ConsentRequest {
     pub const CHANGES: &str = "changes";
     /// The name of the consent to the site's present genotypes, which the next freeze uses up.
     pub const FREEZE: &str = "freeze";
+    /// The name of the consent to rows of the site's changed pools, which the next freeze uses up.
+    pub const POOLS: &str = "pools";
 }
 
 impl Stored for ConsentRequest {

@@ -13,6 +13,8 @@ export const variantName = (row) => (row.id === "." ? placeOf(row) : row.id);
 export const scanLink = (scan, at) =>
   element("a", { href: fragmentOf({ scan: scan.id, ...(at && { at }) }), title: scan.model }, scan.name ?? scan.phenotype);
 
+export const studyLink = ({ name }) => element("a", { href: fragmentOf({ study: name }) }, name);
+
 const isCovariates = (part) => part.startsWith("covariates ");
 const withoutCovariates = (model) => model.split("; ").filter((part) => !isCovariates(part)).join(" · ");
 const covariatesOf = (model) => model.split("; ").find(isCovariates)?.replace("covariates ", "").split(",") ?? [];

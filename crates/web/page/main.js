@@ -29,14 +29,14 @@ function showAccess(isGranted) {
   byId("app").hidden = byId("account").hidden = byId("search-all").hidden = !isGranted;
 }
 
-/** Shows what the URL's fragment asks for: `traits`, `find=QUERY`, or `scan=ID` with an optional `at=QUERY`. */
+/** Shows what the URL's fragment asks for: `traits`, `study=NAME`, `find=QUERY`, or `scan=ID` with an optional `at=QUERY`. */
 function showView({ scans: all, shown, why_no_genes: whyNoGenes }) {
   const scans = inQueueOrder(all);
   const traits = scans.filter((scan) => !scan.is_step);
   noteModels(traits);
   noteSearches(traits, all.filter((scan) => scan.is_step));
   const given = fragment();
-  const [id, query, isTraits] = [given.get("scan"), given.get("find"), given.has("traits")];
+  const [id, query, isTraits] = [given.get("scan"), given.get("find"), given.has("traits") || given.has("study")];
   const isScan = !query && !isTraits;
   // There can be dozens of dry runs and of steps towards signals, which are of no interest once they end.
   const isLasting = (scan) => !scan.dry_run && (!scan.is_step || scan.state === "held");
@@ -55,7 +55,7 @@ function showView({ scans: all, shown, why_no_genes: whyNoGenes }) {
   byId("site-card").hidden = !isScan;
   fill("unknown-id", id);
   showScans(listed, chosen);
-  if (isTraits) return showTraits(traits);
+  if (isTraits) return showTraits(traits, given.get("study"));
   if (query) return showAcross(query, given.get("id"), traits, whyNoGenes);
   return chosen && showScan(shown, all.filter((scan) => scan.is_step).map((scan) => scan.state).join());
 }

@@ -3,7 +3,7 @@
 import * as api from "./api.js";
 import { bottleneck, isOpen } from "./consortium.js";
 import { showGenes, whyNoGenes } from "./genes.js";
-import { acrossLink, fragment, fragmentOf, geneLinks, placeOf, variantName, whyNotFound } from "./links.js";
+import { acrossLink, fragment, fragmentOf, geneLinks, placeOf, studyLink, variantName, whyNotFound } from "./links.js";
 import { Plot } from "./plot.js";
 import { hideSignals, showSignals } from "./signals.js";
 import { showTerms } from "./terms.js";
@@ -103,8 +103,8 @@ function joinedBySite(notices) {
 }
 
 function describe({ model, study, id, analyst }) {
-  const parts = [...model.replaceAll(",", ", ").split("; "), study && `study ${study.name}`];
-  return [...parts, `scan ${id} by ${analyst}`].filter(Boolean).join(" · ");
+  const parts = model.replaceAll(",", ", ").replaceAll("; ", " · ");
+  return [parts, ...(study ? [" · study ", studyLink(study)] : []), ` · scan ${id} by ${analyst}`];
 }
 
 function figures(status, results) {

@@ -1,14 +1,15 @@
-// Shows the table of traits: every scan that has results or is held, and its strongest variant.
+// Shows the table of traits: every scan that has results or is held, or else all of one study's, with its strongest variant.
 
 import * as api from "./api.js";
-import { acrossLink, briefModel, geneLinks, scanLink, variantName } from "./links.js";
+import { acrossLink, briefModel, geneLinks, scanLink, studyLink, variantName } from "./links.js";
+import { showStudy } from "./study.js";
 import { byId, count, element, fill, pValue, stateBadge, table } from "./text.js";
 
 /** Each column is a heading, a cell, a class and the value by which it sorts. */
 const COLUMNS = [
   ["Scan", (scan) => scanLink(scan), "", (scan) => scan.name ?? scan.phenotype],
   ["Model", briefModel, "wide", (scan) => scan.model],
-  ["Study", (scan) => scan.study?.name, "", (scan) => scan.study?.name],
+  ["Study", (scan) => scan.study && studyLink(scan.study), "", (scan) => scan.study?.name],
   ["State", (scan) => stateBadge(scan), "", (scan) => scan.state],
   ...[
     ["People", (scan) => scan.people],
@@ -24,10 +25,15 @@ const COLUMNS = [
 
 let [traits, order] = [[], { heading: "Top p", sign: -1 }];
 
-export async function showTraits(scans) {
+/** Shows the table, with only the scans of the named `study` if that is not null. */
+export async function showTraits(scans, study) {
   const headlines = await api.traits();
-  traits = scans.filter((scan) => scan.published || (scan.state === "held" && scan.variants)).map((scan) => ({ ...scan, ...headlines.get(scan.id) }));
+  const isShown = (scan) =>
+    study == null ? scan.published || (scan.state === "held" && scan.variants) : scan.study?.name === study && !scan.dry_run;
+  traits = scans.filter(isShown).map((scan) => ({ ...scan, ...headlines.get(scan.id) }));
+  fill("trait-title", study == null ? "Traits" : `Study ${study}`);
   draw();
+  await showStudy(study, traits);
 }
 
 function draw() {
@@ -52,9 +58,10 @@ function draw() {
   };
   const filled = COLUMNS.filter(([, , , value]) => traits.some((scan) => value(scan) != null));
   const [keptCount, all] = [kept, traits].map((scans) => scans.filter((scan) => scan.published).length);
+  const held = kept.filter((scan) => !scan.published && scan.state === "held").length;
   const waiting = traits.filter((scan) => scan.published && scan.locus_count == null).length;
   const note = `${count(keptCount)} of ${count(all)} scans with results`;
-  fill("trait-note", note, kept.length > keptCount && `; ${count(kept.length - keptCount)} held`, waiting > 0 && `; ${count(waiting)} still running or being summarised`);
+  fill("trait-note", note, held > 0 && `; ${count(held)} held`, waiting > 0 && `; ${count(waiting)} still running or being summarised`);
   fill("trait-table", table(filled.map(([heading, cell, kind]) => [sorter(heading, kind), cell, kind]), kept));
 }
 

@@ -12,7 +12,7 @@ macro_rules! file {
     };
 }
 
-const FILES: [(&str, &str, &str); 16] = [
+const FILES: [(&str, &str, &str); 17] = [
     ("/", "text/html", include_str!("../page/index.html")),
     file!("style.css", "text/css"),
     file!("icon.svg", "image/svg+xml"),
@@ -26,6 +26,7 @@ const FILES: [(&str, &str, &str); 16] = [
     file!("plot.js", "text/javascript"),
     file!("scan.js", "text/javascript"),
     file!("signals.js", "text/javascript"),
+    file!("study.js", "text/javascript"),
     file!("terms.js", "text/javascript"),
     file!("text.js", "text/javascript"),
     file!("traits.js", "text/javascript"),

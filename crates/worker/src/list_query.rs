@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 /// A question about a variant list.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum ListQuery {
-    /// Asks for one bit for each variant, which is set for an A/T or C/G SNP.
+    /// Asks for one bit for each variant, which is set for an A/T or C/G SNP, and whether the list has genes.
     Palindromes,
     /// Asks for the range of variants of each chromosome that can have offsets.
     Chromosomes,
@@ -27,7 +27,7 @@ impl ListQuery {
     pub fn answer(&self, list: &VariantList, digest: Digest) -> Option<Vec<u8>> {
         let encoded = match self {
             _ if list.digest() != digest => return None,
-            Self::Palindromes => postcard::to_stdvec(&palindromes(list)),
+            Self::Palindromes => postcard::to_stdvec(&(palindromes(list), list.genes().is_some())),
             Self::Chromosomes => postcard::to_stdvec(&Vec::from_iter(
                 list.chromosomes()
                     .into_iter()

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use cofit_core::VariantIndex;
-use cofit_genotypes::Dosages;
+use cofit_core::{CHUNK_VARIANTS, VariantIndex};
+use cofit_genotypes::{Dosages, MISSING};
 use cofit_kernels::{DosageRows, SampleVectors};
+use cofit_regression::linalg::vectorised;
 use serde::{Deserialize, Serialize};
 
 use super::chunk_source::ChunkSource;
@@ -52,7 +53,13 @@ pub enum MatrixWork {
     /// The sum of w (d − m) over the variants that each sample has a dosage d of, which is not rounded to steps.
     /// A variant's weights are w and m, and each term is rounded to a whole number.
     Score,
+    /// Each variant's [`MOMENTS`] sums over the people, whose dosages are not rounded to steps.
+    Moments,
 }
+
+/// The number of sums in [`MatrixWork::Moments`]: the calls, the dosages, their squares, the dosages of at
+/// least 0.5, those of at most 1.5, and the carriers among all samples.
+pub const MOMENTS: usize = 6;
 
 /// The answer to a [`MatrixQuery`].
 #[derive(Default, Serialize, Deserialize)]
@@ -74,6 +81,7 @@ impl MatrixQuery {
         let variants: usize = covered.map(|(part, _)| part.variants.len()).sum();
         let sizes = match &*self.work {
             MatrixWork::Totals => (variants, 0),
+            MatrixWork::Moments => (variants * MOMENTS, 0),
             MatrixWork::Products(_) => (variants * self.vector_count(), 0),
             MatrixWork::Combinations(count) => (self.people.len() * count, 0),
             MatrixWork::Score => (self.people.len(), 0),
@@ -90,7 +98,7 @@ impl MatrixQuery {
             MatrixWork::Products(values) => values.len() / self.people.len().max(1),
             MatrixWork::Combinations(count) => *count,
             MatrixWork::Score => 1,
-            MatrixWork::Totals | MatrixWork::Dosages(_) => 0,
+            MatrixWork::Totals | MatrixWork::Moments | MatrixWork::Dosages(_) => 0,
         }
     }
 
@@ -127,7 +135,24 @@ impl MatrixQuery {
                 for (&variant, pair) in part.variants.iter().zip(part.weights.as_chunks().0) {
                     records.decode(variant, &mut decoded)?;
                     decoded.to_f64(&mut exact);
-                    add_score_terms(&mut answer.sums, &exact, *pair);
+                    vectorised(
+                        #[inline(always)]
+                        || add_score_terms(&mut answer.sums, &exact, *pair),
+                    );
+                }
+                continue;
+            }
+            if let MatrixWork::Moments = *self.work {
+                let summaries = records.summary();
+                for &variant in &part.variants {
+                    records.decode(variant, &mut decoded)?;
+                    answer.sums.extend(vectorised(
+                        #[inline(always)]
+                        || moments(&decoded, &self.people, &mut exact),
+                    ));
+                    answer
+                        .sums
+                        .push(summaries[(variant % CHUNK_VARIANTS) as usize].carriers.into());
                 }
                 continue;
             }
@@ -167,7 +192,7 @@ impl MatrixQuery {
                 weights.drain(..used.len());
                 rows.add_to(vectors, used);
             }
-            MatrixWork::Score => {}
+            MatrixWork::Score | MatrixWork::Moments => {}
             MatrixWork::Dosages(samples) => {
                 for row in rows.iter() {
                     for &sample in samples {
@@ -182,11 +207,63 @@ impl MatrixQuery {
 }
 
 /// Adds one variant's terms of a [`MatrixWork::Score`], each of which must be below 2⁵¹ in size.
+#[inline(always)]
 fn add_score_terms(sums: &mut [f64], dosages: &[f64], [weight, mean]: [f64; 2]) {
     // Adding this leaves no fraction. Unlike `round`, that vectorises on every processor.
     const ROUNDER: f64 = (3u64 << 51) as f64;
     for (sum, dosage) in sums.iter_mut().zip(dosages) {
         let term = (weight * (dosage - mean) + ROUNDER) - ROUNDER;
         *sum += if term.is_nan() { 0.0 } else { term };
+    }
+}
+
+/// Returns the first five [`MOMENTS`] of one variant. `values` is working memory.
+#[inline(always)]
+fn moments(dosages: &Dosages, people: &[bool], values: &mut Vec<f64>) -> [f64; 5] {
+    let mut sums = [0.0; 5];
+    if let Dosages::Dense { codes, denominator } = dosages {
+        // Whole codes add up in vectors, and a block's sums fit their words.
+        let (one, half) = (f64::from(*denominator), denominator.div_ceil(2));
+        for (codes, people) in codes.chunks(1 << 15).zip(people.chunks(1 << 15)) {
+            let (mut counts, mut total, mut squares) = ([0_u16; 3], 0_u32, 0_u64);
+            for (&code, &is_among) in codes.iter().zip(people) {
+                let is_called = is_among & (code != MISSING);
+                let code = if is_called { code } else { 0 };
+                counts[0] = counts[0].wrapping_add(is_called.into());
+                counts[1] = counts[1].wrapping_add((code >= half).into());
+                counts[2] =
+                    counts[2].wrapping_add((is_called & (code <= 2 * denominator - half)).into());
+                total = total.wrapping_add(code.into());
+                squares = squares.wrapping_add(u32::from(code).wrapping_mul(code.into()).into());
+            }
+            let [called, above, below] = counts.map(f64::from);
+            let block =
+                [called, f64::from(total) / one, squares as f64 / (one * one), above, below];
+            sums.iter_mut().zip(block).for_each(|(sum, part)| *sum += part);
+        }
+        return sums;
+    }
+    dosages.to_f64(values);
+    for (&dosage, _) in values.iter().zip(people).filter(|it| *it.1 && !it.0.is_nan()) {
+        let terms =
+            [1.0, dosage, dosage * dosage, f64::from(dosage >= 0.5), f64::from(dosage <= 1.5)];
+        sums.iter_mut().zip(terms).for_each(|(sum, term)| *sum += term);
+    }
+    sums
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn codes_and_floats_have_the_same_moments() {
+        let codes = Vec::from_iter((0..70_000).map(|at| [0, 1, 2, 6, 7, 8, MISSING][at % 7]));
+        let people = Vec::from_iter((0..codes.len()).map(|at| at % 5 > 0));
+        let (dense, mut values) = (Dosages::Dense { codes, denominator: 4 }, Vec::new());
+        dense.to_f64(&mut values);
+        let of_codes = moments(&dense, &people, &mut Vec::new());
+        assert_eq!(of_codes, moments(&Dosages::Float(values), &people, &mut Vec::new()));
+        assert_eq!(of_codes, [48_000.0, 48_000.0, 77_000.0, 32_000.0, 32_000.0]);
     }
 }

@@ -214,6 +214,8 @@ pub enum ChunkQuery {
     MissingCalls,
     /// Asks for the linkage between neighbours among these variants of the chunk.
     Linkage(Vec<VariantIndex>),
+    /// Asks for the carriers of a few rare variants of the chunk.
+    Carriers(Vec<VariantIndex>),
 }
 
 /// A worker's first message, which says what it can do.
@@ -278,8 +280,10 @@ pub enum TaskOutput {
     Matrix(MatrixAnswer),
     /// The answer to [`ChunkQuery::MissingCalls`].
     MissingCalls(cofit_disclosure::PackedMissingCalls),
-    /// The answer to [`ChunkQuery::Linkage`], with one entry for each pair.
-    Linkage(Vec<cofit_qc::Linkage>),
+    /// The answer to [`ChunkQuery::Linkage`].
+    Linkage(cofit_qc::MeasuredLinkage),
+    /// The answer to [`ChunkQuery::Carriers`], with one entry for each variant.
+    Carriers(Vec<cofit_genotypes::Carriers>),
 }
 
 /// Returns how many full-sized requests a worker may have in flight: for each thread one to compute

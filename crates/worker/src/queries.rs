@@ -2,9 +2,9 @@
 
 use cofit_core::Genotype;
 use cofit_disclosure::{MIN_PATTERN_PEOPLE, MissingCalls};
-use cofit_genotypes::{Dosages, RoughFrequency, VariantSummary};
+use cofit_genotypes::{Carriers, Dosages, RoughFrequency, VariantSummary};
 use cofit_kernels::limit_carriers;
-use cofit_qc::{Linkage, MIN_VOTE_CALLS, Survey};
+use cofit_qc::{MIN_VOTE_CALLS, MeasuredLinkage, Survey};
 use cofit_regression::CarrierLimit;
 
 use super::chunk_source::ChunkSource;
@@ -44,8 +44,14 @@ impl ChunkQuery {
             }
             Self::Matrix(query) => TaskOutput::Matrix(query.answer(source)?),
             Self::MissingCalls => TaskOutput::MissingCalls(missing_calls(source, chunk)?.pack()),
-            Self::Linkage(variants) => {
-                TaskOutput::Linkage(Linkage::of_chunk(&source.read(chunk, &variants)?, &variants)?)
+            Self::Linkage(variants) => TaskOutput::Linkage(MeasuredLinkage::of_chunk(
+                &source.read(chunk, &variants)?,
+                &variants,
+            )?),
+            Self::Carriers(variants) => {
+                let (records, mut decoded) = (source.read(chunk, &variants)?, Dosages::default());
+                let list = |it| records.decode(it, &mut decoded).map(|()| Carriers::of(&decoded));
+                TaskOutput::Carriers(variants.into_iter().map(list).collect::<Result<_, _>>()?)
             }
             Self::Dosages(variant) => {
                 let (mut decoded, mut dosages) = (Dosages::default(), Vec::new());

@@ -126,9 +126,22 @@ class Consortium:
         words = _words(report=report, **{"with": [os.fspath(path) for path in paths]})
         if isinstance(scans, Study):
             return self._program.table("meta", f"--study={scans.name}", *words)
+        return self._program.table("meta", *self._ids(scans), *words)
+
+    def compare(
+        self,
+        scans: Sequence[Scan | str],
+        *,
+        levels: Sequence[float] = (),
+        report: StrPath | None = None,
+    ) -> "pandas.DataFrame":
+        """Does what `Study.compare` does for some disjoint scans, as of a study of many traits."""
+        options = [f"--levels={level}" for level in levels]
+        return self._program.table("compare", *self._ids(scans), *options, *_words(report=report))
+
+    def _ids(self, scans: Scan | str | Sequence[Scan | str]) -> list[str]:
         each = [scans] if isinstance(scans, Scan | str) else scans
-        ids = [scan.id if isinstance(scan, Scan) else self.scan(scan).id for scan in each]
-        return self._program.table("meta", *ids, *words)
+        return [scan.id if isinstance(scan, Scan) else self.scan(scan).id for scan in each]
 
     def lookup(
         self, variants: "Names | pandas.DataFrame", *, study: str | None = None

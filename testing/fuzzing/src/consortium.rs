@@ -200,6 +200,7 @@ impl Consortium {
                 variant_list: Some(fixture::variant_list()),
                 peer_memory_bytes: 1 << 26,
                 clock_start: None,
+                archive_dir: None,
                 ledger_copy: cofit_site::ledger_copy::LedgerCopy::in_memory().into(),
             };
             let gateway = gateway.run(dialer(site), network.listen(identity(site).public()));

@@ -14,6 +14,7 @@ use crate::edits::apply;
 
 const PIPE_BYTES: usize = 1 << 16;
 const HEARTBEAT: u32 = u32::MAX;
+const MAKE_WAY: u32 = u32::MAX - 2;
 
 /// One direction of the links that a node dials.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -121,10 +122,11 @@ impl<F: Fn(PublicKey, DuplexStream) + Send + Sync> Dial for FnDialer<F> {
     }
 }
 
-/// Reads one frame's body, or returns `None` for a heartbeat.
+/// Reads one frame's body, or returns `None` for a heartbeat. A request to make way is taken for one, so that
+/// no message comes in pieces.
 pub(crate) async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Option<Vec<u8>>> {
     let length = from.read_u32_le().await?;
-    if length == HEARTBEAT {
+    if [HEARTBEAT, MAKE_WAY].contains(&length) {
         return Ok(None);
     }
     let mut frame = vec![0; length as usize];

@@ -253,6 +253,11 @@ impl Cluster {
         ["first", "second"].map(|name| self.disks.path().join("archives").join(name))
     }
 
+    /// Returns the folder in which each site has its own archive.
+    pub(crate) fn sites_archive(&self) -> PathBuf {
+        self.disks.path().join("archives").join("sites")
+    }
+
     /// Returns an analyst who has kept the last position that was read, as the command line does.
     /// The others keep none, so that they cannot make up for a site's failure to notice a rollback.
     pub(crate) fn remembering_analyst(&self) -> Analyst {
@@ -393,6 +398,7 @@ impl Cluster {
             history_dir: self.history_dir(site),
             withdrawn: reads_withdrawals.then(|| self.withdrawals(site)),
             ledger_copy: lock(&self.ledger_copies)[site].clone(),
+            archive_dir: Some(self.sites_archive()),
             clock_start: Some(self.began),
             importer: None,
             variant_list: Some(self.dataset.list.clone()),

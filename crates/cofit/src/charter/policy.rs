@@ -52,7 +52,8 @@ pub(crate) fn describe_costs(charter: &Charter, people: u64) -> Vec<String> {
     let percent = 100.0 * f64::from(min_carriers) / (2.0 * people.max(1) as f64);
     let mut costs = vec![format!(
         "Policy {policy}: a variant with under {min_carriers} carriers is withheld. Among {people} \
-         people, that is an allele frequency under about {:.*}%.",
+         people, that is an allele frequency under about {:.*}%. A commoner variant is withheld too \
+         if nearly all of its carriers are at one or two sites.",
         if percent < 0.1 { 4 } else { 1 },
         percent.min(50.0)
     )];

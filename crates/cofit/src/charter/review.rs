@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use cofit_core::SiteSet;
 use cofit_protocol::{Charter, CharterChain, Member};
 use serde::Serialize;
@@ -18,7 +18,7 @@ use crate::output::Printer;
 #[derive(clap::Args)]
 pub(crate) struct AcceptArgs {
     /// The settings of this site's gateway
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, visible_alias = "config", value_name = "FILE")]
     gateway: PathBuf,
     /// The amended charter [default: the one that a coordinator has shown the gateway]
     #[arg(long, value_name = "FILE")]
@@ -131,7 +131,9 @@ impl Review {
         if !self.needs_consent_of.is_empty() {
             lines.push(format!(
                 "The operators of {} must consent to the next freeze, with \
-                 `cofit history consent --config FILE freeze` once it has been requested.",
+                 `cofit history consent --config FILE freeze` once it has been requested. If they have \
+                 new people, they also consent to `changes`, and an approver runs `cofit history \
+                 rebuild` after the freeze, or repeats of earlier scans are held.",
                 self.needs_consent_of
             ));
         }
@@ -171,8 +173,12 @@ pub(crate) fn accept(args: &AcceptArgs, output: &Printer) -> Result<()> {
     let path = config.path(&config.settings.charter);
     let accepted = read_charter(&path)?;
     let source = args.from.clone().unwrap_or_else(|| crate::reload::proposal_path(&config));
-    let proposed = read_charter(&source)
-        .context("no amended charter has arrived; start the gateway, or pass --from FILE")?;
+    ensure!(
+        args.from.is_some() || source.exists(),
+        "no amended charter has arrived from a coordinator yet; if the gateway runs, try again in a \
+         few seconds, and otherwise start it, or pass --from FILE"
+    );
+    let proposed = read_charter(&source)?;
     let check_descent = |accepted: &CharterChain| {
         let is_other_branch = proposed.diverges_from(accepted);
         ensure!(

@@ -53,7 +53,7 @@ pub(crate) async fn run(args: MetaArgs, profile: &AnalystProfile, output: &Print
     let scans = Vec::from_iter(strata.into_iter().map(|scan| (scan.name.clone(), scan)));
     let Fetched { list, inputs, mut notices } = args.fetch(analyst, &scans).await?;
 
-    let mut meta = MetaAnalysis { list: list.clone(), inputs, scans: scans.len() };
+    let mut meta = MetaAnalysis { list: list.clone(), inputs, scans: scans.len(), is_linear };
     let frequencies = if files.is_empty() { Vec::new() } else { meta.frequencies()? };
     let mut reports = Vec::new();
     for file in files {
@@ -63,7 +63,7 @@ pub(crate) async fn run(args: MetaArgs, profile: &AnalystProfile, output: &Print
         notices.extend(report.notices.iter().cloned());
         reports.push(report);
     }
-    notices.extend(meta.doubts(is_linear)?);
+    notices.extend(meta.doubts()?);
     print_notices(&notices);
     let rows = meta.write_table(&args.out)?;
     if let Some(path) = &args.report {

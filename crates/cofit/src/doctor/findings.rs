@@ -66,7 +66,7 @@ impl Findings {
         warnings: &[cofit_core::SiteWarning],
     ) {
         for warning in warnings {
-            self.warn(subject, warning, "docs/preparing-data.md explains this warning");
+            self.warn(subject, warning, "docs/input-rules.md explains this warning");
         }
     }
 

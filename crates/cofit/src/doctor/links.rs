@@ -84,7 +84,7 @@ impl DialTarget<'_> {
                     return Some((
                         "that node says that a later edition has replaced or removed your key",
                         "if this is an old disk, restore the newest key and charter, and restart; if \
-                         that key is lost, replace it as docs/operating.md says under Revoking keys",
+                         that key is lost, replace it as docs/charter.md says under Revoking keys",
                     ));
                 }
                 Ok(KeyStanding::Admitted(_)) if found.is_some() => {
@@ -107,7 +107,7 @@ impl DialTarget<'_> {
         findings: &mut Findings,
     ) -> Option<T> {
         let remedy = match &answer {
-            Err(HandshakeError::Version(_)) => "see Upgrades in docs/operating.md",
+            Err(HandshakeError::Version(_)) => "run one release everywhere; see docs/upgrading.md",
             Err(HandshakeError::Charter { .. }) => {
                 "get the consortium's charter, and never edit it by hand"
             }
@@ -217,7 +217,8 @@ pub(crate) async fn coordinators(
         (Some(FreezeSummary { digest, .. }), Some(error)) => findings.warn(
             "freeze",
             format!("{digest:.12} cannot be used now: {error}"),
-            "if that lasts, an analyst runs `cofit freeze`",
+            "if that lasts, an analyst runs `cofit freeze`, or an approver if the sites or their \
+             genotypes have changed",
         ),
         (None, _) => findings.warn("freeze", "there is none yet", "an analyst runs `cofit freeze`"),
     }
@@ -252,7 +253,7 @@ async fn check_coordinator(
         Some(error) if report.is_ledger_invalid => findings.fail(
             "coordinator",
             format!("{name} takes no scans: {error}"),
-            "see docs/ledger.md",
+            "see docs/backups.md",
         ),
         Some(error) => findings.warn(
             "coordinator",
@@ -417,7 +418,7 @@ fn site(coordinator: &str, health: &SiteHealth, findings: &mut Findings) {
             return findings.warn(
                 "site",
                 format!("{coordinator} sees that {state}"),
-                "see Upgrades in docs/operating.md",
+                "run one release everywhere; see docs/upgrading.md",
             );
         }
         SiteHealth { reachable: false, .. } => {

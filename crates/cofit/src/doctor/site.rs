@@ -79,6 +79,11 @@ pub(crate) fn gateway(config: &Loaded<GatewayConfig>, findings: &mut Findings) -
     files::gateway_folders("state_dir", &state_dir, findings);
     files::gateway_folders("history_dir", &history_dir, findings);
     super::ledger_copy::own_space(config, findings);
+    match settings.archive_dir.as_ref().map(|path| config.path(path)) {
+        Some(folder) if folder.is_dir() => files::writable("archive_dir", &folder, 0, findings),
+        Some(_) => findings.warn("archive_dir", "it is no folder", "mount or create it"),
+        None => {}
+    }
     if history_dir.starts_with(&state_dir) {
         let finding = "it is inside `state_dir`, but unlike the rest of that it cannot be rebuilt";
         findings.warn("history_dir", finding, "move it elsewhere, and back it up");

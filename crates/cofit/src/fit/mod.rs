@@ -90,7 +90,8 @@ pub(crate) async fn run(args: FitArgs, profile: &AnalystProfile, output: &Printe
         }
     };
     let (fits, result) = (wait_for_all(analyst, &ids).await, json!({ "id": ids[0], "ids": ids }));
-    let fits = fits.inspect_err(|error| _ = output.print(&ids[0], &with_error(&result, error)))?;
+    let all_ids = Vec::from_iter(ids.iter().map(|it| &*it.0)).join("\n");
+    let fits = fits.inspect_err(|error| _ = output.print(&all_ids, &with_error(&result, error)))?;
     let (columns, rows) = match &args.exposure {
         Some(exposure) => (&instrument::COLUMNS[..], vec![instrument::row(exposure, &fits)?]),
         None => (&table::COLUMNS[..], table::rows(&fits[0])),
@@ -142,7 +143,9 @@ async fn wait_for_all(analyst: &mut Analyst, ids: &[ScanId]) -> Result<Vec<Fit>>
         note_shown(analyst, &id.0, std::slice::from_ref(&status));
         let remedy = match (status.state, ids.len()) {
             (ScanState::Held, 1) => format!(". Once it has run, `cofit fit --scan {id}` writes it"),
-            (ScanState::Held, _) => ". Once it has run, repeat this command".into(),
+            (ScanState::Held, _) => {
+                ". An instrument takes three fits. Once all have run, repeat this command".into()
+            }
             _ => String::new(),
         };
         match read(analyst, &status).await? {

@@ -249,6 +249,8 @@ impl LocalCluster {
             }),
             None => None,
         };
+        let archive_dir = self.directory.join("retired");
+        std::fs::create_dir_all(&archive_dir)?;
         let settings = GatewayConfig {
             role: None,
             proxy: None,
@@ -261,6 +263,7 @@ impl LocalCluster {
             phenotypes: site.phenotypes.clone(),
             allowed_columns: Some(vec![config::ALL_COLUMNS.into()]),
             ledger_quota_mb: None,
+            archive_dir: Some(archive_dir),
             peer_memory_mb: None,
             store: None,
             worker_group: None,

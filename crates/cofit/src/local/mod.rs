@@ -8,6 +8,7 @@
 //! DIR/analyst.toml, approver.toml                 the profiles of an analyst and of an approver
 //! DIR/state/NODE    all that a node writes        DIR/ledger              the embedded ledger
 //! DIR/archive/SITE  a site's `history_dir`        DIR/custody             a custodian's releases
+//! DIR/retired       the sites' `archive_dir`
 //! DIR/nodes.toml, DIR/run                         which nodes there are, and which are running
 //! ```
 

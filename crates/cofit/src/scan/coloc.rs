@@ -12,7 +12,7 @@ use serde_json::json;
 
 use super::export::{check_table_name, print_notices, require_rows};
 use super::full_ids;
-use super::stepwise::{Locus, Source, print_caveats};
+use super::stepwise::{Locus, Source, print_caveats, require_no_stops};
 use super::thresholds::{ThresholdArgs, parse_probability};
 use crate::last_copy::require_replaceable;
 use crate::output::Printer;
@@ -89,8 +89,8 @@ pub(super) async fn run(analyst: &mut Analyst, args: ColocArgs, output: &Printer
         ids[0],
         ids[1]
     );
-    let first = Source::open(analyst, &ids[0], &results[0], thresholds).await?;
-    let second = Source::open(analyst, &ids[1], &results[1], thresholds).await?;
+    let first = Source::open(analyst, &ids[0], results.remove(0), thresholds).await?;
+    let second = Source::open(analyst, &ids[1], results.remove(0), thresholds).await?;
     let mut loci = Vec::new();
     for (id, one, other) in [(&ids[0], &first, &second), (&ids[1], &second, &first)] {
         let overlaps = |span: &RegionSpan| other.spans.iter().any(|it| it.overlaps(span));
@@ -99,7 +99,7 @@ pub(super) async fn run(analyst: &mut Analyst, args: ColocArgs, output: &Printer
         loci.push(found);
     }
     let pairs = pairs(&loci[0], &loci[1], priors);
-    write_plain_table(&args.out, &COLUMNS, pairs.iter().map(|it| it.cells(&results[0].list)))?;
+    write_plain_table(&args.out, &COLUMNS, pairs.iter().map(|it| it.cells(&first.results.list)))?;
     let untested = pairs.iter().filter(|it| it.posteriors.is_none()).count();
     if untested > 0 {
         eprintln!(
@@ -114,7 +114,8 @@ pub(super) async fn run(analyst: &mut Analyst, args: ColocArgs, output: &Printer
             args.out.display()
         ),
         &json!({ "out": args.out.to_string_lossy(), "pairs": count, "shared": shared }),
-    )
+    )?;
+    require_no_stops(loci.iter().flatten())
 }
 
 /// Tests each pair of signals in overlapping regions, in the order of the `first` scan's.

@@ -12,7 +12,7 @@ use cofit_report::{Genes, Results, TableRow, p_text, real_text, write_table};
 use serde_json::json;
 
 use super::export::{check_table_name, print_notices, require_rows};
-use super::stepwise::{Locus, Source, print_caveats};
+use super::stepwise::{Locus, Source, print_caveats, require_no_stops};
 use super::thresholds::ThresholdArgs;
 use super::{ScanIdArg, full_id};
 use crate::last_copy::require_replaceable;
@@ -81,25 +81,38 @@ pub(super) async fn run(analyst: &mut Analyst, args: LociArgs, output: &Printer)
     };
     require_replaceable(analyst, &results, &args.out).await?;
     print_notices(&results, &id);
-    let (mut after, mut flagged) = (LEAD_COLUMNS.to_vec(), 0);
-    let (loci, lines) = if args.stepwise {
-        let source = Source::open(analyst, &id, &results, thresholds).await?;
-        let loci = source.signals(analyst, |_| true).await?;
-        print_caveats(&loci, "");
-        after.extend(SIGNAL_COLUMNS);
-        flagged = loci.iter().flat_map(|it| &it.signals).filter(|it| !it.flags.is_empty()).count();
-        (loci.len(), signal_lines(&results, &loci, genes.as_ref()))
-    } else {
+    if !args.stepwise {
         let lines = lead_lines(&results, thresholds, genes.as_ref());
-        (lines.len(), lines)
-    };
+        return write(&args, &results, &lines, None, output);
+    }
+    let source = Source::open(analyst, &id, results, thresholds).await?;
+    let loci = source.signals(analyst, |_| true).await?;
+    print_caveats(&loci, "");
+    let lines = signal_lines(&source.results, &loci, genes.as_ref());
+    write(&args, &source.results, &lines, Some(&loci), output)?;
+    require_no_stops(&loci)
+}
+
+/// Writes the `lines`, which are of the signals of the `searched` loci or else of leads, and says how many there are.
+fn write(
+    args: &LociArgs,
+    results: &Results,
+    lines: &[Line],
+    searched: Option<&[Locus]>,
+    output: &Printer,
+) -> Result<()> {
     ensure!(
-        genes.is_none() || lines.is_empty() || lines.iter().any(|line| line.cells[0].is_some()),
+        args.genes.is_none() || lines.is_empty() || lines.iter().any(|it| it.cells[0].is_some()),
         "--genes has no gene on the chromosome of any locus; it must name them like 1 or chr1"
     );
-    let rows = lines.iter().map(|line| line.row(&results));
-    write_table(&args.out, (&["LOCUS", "SIGNAL"], &after), &[&results], rows)?;
-    let signals = if args.stepwise { format!("; signals: {}", lines.len()) } else { String::new() };
+    let after =
+        [&LEAD_COLUMNS[..], if searched.is_some() { &SIGNAL_COLUMNS } else { &[] }].concat();
+    let rows = lines.iter().map(|line| line.row(results));
+    write_table(&args.out, (&["LOCUS", "SIGNAL"], &after), &[results], rows)?;
+    let loci = searched.map_or(lines.len(), <[Locus]>::len);
+    let all = searched.into_iter().flatten().flat_map(|it| &it.signals);
+    let flagged = all.filter(|it| !it.flags.is_empty()).count();
+    let signals = searched.map_or(String::new(), |_| format!("; signals: {}", lines.len()));
     let signals =
         if flagged > 0 { format!("{signals}, of which flagged: {flagged}") } else { signals };
     output.print(

@@ -29,7 +29,7 @@ pub(crate) use disk_need::note_disk_need;
 pub(crate) use follow::follow;
 pub(crate) use list_file::ListFile;
 pub(crate) use model::expand_ranges;
-pub(crate) use status::require_confirmed;
+pub(crate) use status::{joined_by_site, require_confirmed};
 pub(crate) use submit::requests_on_earlier;
 pub use submit::{SubmitArgs, requests};
 
@@ -95,7 +95,7 @@ pub(crate) enum ScanCommand {
 /// The argument that names a scan.
 #[derive(clap::Args)]
 pub(crate) struct ScanIdArg {
-    /// The scan's id or name, from `scan submit` or `scan list`, or a unique prefix of the id
+    /// The scan's id, a unique prefix of that, its name, or STUDY/NAME
     id: String,
 }
 
@@ -133,8 +133,10 @@ pub(crate) async fn run(
         }
     };
     let id = full_id(analyst, &scan.id).await?;
-    if let Some(control) = control {
-        analyst.control(&id, control).await?;
+    match control {
+        Some(ScanControl::Resume) => analyst.resume(&id).await?,
+        Some(control) => analyst.control(&id, control).await?,
+        None => {}
     }
     let status = analyst.status(&id).await?;
     if is_reading {
@@ -199,9 +201,15 @@ fn is_whole_id(start: &str) -> bool {
     start.len() >= ScanId::DIGITS && start.bytes().all(|byte| byte.is_ascii_hexdigit())
 }
 
+/// Returns `STUDY/NAME` for a scan of a study. A study's reruns repeat its scans' own names.
+fn name_in_study(scan: &ScanStatus) -> Option<String> {
+    Some(format!("{}/{}", scan.study.as_ref()?.name, scan.name.as_ref()?))
+}
+
 /// A dry run has no variants, and has the name of the scan that it tried out.
 fn is_meant(scan: &ScanStatus, start: &str) -> bool {
-    scan.id.has_prefix(start) || (scan.name.as_deref() == Some(start) && !scan.dry_run)
+    let is_named = [&scan.name, &name_in_study(scan)].iter().any(|it| it.as_deref() == Some(start));
+    scan.id.has_prefix(start) || (is_named && !scan.dry_run)
 }
 
 fn find_id(scans: &[ScanStatus], start: &str) -> Result<ScanId> {
@@ -216,9 +224,11 @@ fn find_id(scans: &[ScanStatus], start: &str) -> Result<ScanId> {
              {} digits of an id",
             ScanId::MIN_PREFIX_DIGITS
         ),
-        _ => bail!(
-            "{} scans are named {start} or have an id that starts so; give more of the id from `cofit scan list`",
-            scans.len()
+        [.., newest] => bail!(
+            "{} scans are named {start} or have an id that starts so; give STUDY/NAME, or an id from \
+             `cofit scan list`. The newest is {}",
+            scans.len(),
+            name_in_study(newest).unwrap_or(newest.id.to_string())
         ),
     }
 }

@@ -47,6 +47,26 @@ pub(crate) fn describe(status: &ScanStatus) -> String {
     table(lines.filter_map(|(name, value)| Some([name.to_owned(), value?])))
 }
 
+/// Makes one notice of those that differ only in the site that they name first.
+pub(crate) fn joined_by_site(notices: &[String]) -> Vec<String> {
+    let mut groups = Vec::<(&str, Vec<&str>)>::new();
+    for notice in notices {
+        let parts =
+            notice.strip_prefix("site ").and_then(|it| Some(it.split_at(it.find([' ', ':'])?)));
+        let (site, text) = parts.map_or((None, &**notice), |(site, text)| (Some(site), text));
+        match groups.iter_mut().find(|it| it.0 == text) {
+            Some((_, sites)) => sites.extend(site),
+            None => groups.push((text, Vec::from_iter(site))),
+        }
+    }
+    let join = |(text, sites): (&str, Vec<&str>)| match sites[..] {
+        [] => text.into(),
+        [site] => format!("site {site}{text}"),
+        _ => format!("each of the sites {}{text}", sites.join(", ")),
+    };
+    groups.into_iter().map(join).collect()
+}
+
 fn cases_and_controls(status: &ScanStatus) -> String {
     let counts = status.cases.zip(status.controls);
     counts.map_or_else(String::new, |(cases, controls)| {
@@ -132,4 +152,29 @@ fn failure_message(ScanStatus { id, state, reason, .. }: &ScanStatus) -> Option<
         Some(reason) => format!("scan {id} is {state}: {reason}"),
         None => format!("scan {id} is {state}; `cofit scan resume {id}` continues it"),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn notices_are_joined_only_if_they_differ_in_nothing_but_their_site() {
+        let notices = [
+            "site a: it is slow",
+            "few cases",
+            "site b has no x",
+            "site c: it is slow",
+            "site c has no y",
+        ];
+        assert_eq!(
+            joined_by_site(&notices.map(String::from)),
+            [
+                "each of the sites a, c: it is slow",
+                "few cases",
+                "site b has no x",
+                "site c has no y"
+            ]
+        );
+    }
 }

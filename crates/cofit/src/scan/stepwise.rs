@@ -1,12 +1,14 @@
 //! Runs the conditional scans of a search for signals.
 //!
-//! All regions take each step together. A scan's request key follows from what it asks, so a repeated
-//! command finds the scans that it has submitted, and keeps no state of its own.
+//! All regions take each step together, and several searches can take turns. A scan's request key follows from what
+//! it asks, so a repeated command finds the scans that it has submitted, and keeps no state of its own.
+//! A step that is held or interrupted stops only its own region.
 //!
 //! Every step analyses the very data of the scan that it follows. Once people have withdrawn, that is no longer
 //! possible. The regions are then fitted again without them, and the search follows that *repeat*.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use cofit_client::stepwise::{
@@ -38,13 +40,16 @@ pub(crate) struct Locus {
     pub scans: BTreeMap<Conditioning, ScanId>,
     /// What a reader should know, in phrases that follow "locus 3".
     pub caveats: Vec<String>,
+    /// Each step that may yet run, with its state and the reason for that. The locus is unfinished if there is any.
+    stops: Vec<(ScanId, String)>,
 }
 
 /// A complete scan whose signals are sought.
-pub(crate) struct Source<'a> {
-    id: &'a ScanId,
+pub(crate) struct Source {
+    pub id: ScanId,
     snapshot: Snapshot,
-    results: &'a Results,
+    /// Its rows, over the freeze's whole list.
+    pub results: Results,
     thresholds: Thresholds,
     /// Its regions, in genome order.
     pub spans: Vec<RegionSpan>,
@@ -59,14 +64,15 @@ struct Rows {
 }
 
 /// The search that follows one scan, which is the source or a repeat of it.
-struct Search<'a> {
-    source: &'a Source<'a>,
+pub(crate) struct Search {
+    pub source: Arc<Source>,
     followed: ScanId,
     people: u32,
     /// The followed scan's pinned request.
     request: ScanRequest,
     loci: Vec<(Locus, Region)>,
     notices: BTreeSet<String>,
+    submitted: Vec<SubmittedStep>,
 }
 
 /// A conditional scan that a region needs.
@@ -77,37 +83,52 @@ struct Step {
     attempt: u32,
 }
 
-impl<'a> Source<'a> {
+/// A step whose outcome is awaited.
+struct SubmittedStep {
+    step: Step,
+    request: ScanRequest,
+    id: ScanId,
+    /// Whether an earlier command had submitted it.
+    is_old: bool,
+}
+
+/// What a search does once its steps have ended.
+enum Next {
+    /// It tries these steps again, or else takes new ones.
+    Retry(Vec<Step>),
+    /// It starts again from this repeat.
+    Follow(Box<Rows>),
+}
+
+impl Source {
     /// Finds the regions of the scan `id`, whose rows are `results`. Fails if it cannot be followed.
     pub(crate) async fn open(
         analyst: &mut Analyst,
-        id: &'a ScanId,
-        results: &'a Results,
+        id: &ScanId,
+        results: Results,
         thresholds: Thresholds,
-    ) -> Result<Self> {
+    ) -> Result<Arc<Self>> {
+        assert!(
+            results.whole_list.is_none(),
+            "a step names variants by their places in the freeze"
+        );
         let snapshot = snapshot(analyst, id).await?;
-        if let Some(obstacle) = obstacle(analyst.charter.rules.policy, &snapshot, results) {
+        if let Some(obstacle) = obstacle(analyst.charter.rules.policy, &snapshot, &results) {
             bail!("the search for signals in scan {id} {obstacle}");
         }
-        let spans = region_spans(&results.list, loci(results, thresholds.locus_log10p));
-        Ok(Self { id, snapshot, results, thresholds, spans })
+        let spans = region_spans(&results.list, loci(&results, thresholds.locus_log10p));
+        Ok(Arc::new(Self { id: id.clone(), snapshot, results, thresholds, spans }))
     }
 
     /// Returns the signals of each region that `is_wanted`, in genome order.
     pub(crate) async fn signals(
-        &self,
+        self: &Arc<Self>,
         analyst: &mut Analyst,
         is_wanted: impl Fn(&RegionSpan) -> bool,
     ) -> Result<Vec<Locus>> {
-        let mut repeat = None;
-        loop {
-            let mut search = Search::new(analyst, self, repeat.as_ref(), &is_wanted).await?;
-            repeat = search.finish(analyst).await?;
-            if repeat.is_none() {
-                search.notices.iter().for_each(|notice| eprintln!("notice: {notice}"));
-                return Ok(search.loci.into_iter().map(|it| it.0).collect());
-            }
-        }
+        let mut search = Search::new(analyst, self.clone(), None, is_wanted).await?;
+        while search.advance(analyst).await? {}
+        Ok(search.into_loci())
     }
 }
 
@@ -116,6 +137,27 @@ pub(crate) fn print_caveats(loci: &[Locus], scope: &str) {
     for Locus { number, caveats, .. } in loci {
         caveats.iter().for_each(|caveat| eprintln!("notice: locus {number}{scope} {caveat}"));
     }
+}
+
+/// Fails if a step of some locus is held or was interrupted. The message gives each cause once.
+pub(crate) fn require_no_stops<'a>(loci: impl IntoIterator<Item = &'a Locus>) -> Result<()> {
+    let mut causes = BTreeMap::<_, (String, Vec<_>)>::new();
+    for Locus { number, stops, .. } in loci {
+        for (id, why) in stops {
+            let scan = format!("scan {id} of locus {number}");
+            let known = causes.entry(why.replace(&id.0, ""));
+            known
+                .and_modify(|it| it.1.push(scan.clone()))
+                .or_insert_with(|| (format!("{scan} is {why}"), Vec::new()));
+        }
+    }
+    let lines = causes.into_values().map(|(first, others)| match others.is_empty() {
+        true => first + "\n",
+        false => format!("{first}\nThe same goes for {}\n", others.join(", ")),
+    });
+    let text = String::from_iter(lines);
+    ensure!(text.is_empty(), "{text}{GOES_ON}");
+    Ok(())
 }
 
 /// Says why a scan's model cannot be fitted again with conditioning variants, if it cannot.
@@ -168,16 +210,21 @@ impl Rows {
     }
 }
 
-impl<'a> Search<'a> {
+impl Search {
+    /// Prepares the search in all regions of `source`, and submits nothing yet.
+    pub(crate) async fn of_all_regions(analyst: &mut Analyst, source: Arc<Source>) -> Result<Self> {
+        Self::new(analyst, source, None, |_| true).await
+    }
+
     async fn new(
         analyst: &mut Analyst,
-        source: &'a Source<'a>,
+        source: Arc<Source>,
         repeat: Option<&Rows>,
         is_wanted: impl Fn(&RegionSpan) -> bool,
     ) -> Result<Self> {
         let (followed, snapshot, results) = match repeat {
             Some(rows) => (&rows.id, &rows.snapshot, &rows.results),
-            None => (source.id, &source.snapshot, source.results),
+            None => (&source.id, &source.snapshot, &source.results),
         };
         let request = pinned_request(analyst, &snapshot.request).await?.with_context(|| {
             format!("scan {followed} is too old to tell whether the sites still have its data; scan again")
@@ -187,51 +234,72 @@ impl<'a> Search<'a> {
             let mut region =
                 Region::new(span, source.thresholds, &request.analysis.conditioning, row);
             region.is_on_later_data = repeat.is_some();
-            let (signals, caveats) = Default::default();
+            let (signals, caveats, stops) = Default::default();
             let scans = BTreeMap::from([(Vec::new(), followed.clone())]);
-            (Locus { number, span: span.clone(), signals, scans, caveats }, region)
+            (Locus { number, span: span.clone(), signals, scans, caveats, stops }, region)
         };
         let loci = (1..).zip(&source.spans).filter(|it| is_wanted(it.1)).map(start).collect();
-        let (followed, notices) = (followed.clone(), BTreeSet::new());
-        Ok(Self { source, followed, people: people(results), request, loci, notices })
+        let (followed, people) = (followed.clone(), people(results));
+        let (notices, submitted) = Default::default();
+        Ok(Self { source, followed, people, request, loci, notices, submitted })
     }
 
-    /// Takes all steps, and gives each locus its signals. If people have withdrawn, it returns the repeat to
-    /// follow instead.
-    async fn finish(&mut self, analyst: &mut Analyst) -> Result<Option<Rows>> {
+    /// Waits for the steps that it has submitted, and submits the next. Returns whether there are any. The sites
+    /// run them without the caller, who can meanwhile advance other searches.
+    pub(crate) async fn advance(&mut self, analyst: &mut Analyst) -> Result<bool> {
         loop {
-            let (mut steps, mut done) = (Vec::new(), 0);
-            for (place, (locus, region)) in self.loci.iter_mut().enumerate() {
-                match region.signals() {
-                    Ok(signals) => {
-                        let name = |variant| variant_name(&self.source.results.list, variant);
-                        locus.caveats = region.caveats(&signals, name);
-                        (locus.signals, done) = (signals, done + 1);
+            let repeat = match self.collect(analyst).await? {
+                Next::Follow(repeat) => *repeat,
+                Next::Retry(steps) => {
+                    let steps = if steps.is_empty() { self.next_steps() } else { steps };
+                    if steps.is_empty() {
+                        return Ok(false);
                     }
-                    Err(needed) => steps.extend(needed.into_iter().map(|given| Step {
-                        locus: place,
-                        given,
-                        attempt: 0,
-                    })),
+                    let Some(repeat) = self.submit(analyst, steps).await? else { return Ok(true) };
+                    repeat
                 }
-            }
-            if steps.is_empty() {
-                return Ok(None);
-            }
-            if std::io::IsTerminal::is_terminal(&std::io::stderr()) {
-                eprintln!("{done} of {} loci are done", self.loci.len());
-            }
-            while !steps.is_empty() {
-                if let Some(repeat) = self.run(analyst, &mut steps).await? {
-                    return Ok(Some(repeat));
-                }
-            }
+            };
+            let is_wanted =
+                |span: &RegionSpan| self.loci.iter().any(|it| it.0.span.variants == span.variants);
+            *self = Self::new(analyst, self.source.clone(), Some(&repeat), is_wanted).await?;
         }
     }
 
-    /// Submits the `steps` together, gives their regions the outcomes, and leaves those to try again. Returns a
-    /// repeat as [`Self::finish`] does.
-    async fn run(&mut self, analyst: &mut Analyst, steps: &mut Vec<Step>) -> Result<Option<Rows>> {
+    /// Prints the notices of a search that cannot advance any more, and returns its loci in genome order.
+    pub(crate) fn into_loci(self) -> Vec<Locus> {
+        self.notices.iter().for_each(|notice| eprintln!("notice: {notice}"));
+        self.loci.into_iter().map(|it| it.0).collect()
+    }
+
+    /// Returns the steps that the regions need, and gives the other loci their signals.
+    fn next_steps(&mut self) -> Vec<Step> {
+        let (mut steps, mut done) = (Vec::new(), 0);
+        for (place, (locus, region)) in self.loci.iter_mut().enumerate() {
+            // A stopped region's later steps depend on the outcome that it lacks.
+            while let Some(needed) = region.signals().err().filter(|_| !locus.stops.is_empty()) {
+                needed.into_iter().for_each(|given| region.add_stop(given));
+            }
+            match region.signals() {
+                Ok(signals) => {
+                    let name = |variant| variant_name(&self.source.results.list, variant);
+                    locus.caveats = region.caveats(&signals, name);
+                    (locus.signals, done) = (signals, done + 1);
+                }
+                Err(needed) => steps.extend(needed.into_iter().map(|given| Step {
+                    locus: place,
+                    given,
+                    attempt: 0,
+                })),
+            }
+        }
+        if !steps.is_empty() && std::io::IsTerminal::is_terminal(&std::io::stderr()) {
+            eprintln!("{done} of {} loci of scan {} are done", self.loci.len(), self.source.id);
+        }
+        steps
+    }
+
+    /// Submits the `steps` together. If people have withdrawn, it returns the repeat to follow instead.
+    async fn submit(&mut self, analyst: &mut Analyst, steps: Vec<Step>) -> Result<Option<Rows>> {
         let requests = Vec::from_iter(steps.iter().map(|step| self.request_for(step)));
         let used = analyst.used_keys(steps.iter().map(|step| self.key(step)).collect()).await?;
         if used.len() < steps.len() {
@@ -244,12 +312,22 @@ impl<'a> Search<'a> {
         while ids.len() < requests.len() {
             ids.extend(analyst.submit_some(&requests[ids.len()..]).await?);
         }
-        let mut stopped = String::new();
-        for ((step, request), id) in std::mem::take(steps).into_iter().zip(&requests).zip(&ids) {
+        for ((step, request), id) in steps.into_iter().zip(requests).zip(ids) {
+            let is_old = used.contains(&self.key(&step));
+            self.submitted.push(SubmittedStep { step, request, id, is_old });
+        }
+        Ok(None)
+    }
+
+    /// Waits for the submitted steps, and gives their regions the outcomes.
+    async fn collect(&mut self, analyst: &mut Analyst) -> Result<Next> {
+        let mut retries = Vec::new();
+        for SubmittedStep { step, request, id, is_old } in std::mem::take(&mut self.submitted) {
+            let (request, id) = (&request, &id);
             let status = follow_printing(analyst, id, false).await?;
             let reason = status.reason.unwrap_or_default();
             let is_final = has_signed_substitute(analyst, id, &reason).await?;
-            let may_pass_now = !is_final && used.contains(&self.key(&step))
+            let may_pass_now = !is_final && is_old
                 || reason.contains(SourceInputs::LOST_OFFSETS) && step.attempt < MAX_ATTEMPTS;
             let (locus, region) = &mut self.loci[step.locus];
             let scan = format!("scan {id} of locus {}", locus.number);
@@ -260,7 +338,7 @@ impl<'a> Search<'a> {
                     region.add_scan(step.given, |_, variant| rows.get(variant));
                 }
                 ScanState::Refused | ScanState::Failed if may_pass_now => {
-                    steps.push(Step { attempt: step.attempt + 1, ..step });
+                    retries.push(Step { attempt: step.attempt + 1, ..step });
                 }
                 ScanState::Refused => {
                     if !note_refusal(region, step.given, if is_final { &reason } else { "" }) {
@@ -269,7 +347,7 @@ impl<'a> Search<'a> {
                 }
                 ScanState::Failed if reason.contains(SourceInputs::CHANGED) => {
                     let repeat = self.repeat(analyst, true).await?;
-                    return repeat.map(Some).with_context(|| {
+                    return repeat.map(|it| Next::Follow(it.into())).with_context(|| {
                         format!(
                             "the search for signals needs the data of scan {}, and a site's have \
                              changed; scan again",
@@ -281,16 +359,18 @@ impl<'a> Search<'a> {
                     region.add_failure(step.given);
                     self.notices.insert(format!("{scan} failed: {reason}"));
                 }
-                state => stopped += &format!("{scan} is {state}: {reason}\n"),
+                state => {
+                    region.add_stop(step.given);
+                    locus.stops.push((id.clone(), format!("{state}: {reason}")));
+                }
             }
         }
-        ensure!(stopped.is_empty(), "{stopped}{GOES_ON}");
-        Ok(None)
+        Ok(Next::Retry(retries))
     }
 
     /// Fails unless new scans have the genotypes and the definition of the followed one.
     async fn require_present_freeze(&self, analyst: &mut Analyst) -> Result<()> {
-        let id = self.source.id;
+        let id = &self.source.id;
         ensure!(
             analyst.current_freeze().await?.digest == self.request.freeze,
             "the search for signals needs the genotypes of scan {id}, and there is a newer freeze; \
@@ -309,7 +389,7 @@ impl<'a> Search<'a> {
     /// `is_needed`, one is submitted. Polygenic offsets were fitted to those who have left, so they allow none.
     async fn repeat(&self, analyst: &mut Analyst, is_needed: bool) -> Result<Option<Rows>> {
         let mut request = repeat_request(&self.source.snapshot.request.body, &self.source.spans);
-        request.labels.name = Some(repeat_name(self.source.id));
+        request.labels.name = Some(repeat_name(&self.source.id));
         for attempt in (0_u32..).take_while(|_| !self.request.analysis.options.polygenic) {
             let asked = Digest::of("cofit repeated loci", &(&request.variants, attempt));
             let key = format!("stepwise-{}/{asked:.24}", self.followed);
@@ -352,7 +432,7 @@ impl<'a> Search<'a> {
     fn request_for(&self, step: &Step) -> ScanRequest {
         let (locus, region) = &self.loci[step.locus];
         let labels = ScanLabels {
-            name: Some(scan_name(self.source.id, locus.number)),
+            name: Some(scan_name(&self.source.id, locus.number)),
             request_key: Some(self.key(step)),
             ..self.request.labels.clone()
         };

@@ -4,6 +4,8 @@ use cofit_report::signals::Thresholds;
 
 /// The most signals that may be sought in a region. Each is a covariate of the others' scans.
 const MAX_SIGNALS: i64 = 50;
+/// Above this p-value, a region's thousand or so variants usually have one that passes by chance.
+const MAX_USUAL_P: f64 = 1e-3;
 
 /// The options for [`Thresholds`].
 #[derive(clap::Args)]
@@ -37,6 +39,14 @@ impl ThresholdArgs {
             is_stepwise || signal_p.is_none() && coverage.is_none() && max_signals.is_none(),
             "--signal-p, --coverage and --max-signals are for the search for signals; add --stepwise"
         );
+        for (option, value) in [("--p", p), ("--signal-p", signal_p)] {
+            if let Some(value) = value.filter(|&it| it > MAX_USUAL_P) {
+                eprintln!(
+                    "notice: {option} {value} is passed by chance in most regions, so expect false \
+                     findings; the usual thresholds are --p 5e-8 and --signal-p 1e-6"
+                );
+            }
+        }
         let usual = Thresholds::default();
         Ok(Thresholds {
             locus_log10p: p.filter(|&it| it != 5e-8).map_or(usual.locus_log10p, |it| -it.log10()),

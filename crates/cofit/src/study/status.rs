@@ -10,10 +10,13 @@ use cofit_protocol::analyst::{ScanState, ScanStatus};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::output::table;
+use crate::scan::joined_by_site;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long no coordinator may answer before the analyst is told.
 const MAX_UNREPORTED_OUTAGE: Duration = Duration::from_secs(5);
+/// The most scans that are named before a notice.
+const MAX_NAMES: usize = 8;
 
 pub(super) fn name(scan: &ScanStatus) -> &str {
     scan.name.as_deref().unwrap_or_default()
@@ -58,21 +61,39 @@ fn with_names(text: &str, names: &BTreeMap<&str, &str>) -> String {
     Vec::from_iter(text.split(' ').map(|word| *names.get(word).unwrap_or(&word))).join(" ")
 }
 
+/// Formats a table of the scans. What all their models have is given once, below it.
+fn table_of(scans: &[ScanStatus]) -> String {
+    let models = Vec::from_iter(scans.iter().map(|it| Vec::from_iter(it.model.split("; "))));
+    let mut common = models.first().filter(|_| models.len() > 1).cloned().unwrap_or_default();
+    common.retain(|part| models.iter().all(|it| it.contains(part)));
+    let header = ["NAME", "ID", "STATE", "PEOPLE", "PUBLISHED", "MODEL"].map(String::from);
+    let row = |(scan, mut model): (&ScanStatus, Vec<&str>)| {
+        let people = scan.people.map_or("-".into(), |people| people.to_string());
+        let published = match scan.variants {
+            0 => "-".into(),
+            variants => format!("{}/{variants}", scan.published),
+        };
+        model.retain(|part| !common.contains(part));
+        [name(scan).into(), scan.id.to_string(), state(scan), people, published, model.join("; ")]
+    };
+    let text = table([header].into_iter().chain(scans.iter().zip(models).map(row)));
+    if common.is_empty() {
+        text
+    } else {
+        format!("{text}\nEvery model has: {}\n", common.join("; "))
+    }
+}
+
 /// Formats a table of the scans, followed by each reason and notice with the scans that it concerns.
 pub(super) fn describe(study: &str, scans: &[ScanStatus]) -> String {
-    let header = ["NAME", "ID", "STATE", "PEOPLE", "PUBLISHED", "MODEL"].map(String::from);
-    let row = |scan: &ScanStatus| {
-        let people = scan.people.map_or("-".into(), |people| people.to_string());
-        let published = format!("{}/{}", scan.published, scan.variants);
-        [name(scan).into(), scan.id.to_string(), state(scan), people, published, scan.model.clone()]
-    };
-    let mut text = table([header].into_iter().chain(scans.iter().map(row)));
+    let mut text = table_of(scans);
     let mut remarks = BTreeMap::<_, Vec<_>>::new();
     let names = BTreeMap::from_iter(scans.iter().map(|scan| (&*scan.id.0, name(scan))));
     for scan in scans {
         let kind = if concerns_few_people(scan) { Remark::FewPeople } else { Remark::Reason };
         let reason = reason(scan).map(|reason| (kind, state(scan), with_names(&reason, &names)));
-        let notices = scan.notices.iter().map(|it| (Remark::Notice, "notice".into(), it.clone()));
+        let notices = joined_by_site(&scan.notices).into_iter();
+        let notices = notices.map(|it| (Remark::Notice, "notice".into(), it));
         reason
             .into_iter()
             .chain(notices)
@@ -83,19 +104,36 @@ pub(super) fn describe(study: &str, scans: &[ScanStatus]) -> String {
         if std::mem::replace(&mut previous, kind) != kind && kind == Remark::FewPeople {
             text += "\nEach of the following holds could expose under ten people.\n";
         }
-        let is_of_all = names.len() == scans.len() && names.len() > 1;
-        let names = if is_of_all { "all scans".into() } else { names.join(", ") };
+        let names = match names.len() {
+            count @ 2.. if count == scans.len() => "all scans".into(),
+            count if count > MAX_NAMES && kind == Remark::Notice => {
+                format!("{} and {} more", names[..MAX_NAMES / 2].join(", "), count - MAX_NAMES / 2)
+            }
+            _ => names.join(", "),
+        };
         text += &format!("\n{names} ({label}): {remark}\n");
     }
-    if scans.iter().any(|scan| scan.state == ScanState::Held && !scan.dry_run) {
-        let flag = if scans.iter().any(concerns_few_people) { " --few-people" } else { "" };
-        text += &format!(
-            "\nFor all held scans at once, an approver runs `cofit study approve {study} --reason \
-             TEXT{flag}`, and each site that is then named runs `cofit history consent --config FILE \
-             --study {study}`.\n"
-        );
-    }
+    text += &advice(study, scans);
     text + &format!("\n{}\n", tally(scans))
+}
+
+/// Says who must do what about the held scans, if there are any.
+fn advice(study: &str, scans: &[ScanStatus]) -> String {
+    let held = Vec::from_iter(scans.iter().filter(|it| it.state == ScanState::Held && !it.dry_run));
+    let consent = format!("`cofit history consent --config FILE --study {study}`");
+    let is_approved =
+        |it: &&ScanStatus| it.reason.as_ref().is_some_and(|it| it.starts_with(Hold::APPROVED));
+    if held.is_empty() {
+        return String::new();
+    } else if held.iter().all(is_approved) {
+        return format!("\nAll held scans are approved. Each site that is named runs {consent}.\n");
+    }
+    let flag = if scans.iter().any(concerns_few_people) { " --few-people" } else { "" };
+    format!(
+        "\nIf a site has joined or changed its files, or somebody has withdrawn, first ask an approver for \
+         `cofit history rebuild`. For all other held scans at once, an approver runs `cofit study approve \
+         {study} --reason TEXT{flag}`, and each site that is then named runs {consent}.\n"
+    )
 }
 
 /// Polls a study until `is_done` holds for all of its scans at once, and rides out restarts. Releasing

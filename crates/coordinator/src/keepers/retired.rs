@@ -1,4 +1,4 @@
-//! Has the sites delete the rows of retired scans, and counts their copies of recalled ones.
+//! Has the sites move the rows of retired scans to their archives, and counts their copies of recalled ones.
 //!
 //! A site does not take the coordinator's word for a retirement. It is shown the approver's signature.
 
@@ -6,10 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cofit_core::SiteName;
-use cofit_protocol::ScanId;
+use cofit_core::{SiteName, SiteSet};
 use cofit_protocol::keeping::{KEEPERS, KeeperReply, KeeperRequest, RowSet};
-use cofit_protocol::retirement::BodyList;
+use cofit_protocol::retirement::{BodyList, Retirement};
+use cofit_protocol::{ScanId, Signed};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -59,7 +59,7 @@ pub(crate) async fn delete_retired(coordinator: Arc<Coordinator>) {
             let deletions = links.iter().map(|link| coordinator.delete_at(link, &scan, &bodies));
             for (link, is_deleted) in links.iter().zip(join_all(deletions).await) {
                 if !is_deleted && link.is_open() && coordinator.may_delete(&scan) {
-                    tracing::warn!(site = %link.site, %scan, "has not deleted a retired scan; its disk, its clock or its charter may be the cause");
+                    tracing::warn!(site = %link.site, %scan, "has not deleted a retired scan; its `archive_dir`, its disk, its clock or its charter may be the cause");
                     failed.insert(link.site.clone(), Instant::now());
                 }
             }
@@ -99,6 +99,42 @@ impl Coordinator {
 }
 
 impl Keepers {
+    /// Has the keepers of `scan` write its `bodies` to their own archives. Returns how many more must still do so.
+    ///
+    /// # Errors
+    ///
+    /// Returns the sites that cannot, unless the others are enough.
+    pub(crate) async fn archive(
+        &self,
+        scan: &RegisteredScan,
+        retirement: &Signed<Retirement>,
+        bodies: &BodyList,
+    ) -> Result<usize, SiteSet> {
+        if let short @ 1.. = self.hasten(scan, bodies.last().map_or(0, |&(sequence, _)| sequence)) {
+            return Ok(short);
+        }
+        let members = self.charter.get().site_set();
+        let mut links =
+            self.holders(&[scan.id.0.clone()].into()).remove(&scan.id).unwrap_or_default();
+        links.retain(|link| members.contains(&link.site));
+        let request = KeeperRequest::Archive(Box::new(retirement.clone()), bodies.clone());
+        let replies = links.iter().map(|link| timeout(MAX_REPLY_TIME, link.ask(request.clone())));
+        let (mut lacking, mut unable) = (Vec::new(), Vec::new());
+        for (link, reply) in links.iter().zip(join_all(replies).await) {
+            match reply {
+                Ok(Some(KeeperReply::Archived(it))) => lacking.push(BTreeSet::from_iter(it)),
+                Ok(Some(KeeperReply::Refused)) => unable.push(link.site.clone()),
+                _ => {}
+            }
+        }
+        let copies = |(_, digest): &_| lacking.iter().filter(|it| !it.contains(digest)).count();
+        let fewest = bodies.iter().map(copies).min().unwrap_or(KEEPERS);
+        match members.len().min(KEEPERS).saturating_sub(fewest) {
+            1.. if !unable.is_empty() => Err(unable.into_iter().collect()),
+            short => Ok(short),
+        }
+    }
+
     /// Returns the available sites that have any rows of each of these `scans`.
     fn holders(&self, scans: &BTreeSet<String>) -> BTreeMap<ScanId, Vec<Arc<KeeperLink>>> {
         let mut holders = BTreeMap::<_, Vec<_>>::new();

@@ -143,6 +143,8 @@ impl Coordinator {
 struct Replicator<'a> {
     coordinator: &'a Coordinator,
     leader: Leader,
+    /// The charter's sites when `leader` was last given them.
+    charter_sites: SiteSet,
     links: Links,
     registry: watch::Receiver<ScanRegistry>,
     damage: Damage,
@@ -183,6 +185,7 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
     let mut replicator = Replicator {
         coordinator: &coordinator,
         leader: Leader::new(nonce(&coordinator), 0, coordinator.charter().site_set()),
+        charter_sites: coordinator.charter().site_set(),
         links: Links::default(),
         registry: view.registry.subscribe(),
         damage: Damage::default(),
@@ -281,6 +284,15 @@ impl Replicator<'_> {
             lock(&self.coordinator.replication.summary).fork = None;
             self.leader.raise_generation(generation);
             self.restart();
+        }
+        // If no site knows the voters, an election presumes the charter's sites. It takes new ones just as a
+        // restart of the coordinator would, which is safe at any moment.
+        let sites = self.coordinator.charter().site_set();
+        if std::mem::replace(&mut self.charter_sites, sites.clone()) != sites
+            && matches!(self.leader.status(), Status::Electing { .. })
+        {
+            self.restart();
+            self.leader.extend(head, sites);
         }
         let has_events = self.registry.borrow_and_update().has_changed();
         if has_events || view.has_waiters() || Instant::now() >= self.next_round {

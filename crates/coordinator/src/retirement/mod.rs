@@ -1,7 +1,8 @@
 //! Moves a complete scan's rows to archives and back, at an approver's request.
 //!
-//! The approver writes and verifies the archives, and then signs their root. Nothing is deleted before that
-//! is published. A recall is published too before any row comes back, so that nothing deletes it again, and
+//! The approver writes and verifies the archives, and then signs their root. That is published once five
+//! keepers have written the rows to archives of their own, and nothing is deleted before.
+//! A recall is published too before any row comes back, so that nothing deletes it again, and
 //! ends only when the keepers have every row. `journal/retirement.md` has the reasons.
 //!
 //! `requests` answers the approver, and this file keeps the state and makes the database follow it.

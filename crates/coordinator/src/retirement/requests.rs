@@ -88,8 +88,8 @@ impl Coordinator {
     async fn retire(&self, scan: &RegisteredScan, retirement: Signed<Retirement>) -> Answer {
         let (id, step) = (&scan.id, ArchiveStep(retirement.body.step));
         retirement.check(&self.charter()).map_err(rejected)?;
-        let root = Retirement::root_of(id, &self.body_list(scan).await.map_err(request_error)?);
-        if (&retirement.body.scan, retirement.body.root) != (id, root) {
+        let bodies = self.body_list(scan).await.map_err(request_error)?;
+        if (&retirement.body.scan, retirement.body.root) != (id, Retirement::root_of(id, &bodies)) {
             return Err(rejected(format!(
                 "the archives do not have the ledger's rows of scan {id}"
             )));
@@ -99,6 +99,17 @@ impl Coordinator {
         let state = self.view.registry.borrow().archived.get(id).cloned();
         if self.view.registry.borrow().retiring_step(id) != Some(step) {
             return Err(moved());
+        }
+        if state.as_ref().is_none_or(|state| state.step != step) {
+            match self.keepers.archive(scan, &retirement, &bodies).await {
+                Ok(0) => {}
+                Ok(short) => return Ok(ArchiveReply::Copying(short)),
+                Err(sites) => {
+                    return Err(rejected(format!(
+                        "these keepers cannot write the rows to archives of their own: {sites}; ask their operators to set `archive_dir`, or to read the gateway's log"
+                    )));
+                }
+            }
         }
         if state.as_ref().is_none_or(|state| state.retirement.signature != retirement.signature) {
             // A renewal makes no step, and so has no key.

@@ -112,6 +112,9 @@ async fn drive_from_ledger(
                 format!("its freeze does not fit the amended charter ({error}); submit it again"),
             ),
             Ok(freeze) => {
+                let is_look_up = scan.request.body.is_look_up(freeze.record.eligibility.variants());
+                let _look_up =
+                    is_look_up.then(|| coordinator.site_connections.look_ups.add(digest));
                 let context = JobContext::Scan {
                     freeze: freeze.context.id,
                     request: Box::new((*scan.request).clone()),

@@ -19,7 +19,7 @@ const MAX_PAGE_BYTES: usize = 4 << 20;
 
 /// The most scans that are tested at once. Each holds its leads' batches at every node, and a gateway
 /// computes only one at a time.
-const MAX_HETEROGENEITY_JOBS: usize = 3;
+pub(super) const MAX_HETEROGENEITY_JOBS: usize = 3;
 
 /// Makes scans take turns at their tests, and at their masks.
 pub(super) struct HeterogeneityPermits(pub tokio::sync::Semaphore);

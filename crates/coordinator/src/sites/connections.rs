@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use super::census::{LastCensus, SiteState};
 use super::debts::{DebtId, Debts};
+use super::look_ups::RunningLookUps;
 use super::steadiness::Steadiness;
 use crate::keepers::Keepers;
 use crate::lock;
@@ -42,6 +43,7 @@ pub(crate) struct SiteConnections {
     debt_counter: AtomicU64,
     keepers: Arc<Keepers>,
     pub(super) last_census: LastCensus,
+    pub look_ups: RunningLookUps,
 }
 
 /// One link to one site. A site that reconnects gets a new one.
@@ -121,6 +123,7 @@ impl SiteConnections {
         Self {
             keepers,
             last_census: LastCensus::default(),
+            look_ups: RunningLookUps::default(),
             counters: Mutex::new(sites.iter().map(|site| (site.clone(), Arc::default())).collect()),
             connections: watch::Sender::default(),
             reply_channels: Mutex::default(),

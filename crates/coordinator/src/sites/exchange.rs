@@ -10,7 +10,7 @@ use cofit_transport::{Frame, Reservation};
 use tokio::sync::mpsc;
 
 use super::connections::{RoutedReply, SiteConnection, SiteConnections};
-use super::debts::{DebtId, Purpose, Receipt};
+use super::debts::{DebtId, Purpose, Queue, Receipt};
 use crate::lock;
 
 /// A function that tells the owner of a job about its progress.
@@ -37,6 +37,7 @@ pub(crate) struct Exchange {
     /// for other sites itself.
     debts: Vec<Option<DebtId>>,
     purpose: Arc<Purpose>,
+    is_for_look_up: bool,
 }
 
 /// The reason that an exchange cannot finish.
@@ -73,6 +74,7 @@ impl Exchange {
         let (site_connections, debts) = (site_connections.clone(), vec![None; connections.len()]);
         let repeats = vec![false; connections.len()];
         Self {
+            is_for_look_up: site_connections.look_ups.wait_for(&purpose),
             id,
             connections,
             repeats,
@@ -88,7 +90,14 @@ impl Exchange {
     }
 
     pub(crate) fn broadcast(&self, message: &ToSite) {
-        let frame = Frame::of(message);
+        let mut frame = Frame::of(message);
+        let is_batch = matches!(*self.purpose, Purpose::Job { queue: Some(Queue::Batches(_)), .. });
+        if self.is_for_look_up {
+            self.connections.iter().for_each(|connection| connection.sender.make_way());
+        } else if is_batch && matches!(message, ToSite::Total { .. }) {
+            // Only the job's end can follow a total before the sites have answered it.
+            frame = frame.giving_way();
+        }
         self.connections.iter().for_each(|connection| connection.sender.send_frame(&frame));
     }
 

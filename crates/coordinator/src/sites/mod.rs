@@ -10,6 +10,7 @@ mod debts;
 mod epoch;
 mod exchange;
 mod job_context;
+mod look_ups;
 mod overruns;
 mod pairs;
 mod steadiness;

@@ -34,6 +34,30 @@ impl GenotypeDigests {
     }
 }
 
+/// The fingerprints by which the history knows one site's present genotypes, and those before them.
+#[derive(Clone, Copy)]
+pub struct GenotypeVersions {
+    /// That of the present genotypes.
+    pub current: Digest,
+    /// That of the last other genotypes that were accepted for a freeze, if any were.
+    pub previous: Option<Digest>,
+}
+
+impl GenotypeVersions {
+    /// Looks up the versions of this site, whose genotypes are `store`.
+    pub fn find(consortium: &Consortium, history: &History, store: GenotypeDigests) -> Self {
+        let store = store.keyed(|it| history.store_fingerprint(it));
+        let own = history.bodies().filter_map(|body| match &body.event {
+            Event::Freeze(stores) => {
+                Some((body.number, *stores.get(body.sites.index_of(consortium.me)?)?))
+            }
+            Event::Admission | Event::Rebuild { .. } => None,
+        });
+        let previous = own.filter(|it| !store.matches(&it.1)).max_by_key(|it| it.0);
+        Self { current: store.current, previous: previous.map(|it| it.1) }
+    }
+}
+
 /// Whether a freeze may be taken. It is the same at every site.
 #[derive(Clone, Debug, PartialEq)]
 pub enum FreezeVerdict {
@@ -93,4 +117,20 @@ pub async fn accept_freeze(
     }
     let body = Body::new(consortium, history.next_number(), Event::Freeze(current));
     Ok(FreezeVerdict::Accepted(Some(history.commit(body, vec![ByteBuf::new(); answers.len()])?)))
+}
+
+impl History {
+    /// Returns whether a scan has been admitted while this site had these genotypes in the last accepted freeze.
+    /// Only its own fingerprints can match, under whichever name it had then.
+    pub fn has_scanned(&self, store: GenotypeDigests) -> bool {
+        let store = store.keyed(|it| self.store_fingerprint(it));
+        let (mut bodies, mut is_frozen) = (Vec::from_iter(self.bodies()), false);
+        bodies.sort_by_key(|body| body.number);
+        bodies.into_iter().any(|body| {
+            if let Event::Freeze(stores) = &body.event {
+                is_frozen = stores.iter().any(|it| store.matches(it));
+            }
+            is_frozen && !body.scans.is_empty()
+        })
+    }
 }

@@ -317,12 +317,13 @@ impl fmt::Display for Explanation<'_> {
             }
             Cause::EarlierScan(id) => write!(
                 f,
-                "approved, but held until scan {id} of its study has been admitted, since it was judged after that one. \
-                 If that scan is not to run, cancel it, and resume this one"
+                "{} scan {id} of its study has been admitted, since it was judged after that one. \
+                 If that scan is not to run, cancel it, and resume this one",
+                Hold::APPROVED
             ),
             Cause::Consent { sites, absent } => {
                 let all: SiteSet = sites.union(absent).cloned().collect();
-                write!(f, "approved, but held until the sites that it singles out consent: {all}")
+                write!(f, "{} the sites that it singles out consent: {all}", Hold::APPROVED)
             }
         }
     }

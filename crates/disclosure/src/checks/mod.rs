@@ -48,7 +48,7 @@ pub use column::{Column, ColumnSource, Role, ScanDefinition, checked_columns};
 pub use differences::CloseDifference;
 pub use dominance::VariantSample;
 pub use evaluate::MAX_SCANS_AT_ONCE;
-pub use freeze::{FreezeVerdict, GenotypeDigests, accept_freeze};
+pub use freeze::{FreezeVerdict, GenotypeDigests, GenotypeVersions, accept_freeze};
 pub use history::{History, HistoryError, HistoryRecord, agree, fingerprint};
 pub use job::Submission;
 pub use lost_values::{recipes_with_lost_values, restore_values};

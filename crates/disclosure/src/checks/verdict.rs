@@ -148,6 +148,8 @@ impl From<Cause> for Hold {
 impl Hold {
     /// The sentence with which a hold says that it is about under ten people.
     pub const FEW_PEOPLE: &str = "This concerns under ten people";
+    /// The words with which a hold begins if it needs no further approval.
+    pub const APPROVED: &str = "approved, but held until";
 }
 
 /// The check that a held scan failed.

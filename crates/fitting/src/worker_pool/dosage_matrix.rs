@@ -14,7 +14,7 @@ use cofit_protocol::Freeze;
 
 use super::task::TaskKind;
 use super::{SiteManifest, WorkerPool};
-use cofit_worker::matrix_query::{MatrixAnswer, MatrixPart, MatrixQuery, MatrixWork};
+use cofit_worker::matrix_query::{MOMENTS, MatrixAnswer, MatrixPart, MatrixQuery, MatrixWork};
 use cofit_worker::messages::{ChunkQuery, TaskOutput};
 
 /// The most dosages in a query without vectors. A thread takes under a second for them.
@@ -151,6 +151,19 @@ impl DosageMatrix {
         };
         matrix.ask(0..weights.len(), MatrixWork::Score, &pairs, add).await;
         sums.into_iter().map(|sum| sum * unit).collect()
+    }
+
+    /// Returns the [`MOMENTS`] of each of the ascending `variants` among `people`.
+    pub async fn moments(
+        pool: &WorkerPool,
+        manifest: &Arc<SiteManifest>,
+        people: &[bool],
+        variants: &[VariantIndex],
+    ) -> Vec<[f64; MOMENTS]> {
+        let variants = variants.iter().map(|&index| MatrixVariant { index, mean: 0.0 }).collect();
+        let (pool, manifest, people) = (pool.clone(), manifest.clone(), people.to_vec().into());
+        let matrix = Self { pool, manifest, people, variants };
+        matrix.sums_by_variant(MatrixWork::Moments, MOMENTS).await.as_chunks().0.to_vec()
     }
 
     /// Returns the rounded dosages of these `columns` at some `samples`. They are not standardised.

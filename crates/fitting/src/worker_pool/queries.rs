@@ -2,8 +2,8 @@
 
 use cofit_core::{CHUNK_VARIANTS, ChromosomeLayout, Genotype, VariantIndex};
 use cofit_disclosure::PackedMissingCalls;
-use cofit_genotypes::{RoughFrequency, VariantSummary};
-use cofit_qc::{Linkage, Survey, surveyed_chunks};
+use cofit_genotypes::{Carriers, RoughFrequency, VariantSummary};
+use cofit_qc::{MeasuredLinkage, Survey, surveyed_chunks};
 use cofit_worker::list_query::ListQuery;
 use cofit_worker::messages::{ChunkQuery, PinnedChunk, TaskOutput};
 use futures::{Stream, StreamExt, stream};
@@ -17,6 +17,10 @@ const CHUNKS_PER_SUBMISSION: usize = 64;
 const MAX_OPEN_SUBMISSIONS: usize = 16;
 /// The same for patterns of missing calls, of which a chunk can have two megabytes at a large site.
 const MAX_OPEN_SUBMISSIONS_OF_PATTERNS: usize = 4;
+/// The most variants whose carriers one task lists. At worst that is everybody, so they are few.
+const CARRIER_LISTS_PER_TASK: usize = 4;
+/// The most such tasks that one caller has open.
+const MAX_OPEN_CARRIER_TASKS: usize = 32;
 
 impl WorkerPool {
     /// Puts `query` to each of these `chunks`, and yields the outputs in order.
@@ -58,25 +62,45 @@ impl WorkerPool {
         all
     }
 
-    /// Starts to measure the linkage of each of the [pairs](cofit_qc::neighbour_pairs) of these ascending
+    /// Starts to measure the linkage between neighbours among these ascending
     /// `variants`, and returns a future of the results.
     pub fn linkage(
         &self,
         manifest: &SiteManifest,
         variants: &[VariantIndex],
-    ) -> impl Future<Output = Vec<Linkage>> + use<> {
+    ) -> impl Future<Output = MeasuredLinkage> + use<> {
         let of_chunks = variants.chunk_by(|a, b| a / CHUNK_VARIANTS == b / CHUNK_VARIANTS);
-        let tasks = of_chunks.filter(|part| part.len() > 1).map(|part| {
+        let tasks = of_chunks.map(|part| {
             let query = ChunkQuery::Linkage(part.to_vec());
             (manifest.chunk(part[0] / CHUNK_VARIANTS), TaskKind::Describe(query))
         });
         let outputs = self.submit(self.next_serial(), tasks.collect());
         async {
-            Vec::from_iter(outputs.await.into_iter().flat_map(|output| match output {
-                TaskOutput::Linkage(pairs) => pairs,
+            MeasuredLinkage::from_iter(outputs.await.into_iter().map(|output| match output {
+                TaskOutput::Linkage(measured) => measured,
                 _ => unreachable!("the scheduler checks every output against its task"),
             }))
         }
+    }
+
+    /// Yields the carriers of each of these ascending `variants`, in order.
+    pub fn carriers(
+        &self,
+        manifest: &SiteManifest,
+        variants: &[VariantIndex],
+    ) -> impl Stream<Item = Carriers> + Unpin + use<> {
+        let of_chunks = variants.chunk_by(|a, b| a / CHUNK_VARIANTS == b / CHUNK_VARIANTS);
+        let tasks = of_chunks.flat_map(|it| it.chunks(CARRIER_LISTS_PER_TASK)).map(|part| {
+            let query = ChunkQuery::Carriers(part.to_vec());
+            (manifest.chunk(part[0] / CHUNK_VARIANTS), TaskKind::Describe(query))
+        });
+        let (pool, priority) = (self.clone(), self.next_serial());
+        let outputs =
+            stream::iter(Vec::from_iter(tasks)).map(move |it| pool.submit(priority, vec![it]));
+        outputs.buffered(MAX_OPEN_CARRIER_TASKS).flat_map(|mut outputs| match outputs.pop() {
+            Some(TaskOutput::Carriers(all)) => stream::iter(all),
+            _ => unreachable!("the scheduler checks every output against its task"),
+        })
     }
 
     /// Yields the patterns of missing calls in each of these `chunks`, in order.

@@ -69,6 +69,9 @@ impl TaskKind {
             Self::Fit { task, .. } => task.task.exchange_bytes(task.design.model.shape()),
             Self::Describe(ChunkQuery::Matrix(query)) => query.exchange_bytes(),
             Self::Describe(ChunkQuery::Copy) => CHUNK_VARIANTS as usize * samples,
+            Self::Describe(ChunkQuery::Carriers(of)) => {
+                of.len() * samples * size_of::<(u32, f64)>()
+            }
             Self::Describe(_) => samples * size_of::<f64>(),
         }
     }
@@ -106,11 +109,16 @@ impl TaskKind {
             | (Self::Describe(ChunkQuery::MissingCalls), TaskOutput::MissingCalls(_))
             | (Self::Describe(ChunkQuery::Copy), TaskOutput::Copy(_))
             | (Self::Describe(ChunkQuery::Summary { .. }), TaskOutput::Summary(_)) => true,
-            (Self::Describe(ChunkQuery::Linkage(variants)), TaskOutput::Linkage(pairs)) => {
-                pairs.len() == cofit_qc::neighbour_pairs(variants).count()
+            (Self::Describe(ChunkQuery::Linkage(variants)), TaskOutput::Linkage(measured)) => {
+                measured.fits(variants)
             }
             (Self::Describe(ChunkQuery::Matrix(query)), TaskOutput::Matrix(answer)) => {
                 query.accepts(answer)
+            }
+            (Self::Describe(ChunkQuery::Carriers(variants)), TaskOutput::Carriers(all)) => {
+                all.len() == variants.len()
+                    && manifest
+                        .is_some_and(|it| all.iter().all(|one| one.is_possible(it.samples.len())))
             }
             (Self::Describe(ChunkQuery::Dosages(_)), TaskOutput::Dosages(dosages)) => {
                 dosages.iter().all(|dosage| dosage.is_nan() || (0.0..=2.0).contains(dosage))

@@ -8,10 +8,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::f64::consts::FRAC_PI_2;
 
-use super::batch_strands::frequencies;
+use super::batch_strands::{frequencies, frequency};
 use super::haploid::Region;
 use super::matching::SourceRecord;
+use super::record_reader::RecordReader;
 use super::site_files::SiteFiles;
+use super::warnings::within;
 use crate::{ImportTest, InputError};
 
 /// About this many variants show how far the batches differ.
@@ -32,6 +34,11 @@ const MIN_DIFFERENCE: f64 = 3.0;
 const MIN_ABSOLUTE_DIFFERENCE: f64 = 0.1;
 /// Its mirror image differs by at most this many.
 const MAX_MIRRORED_DIFFERENCE: f64 = 2.0;
+/// Its linkage is measured with up to this many variants on each side, among so many of the list.
+const NEIGHBOURS: usize = 8;
+const MAX_DISTANCE: u32 = 1000;
+/// It is kept if the products of the two batches' correlations add up to over this.
+const MIN_AGREEMENT: f64 = 0.1;
 
 /// How far the frequencies in a site's batches usually differ. The default compares none.
 #[derive(Default)]
@@ -63,11 +70,14 @@ impl BatchDifferences {
         for records in shared().step_by(step) {
             let of_files =
                 records.iter().filter_map(|it| Some((it.file, sampled[&(it.file, it.variant)]?)));
-            for (pair, both) in found.pairs(site, &Vec::from_iter(of_files)) {
+            for (files, both) in found.pairs(site, &Vec::from_iter(of_files)) {
                 if both.iter().any(|it| it.min(1.0 - it) >= MIN_SAMPLED_FREQUENCY) {
                     // A batch with many reversed variants must not pass for a distant one.
                     let [direct, mirrored] = distances(both);
-                    differences.entry(pair).or_default().push(direct.min(mirrored));
+                    differences
+                        .entry(found.batches_of(files))
+                        .or_default()
+                        .push(direct.min(mirrored));
                 }
             }
         }
@@ -86,32 +96,103 @@ impl BatchDifferences {
         !self.usual.is_empty() && is_compared(site, record)
     }
 
-    /// Returns whether one of a variant's `frequencies`, each with its file, mirrors that in the largest batch.
-    pub(super) fn has_reversal(&self, site: &SiteFiles, frequencies: &[(u32, f64)]) -> bool {
-        self.pairs(site, frequencies).any(|(pair, both)| {
+    /// Returns whether one of a `variant`'s `frequencies`, each with its file, mirrors that in the largest batch,
+    /// and its linkage does not show that it is sound.
+    pub(super) fn has_reversal(
+        &self,
+        site: &SiteFiles,
+        variant: u32,
+        frequencies: &[(u32, f64)],
+    ) -> Result<bool, InputError> {
+        for (files, both) in self.pairs(site, frequencies) {
+            let Some(&usual) = self.usual.get(&self.batches_of(files)) else { continue };
             let [direct, mirrored] = distances(both);
-            self.usual.get(&pair).is_some_and(|usual| {
-                direct > MIN_ABSOLUTE_DIFFERENCE.max(MIN_DIFFERENCE * usual)
-                    && mirrored < MAX_MIRRORED_DIFFERENCE * usual
-            })
-        })
+            if direct > MIN_ABSOLUTE_DIFFERENCE.max(MIN_DIFFERENCE * usual)
+                && mirrored < MAX_MIRRORED_DIFFERENCE * usual
+                && !is_vouched_for(site, variant, files, usual)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
-    /// Pairs the largest of the batches with each other one, and gives their frequencies.
+    fn batches_of(&self, files: [u32; 2]) -> [usize; 2] {
+        files.map(|file| self.batches[file as usize])
+    }
+
+    /// Pairs the file of the largest batch with that of each other one, and gives their frequencies.
     fn pairs<'a>(
         &'a self,
         site: &SiteFiles,
         frequencies: &'a [(u32, f64)],
-    ) -> impl Iterator<Item = ([usize; 2], [f64; 2])> + use<'a> {
-        let of_batches = frequencies.iter().map(|&(file, it)| (self.batches[file as usize], it));
+    ) -> impl Iterator<Item = ([u32; 2], [f64; 2])> + use<'a> {
+        let batch = |file: u32| self.batches[file as usize];
         let size =
-            |&(batch, _): &(usize, f64)| (site.files[batch].sample_ids().len(), Reverse(batch));
-        let largest = of_batches.clone().max_by_key(size);
-        of_batches.filter_map(move |(batch, own)| {
-            let (larger, other) = largest.filter(|it| it.0 != batch)?;
-            Some(([larger, batch], [other, own]))
+            |it: &&(u32, f64)| (site.files[batch(it.0)].sample_ids().len(), Reverse(batch(it.0)));
+        let largest = frequencies.iter().max_by_key(size);
+        frequencies.iter().filter_map(move |&(file, own)| {
+            let &(larger, other) = largest.filter(|it| batch(it.0) != batch(file))?;
+            Some(([larger, file], [other, own]))
         })
     }
+}
+
+/// Returns whether a `variant` has the same linkage in two `files` with neighbours that are plainly not reversed.
+/// A true association can mirror the frequencies of cases and controls, but it keeps the signs of those correlations.
+fn is_vouched_for(
+    site: &SiteFiles,
+    variant: u32,
+    files: [u32; 2],
+    usual: f64,
+) -> Result<bool, InputError> {
+    let mut reader = RecordReader::new(site);
+    let mut read = |variant: u32| {
+        let (records, mut both) =
+            (within(&site.sources, &(variant..variant + 1)), [Vec::new(), Vec::new()]);
+        for (values, file) in both.iter_mut().zip(files) {
+            if let Some(record) = records.iter().find(|it| it.file == file)
+                && let Ok(dosages) = reader.read(record)?
+            {
+                dosages.to_f64(values);
+            }
+        }
+        Ok::<_, InputError>(both)
+    };
+    let (own, mut agreement) = (read(variant)?, 0.0);
+    let is_in_both = |records: &&[SourceRecord]| {
+        files.iter().all(|&file| records.iter().any(|it| it.file == file))
+    };
+    let shared = |range| {
+        within(&site.sources, &range).chunk_by(|a, b| a.variant == b.variant).filter(is_in_both)
+    };
+    let before = shared(variant.saturating_sub(MAX_DISTANCE)..variant).rev().take(NEIGHBOURS);
+    let after = shared(variant + 1..variant.saturating_add(MAX_DISTANCE)).take(NEIGHBOURS);
+    for records in before.chain(after) {
+        let other = read(records[0].variant)?;
+        let of_file =
+            |at: usize| frequency(&other[at], site.files[files[at] as usize].sample_ids().len());
+        let Some([direct, mirrored]) = of_file(0).zip(of_file(1)).map(|it| distances(it.into()))
+        else {
+            continue;
+        };
+        let [one, two] = [0, 1].map(|at| correlation(&own[at], &other[at]));
+        if mirrored > direct + MIN_DIFFERENCE * usual {
+            agreement += one * two;
+        }
+    }
+    Ok(agreement > MIN_AGREEMENT)
+}
+
+/// Returns the correlation among the people who have both dosages, less three standard errors of one near zero.
+fn correlation(one: &[f64], other: &[f64]) -> f64 {
+    let mut sums = [0.0; 6];
+    for (&a, &b) in one.iter().zip(other).filter(|(a, b)| !(*a + *b).is_nan()) {
+        sums.iter_mut().zip([1.0, a, b, a * a, b * b, a * b]).for_each(|(sum, it)| *sum += it);
+    }
+    let [n, a, b, aa, bb, ab] = sums;
+    let correlation = (n * ab - a * b) / ((n * aa - a * a) * (n * bb - b * b)).max(1.0).sqrt();
+    correlation.signum() * (correlation.abs() - 3.0 / n.sqrt()).max(0.0)
 }
 
 /// Y and MT are each inherited whole, so their variants differ far more than the others do.

@@ -1,6 +1,6 @@
 //! Reads the records of a chunk's variants, merges those that share a variant, and encodes them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
 use cofit_core::CHUNK_VARIANTS;
@@ -9,7 +9,7 @@ use super::failures::RecordFaults;
 use super::matching::SourceRecord;
 use super::record_reader::RecordReader;
 use super::report::OmittedRecords;
-use super::sequenced::{pool_dosages, with_reference};
+use super::sequenced::{file_that_shows_carriers, pool_dosages, with_reference};
 use super::site_files::SiteFiles;
 use super::warnings::within;
 use crate::store::EncodedChunk;
@@ -30,6 +30,8 @@ pub(super) struct ChunkFindings {
     /// The number of variants at which no record has genotypes.
     pub empty_variants: u64,
     pub faults: RecordFaults,
+    /// The variants that fail the test `absent`, each with a file that has it.
+    pub showing_carriers: BTreeMap<u32, usize>,
     /// The chunks that added to these counts.
     chunks: BTreeSet<u32>,
 }
@@ -102,6 +104,12 @@ impl<'a> ChunkEncoder<'a> {
                     site.files[file as usize].error_at(at, why)
                 })?,
                 None => encoded.push_absent(),
+            }
+            let is_lost = filled.is_none() && dosages.is_none() && !is_pool;
+            if is_lost && let Some(file) = file_that_shows_carriers(site, &mut reader, variant)? {
+                let mut findings = self.findings.lock().expect("no thread panicked");
+                findings.showing_carriers.insert(variant, file);
+                findings.chunks.insert(chunk);
             }
             for reason in std::mem::take(&mut reader.partial_losses).into_iter().chain(lost) {
                 let mut findings = self.findings.lock().expect("no thread panicked");

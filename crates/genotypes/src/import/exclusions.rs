@@ -119,8 +119,15 @@ impl Exclusions {
 
     /// Returns whether a variant of the list is excluded.
     pub fn contains(&self, variant: Variant) -> bool {
+        self.contains_by_rule(variant) || self.naming(variant).next().is_some()
+    }
+
+    /// Returns whether a variant is excluded for its kind or its chromosome, and so whatever the files hold.
+    pub(super) fn contains_by_rule(&self, variant: Variant) -> bool {
+        let covers =
+            |it: &(String, usize)| chromosome_covers(&it.0, variant.chromosome, variant.position);
         (self.palindromic && variant.trimmed().kind() == AlleleKind::PalindromicSnp)
-            || self.naming(variant).next().is_some()
+            || self.chromosomes.iter().any(covers)
     }
 
     pub(super) fn is_empty(&self) -> bool {

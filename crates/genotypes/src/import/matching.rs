@@ -71,9 +71,9 @@ pub(super) struct FileMatches {
     /// The records that have a listed variant, in the list's order.
     pub sources: Vec<SourceRecord>,
     pub left_out: OmittedRecords,
-    /// Each listed variant that a record may be, in ascending order, even if that record is set aside. It is empty
+    /// Each record that may be a listed variant, in the list's order, even if it is set aside. It is empty
     /// unless the site has sequenced files.
-    named: Vec<u32>,
+    named: Vec<NamedRecord>,
     /// The number and the allele of each such record, in ascending order. It is empty unless the list has pools.
     pub listed_records: Vec<(u32, u16)>,
     pub evidence: RefEvidence,
@@ -93,6 +93,14 @@ pub(super) struct FileMatches {
     pub shifted: BTreeSet<u32>,
     /// The lines of the exclusions that name one of the file's records.
     pub excluding_lines: BTreeSet<usize>,
+}
+
+/// A record that may be a listed variant.
+pub(super) struct NamedRecord {
+    variant: u32,
+    pub at: Locator,
+    /// Whether it is known to have REF and ALT the other way round from the list.
+    pub swapped: bool,
 }
 
 /// What is kept of a record until all of the site's records have been seen.
@@ -121,7 +129,8 @@ pub(super) fn match_files(
             let RecordTag { at, sole_dosage, is_excluded } = tag;
             // An indel's mirror is known to be another variant.
             if outcome != Err(Omission::MirrorListed) {
-                matches.named.extend(import.has_sequenced_files().then_some(variant));
+                let named = NamedRecord { variant, at, swapped: outcome == Ok(true) };
+                matches.named.extend(import.has_sequenced_files().then_some(named));
                 matches.listed_records.extend(import.list.genes().map(|_| (at.number, at.allele)));
             }
             if let Err(
@@ -147,7 +156,7 @@ pub(super) fn match_files(
             });
         }
         matches.sources.sort_by_key(|source| source.variant);
-        matches.named.sort_unstable();
+        matches.named.sort_by_key(|record| record.variant);
         matches.listed_records.sort_unstable();
         // A sequenced file has only what its people carry, so the lack of a mirror is no evidence.
         let Declarations { reference, absent, .. } = import.declared(file as usize);
@@ -223,7 +232,13 @@ fn list_file<'a>(
 impl FileMatches {
     /// Returns whether a record may be this listed variant, at a site that has sequenced files.
     pub(super) fn has_record_of(&self, variant: u32) -> bool {
-        self.named.binary_search(&variant).is_ok()
+        self.records_of(variant).next().is_some()
+    }
+
+    /// Returns those records.
+    pub(super) fn records_of(&self, variant: u32) -> impl Iterator<Item = &NamedRecord> {
+        let later = &self.named[self.named.partition_point(|it| it.variant < variant)..];
+        later.iter().take_while(move |it| it.variant == variant)
     }
 
     /// Puts each indel in doubt whose mirror the list has and the file lacks.

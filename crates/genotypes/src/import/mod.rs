@@ -13,6 +13,7 @@ mod duplicates;
 mod encoder;
 mod exclusions;
 mod failures;
+mod filled_calls;
 mod haploid;
 mod indels;
 mod matching;
@@ -160,7 +161,7 @@ impl<'a> Import<'a> {
         site: &SiteFiles,
         findings: &ChunkFindings,
     ) -> Result<ImportCheck, InputError> {
-        let ChunkFindings { left_out, empty_variants, faults, .. } = findings;
+        let ChunkFindings { left_out, empty_variants, faults, showing_carriers, .. } = findings;
         let variants = site.sources.chunk_by(|a, b| a.variant == b.variant);
         let variants_read =
             variants.filter(|v| self.shard.holds(v[0].variant / CHUNK_VARIANTS)).count() as u64;
@@ -173,12 +174,24 @@ impl<'a> Import<'a> {
         warnings.warnings.clone_from(&site.warnings);
         warnings.check_left_out(left_out.iter(), variants_read, "of the variants");
         missing_stretches::check(site, &mut warnings)?;
+        report.showing_carriers =
+            showing_carriers.keys().map(|&it| self.list.get(it).to_string()).collect();
+        let failing = std::collections::BTreeSet::from_iter(showing_carriers.values());
+        let of_absent = failing.into_iter().filter_map(|&file| {
+            self.failure(file, ImportTest::Absent, sequenced::SHOWS_CARRIERS.into())
+        });
         Ok(ImportCheck {
             report,
             sample_ids: site.samples.ids.clone(),
             family_ids: site.samples.family_ids.clone(),
             warnings: warnings.warnings,
-            failures: site.failures.iter().cloned().chain(faults.failures(self)).collect(),
+            failures: site
+                .failures
+                .iter()
+                .cloned()
+                .chain(faults.failures(self))
+                .chain(of_absent)
+                .collect(),
             has_haploid_failure: site.surveys.iter().any(|survey| !survey.failures.is_empty()),
             evidence: (0..site.files.len()).map(|file| FileEvidence::of(site, file)).collect(),
         })

@@ -7,7 +7,7 @@ use super::calls;
 use super::duplicates::{Concordance, MergedRecords};
 use super::failures::RecordFault;
 use super::haploid::Region;
-use super::matching::SourceRecord;
+use super::matching::{NamedRecord, SourceRecord};
 use super::site_files::SiteFiles;
 use crate::formats::{DosageField, DosageReader, OddRecord, Twin, double_beside_haploid_calls};
 use crate::{AlleleKind, Dosages, ImportTest, InputError, Omission, VariantList};
@@ -169,6 +169,23 @@ impl<'a> RecordReader<'a> {
         Ok(outcome)
     }
 
+    /// Returns how many samples carry the ALT of a record that may have been set aside.
+    pub(super) fn count_carriers(
+        &mut self,
+        file: usize,
+        record: &NamedRecord,
+    ) -> Result<usize, InputError> {
+        let (site, raw, mut values) = (self.site, &mut self.buffers.0, Vec::new());
+        let reader = self.readers[file].get_or_insert_with(|| site.files[file].reader());
+        if !matches!(reader.read(record.at, raw)?, Some(OddRecord::NoGenotypes)) {
+            raw.to_f64(&mut values);
+        }
+        Ok(values
+            .into_iter()
+            .filter(|&it| if record.swapped { it <= 1.5 } else { it >= 0.5 })
+            .count())
+    }
+
     fn note(&mut self, file: u32, fault: RecordFault) {
         if !self.site.import.declared(file as usize).accepts(fault.test()) {
             self.faults.push((file, fault));
@@ -209,7 +226,7 @@ impl<'a> RecordReader<'a> {
         }
         if lost.len() == records.len() {
             return Ok(Err(lost[0].1));
-        } else if site.batch_differences.has_reversal(site, &frequencies) {
+        } else if site.batch_differences.has_reversal(site, records[0].variant, &frequencies)? {
             // Nothing shows which batch is right.
             return Ok(Err(Omission::OppositeInBatch));
         }

@@ -87,6 +87,9 @@ pub struct ImportReport {
     /// The first few duplicated variants.
     pub duplicate_examples: Vec<String>,
     pub(super) left_out: OmittedRecords,
+    /// All variants that fail the test `absent`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub showing_carriers: Vec<String>,
 }
 
 impl ImportReport {
@@ -123,6 +126,9 @@ impl fmt::Display for ImportReport {
         }
         if self.pooled > 0 {
             write!(f, "; {} unlisted variants are in pools", self.pooled)?;
+        }
+        if !self.showing_carriers.is_empty() {
+            write!(f, "; these fail the test `absent`: {}", self.showing_carriers.join(" "))?;
         }
         if self.samples_in_some_files > 0 {
             write!(f, "; {} samples are in only some of the files", self.samples_in_some_files)?;

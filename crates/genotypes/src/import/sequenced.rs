@@ -3,7 +3,7 @@
 //! A sequenced file has only the variants that somebody in it carries. If the others counted as missing, the
 //! freeze would show which sites carry each one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use cofit_core::VariantIndex;
@@ -14,7 +14,34 @@ use super::report::OmittedRecords;
 use super::site_files::SiteFiles;
 use super::warnings::within;
 use crate::variants::PoolMembers;
-use crate::{Absent, Dosages, Import, InputError, ListIndex, MISSING, Omission, chromosome_key};
+use crate::{
+    Absent, Dosages, Import, ImportTest, InputError, ListIndex, MISSING, Omission, chromosome_key,
+};
+
+/// A variant with fewer carriers at a site must not be seen to have a record there. It is the disclosure rules'
+/// least number of people.
+const MIN_SHOWN_CARRIERS: usize = 10;
+
+/// A genome has a record of at least one in this many of the variants that its people must carry. It is a
+/// choice: an exome has a few in a hundred.
+const MAX_VARIANTS_PER_RECORD: usize = 3;
+/// Any site has a carrier of nearly each variant whose ALT has this frequency in the list.
+const MIN_COMMON_FREQUENCY: f32 = 0.05;
+
+/// So few variants on a chromosome tell nothing about what was sequenced.
+const MIN_TELLING_VARIANTS: usize = 20;
+
+const UNKNOWN_REACH: &str = "it declares `absent = \"ref\"`, but lacks two thirds of a chromosome's \
+    listed variants outside genes. If it is an exome, its people would get made-up calls there, and \
+    the list marks too few as common to tell that by. Have the organiser make the list with common \
+    variants and `cofit variants anchor --frequencies`, before adding any pools, or `exclude` the \
+    variants outside the file's targets";
+
+/// Says why a file fails the test `absent`. An error may be read outside the site, so it names no variant.
+pub(super) const SHOWS_CARRIERS: &str = "some listed variants that under ten people carry are excluded \
+    or set aside. They would be missing here while absent ones are not, which tells everybody that \
+    this site has a carrier. `cofit site check` lists them. Correct those records, or remove them \
+    from the file and from `exclude`, so that their carriers count as homozygous REF";
 
 /// What a site's files have beyond the records of listed variants.
 #[derive(Default)]
@@ -24,7 +51,55 @@ pub(super) struct Sequenced {
     /// The records of such variants that were set aside.
     pub left_out: OmittedRecords,
     /// For each chromosome's variants, the files in which an absent one is homozygous REF. They have records there.
-    complete_files: Vec<(Range<VariantIndex>, Vec<u32>)>,
+    complete_files: Vec<(Range<VariantIndex>, BTreeMap<u32, Reach>)>,
+    /// The genes' units, and the listed variants that the site's annotations name.
+    coding: BTreeSet<VariantIndex>,
+}
+
+/// Where on a chromosome a sequenced file would have a record of each variant that its people carry.
+#[derive(Clone, Copy, PartialEq)]
+enum Reach {
+    Everywhere,
+    Genes,
+}
+
+impl Reach {
+    /// Takes a file for an exome if its people's sequenced files lack most of those `variants` that they must carry,
+    /// which are the list's common ones and those that their other files have.
+    ///
+    /// If few of those are not `coding`, it is `None` if they lack most variants that are not. That could be an exome, or a
+    /// genome under a list of rare variants, and a guess would make up calls or show which variants it carries.
+    fn of(
+        site: &SiteFiles,
+        file: u32,
+        variants: &Range<VariantIndex>,
+        coding: &BTreeSet<VariantIndex>,
+    ) -> Option<Self> {
+        let (sources, list) = (within(&site.sources, variants), site.import.list);
+        let mut files = BTreeSet::from_iter(sources.iter().map(|it| it.file));
+        files.retain(|&other| other == file || site.samples.overlap(&[file, other].into()));
+        let (sequenced, others): (Vec<_>, Vec<_>) =
+            files.into_iter().partition(|&it| site.import.declared(it as usize).absent.is_some());
+        let common =
+            variants.clone().filter(|&it| list.alt_frequency(it) >= Some(MIN_COMMON_FREQUENCY));
+        let expected = sources.iter().filter(|it| others.contains(&it.file)).map(|it| it.variant);
+        let expected = Vec::from_iter(expected.chain(common));
+        let has_record = |variant: &&u32| {
+            sequenced.iter().any(|&it| site.matches[it as usize].has_record_of(**variant))
+        };
+        let lacks_most = |of: &[VariantIndex]| {
+            MAX_VARIANTS_PER_RECORD * of.iter().filter(has_record).count() < of.len()
+        };
+        if lacks_most(&expected) {
+            return Some(Self::Genes);
+        }
+        let is_telling = |it: &VariantIndex| !coding.contains(it) && !site.import.excludes(*it);
+        let listed = Vec::from_iter(variants.clone().filter(is_telling));
+        let is_genome = expected.iter().copied().filter(is_telling).count() >= MIN_TELLING_VARIANTS
+            || listed.len() < MIN_TELLING_VARIANTS
+            || !lacks_most(&listed);
+        is_genome.then_some(Self::Everywhere)
+    }
 }
 
 impl Sequenced {
@@ -41,6 +116,10 @@ impl Sequenced {
             let matches = match_files(&site.files, &of_members, &ListIndex::new(&members.list))?;
             matches.into_iter().for_each(|matches| found.add(site, &members, matches));
             found.pooled.sort_by_key(|record| record.variant);
+            found.coding = members.listed;
+            found
+                .coding
+                .extend(table.genes.iter().flat_map(|gene| &gene.units).map(|it| it.variant));
         } else if import.list.genes().is_some() && import.has_sequenced_files() {
             let problem = "the variant list has pools, which a site that declares `absent = \"ref\"` must fill; \
                            declare `annotations = \"FILE\"`, with the classes of its own variants";
@@ -51,7 +130,12 @@ impl Sequenced {
                 import.declared(file as usize).absent == Some(Absent::Ref)
                     && site.matches[file as usize].records.contains_key(&chromosome_key(&name))
             };
-            let files = (0..site.files.len() as u32).filter(is_complete).collect();
+            let files = (0..site.files.len() as u32).filter(is_complete);
+            let with_reach = |file: u32| match Reach::of(site, file, &variants, &found.coding) {
+                Some(reach) => Ok((file, reach)),
+                None => Err(InputError::new(&import.files[file as usize], UNKNOWN_REACH)),
+            };
+            let files = files.map(with_reach).collect::<Result<_, _>>()?;
             found.complete_files.push((variants, files));
         }
         Ok(found)
@@ -78,17 +162,42 @@ impl Sequenced {
         }
     }
 
+    /// Returns the files whose people would be homozygous REF at `variant` if they had no record of it.
+    fn files_reaching(&self, site: &SiteFiles, variant: VariantIndex) -> impl Iterator<Item = u32> {
+        let chromosome = self.complete_files.partition_point(|it| it.0.end <= variant);
+        let reaches = move |&(&file, &reach): &(&u32, &Reach)| {
+            (reach == Reach::Everywhere || self.coding.contains(&variant))
+                && site.surveys[file as usize].omission(site.regions.at(variant)).is_none()
+        };
+        self.complete_files[chromosome].1.iter().filter(reaches).map(|it| *it.0)
+    }
+
     /// Returns the files whose people are homozygous REF at `variant`, unless another of their files has it. A file
     /// whose record of it was set aside, or would be, is not among them.
     pub(super) fn files_without(&self, site: &SiteFiles, variant: VariantIndex) -> Vec<u32> {
-        let chromosome = self.complete_files.partition_point(|it| it.0.end <= variant);
-        let files = self.complete_files[chromosome].1.iter().copied();
         let lacks_it = |&file: &u32| {
-            !site.matches[file as usize].has_record_of(variant)
-                && site.surveys[file as usize].omission(site.regions.at(variant)).is_none()
+            !site.matches[file as usize].has_record_of(variant) && !site.import.excludes(variant)
         };
-        files.filter(lacks_it).filter(|_| !site.import.excludes(variant)).collect()
+        self.files_reaching(site, variant).filter(lacks_it).collect()
     }
+}
+
+/// Runs the test `absent` on a listed variant at which nobody has a dosage, and returns a file that fails it.
+pub(super) fn file_that_shows_carriers(
+    site: &SiteFiles,
+    reader: &mut RecordReader,
+    variant: VariantIndex,
+) -> Result<Option<usize>, InputError> {
+    let (import, mut carriers, mut failing) = (site.import, 0, None);
+    let files = site.sequenced.files_reaching(site, variant).map(|it| it as usize);
+    for file in files.filter(|&it| !import.declared(it).accepts(ImportTest::Absent)) {
+        for record in site.matches[file].records_of(variant) {
+            carriers += reader.count_carriers(file, record)?;
+            failing = failing.or(Some(file));
+        }
+    }
+    let is_few = (1..MIN_SHOWN_CARRIERS).contains(&carriers);
+    Ok(failing.filter(|_| is_few && !import.exclusions.contains_by_rule(import.list.get(variant))))
 }
 
 /// Returns zero for the people of these `files` who can have a dosage at `variant`, and NaN for everybody else.

@@ -17,7 +17,7 @@ use super::report::OmittedRecords;
 use super::samples::SampleUnion;
 use super::sequenced::Sequenced;
 use super::warnings::{ImportWarnings, within};
-use super::{Import, ImportReport, TestFailure, coverage, indels};
+use super::{Import, ImportReport, TestFailure, coverage, filled_calls, indels};
 use crate::{
     ChromosomeKey, GenotypeFile, ImportTest, InputError, ListIndex, Omission, Variant, VariantList,
 };
@@ -98,6 +98,7 @@ impl<'a> SiteFiles<'a> {
         site.check_samples(list, &mut warnings)?;
         site.compare_people()?;
         site.compare_strands(&mut warnings)?;
+        site.failures.extend(filled_calls::check(&site)?);
         site.batch_differences = BatchDifferences::of(&site)?;
         site.sequenced = Sequenced::find(&site, &index)?;
         let Sequenced { pooled, left_out, .. } = &site.sequenced;

@@ -15,6 +15,8 @@ use crate::{ChromosomeKey, GenotypeFile, ImportTest, Omission, VariantList};
 /// A site is warned if it has at most this share, in percent, of a chromosome's listed variants.
 /// It is above one half, which each site has of a union of lists that are on two builds.
 const MIN_COVERAGE_PERCENT: u64 = 60;
+/// With at most this share, in percent, a site is taken to lack the chromosome. The value is a choice.
+const MAX_ABSENT_COVERAGE_PERCENT: u64 = 10;
 /// The number of listed variants below which coverage is not judged.
 const MIN_VARIANTS_FOR_COVERAGE: u64 = 20;
 /// The share of the site's samples, in percent, that a chromosome's files may lack.
@@ -45,7 +47,9 @@ impl<'a> ImportWarnings<'a> {
     /// Returns whether [`Self::check_coverage`] has warned about the chromosome with these variants.
     pub(super) fn lacks_much_of(&self, chromosome: &Range<u32>) -> bool {
         let mut about = self.warnings.iter().filter(|w| w.variants.contains(chromosome));
-        about.any(|warning| ["coverage", "genome build"].contains(&&*warning.check))
+        about.any(|warning| {
+            ["coverage", "partial coverage", "genome build"].contains(&&*warning.check)
+        })
     }
 
     /// Warns where more than a small share of `records` records, which are in this `place`, were
@@ -142,6 +146,12 @@ impl<'a> ImportWarnings<'a> {
                                so the site adds nothing there; it should lift its files over to the \
                                list's build, and import them again";
                 ("genome build", verdict)
+            } else if 100 * held > MAX_ABSENT_COVERAGE_PERCENT * listed {
+                let verdict = "its files lack much of the variant list on one or more chromosomes, \
+                               and it adds only to the variants that it has. That is usual if other \
+                               sites have other ancestries or arrays; otherwise it should check that it \
+                               has named all its files, and that they match the other sites' positions";
+                ("partial coverage", verdict)
             } else {
                 let verdict = "its files lack much of the variant list on one or more chromosomes, \
                                so the site adds nothing there; it should check that it has named \

@@ -1,4 +1,4 @@
-//! Makes a chunk in memory whose records hold dominant or recessive columns in place of dosages.
+//! Makes chunks in memory, whose records hold other columns than a site's dosages.
 
 use cofit_core::{Coding, VariantIndex};
 
@@ -6,6 +6,25 @@ use super::chunk::{Chunk, EncodedChunk, TableEntry};
 use crate::{Dosages, MISSING, StoreError};
 
 impl Chunk {
+    /// Returns chunk 0 of a store with this many `samples`, whose only variant nobody carries.
+    pub fn without_carriers(samples: u32) -> Self {
+        let mut encoded = EncodedChunk::new(samples as usize);
+        let zeros = Dosages::Dense { codes: vec![0; samples as usize], denominator: 1 };
+        encoded.push(&zeros).expect("zeros can always be stored");
+        let EncodedChunk { table, records: mut bytes, .. } = encoded;
+        let spans = vec![Some(0..bytes.len())];
+        bytes.resize(bytes.len() + super::chunk::PADDING_BYTES, 0);
+        Self {
+            store: std::path::Path::new("").into(),
+            number: 0,
+            sample_count: samples,
+            entries: table.as_chunks().0.iter().map(TableEntry::parse).collect(),
+            spans,
+            bytes,
+            spare_buffers: Default::default(),
+        }
+    }
+
     /// Returns a chunk with the `coding` of some variants, which the kernels can read like a stored one.
     ///
     /// `adds_one` returns `None` for a variant that is not wanted, and otherwise whether its column

@@ -80,3 +80,81 @@ fn a_waiver_keeps_opposite_frequencies() {
     Import { declarations, ..import(&files, &list, &store) }.run().unwrap();
     assert!(rows_of_store(&Store::open(&store).unwrap()).iter().flatten().all(Option::is_some));
 }
+
+/// Writes a batch in which variant 500 is at `frequency`. Its allele lies on the haplotype of the next but one, which
+/// is much commoner, and the variant between them has the same alleles.
+fn write_associated(folder: &Folder, name: &str, frequency: usize, is_reversed: bool) {
+    // The drift is the seed too, so the two batches must not share it.
+    write(folder, name, 2000, usize::from(name == "cases"), |_| false);
+    let (mut random, file) = (Random(frequency as u64), format!("{name}.vcf"));
+    let haplotypes = Vec::from_iter((0..2000).map(|_| [(); 2].map(|_| random.below(1000))));
+    let mut vcf = String::new();
+    for line in String::from_utf8(folder.read(&file)).unwrap().lines() {
+        let position = line.split('\t').nth(1).and_then(|it| it.parse().ok());
+        if let Some(position @ 501..=503) = position {
+            let limit = if position == 503 { 800 } else { frequency };
+            write!(vcf, "1\t{position}\t.\tA\tG\t.\t.\t.\tGT").unwrap();
+            for both in &haplotypes {
+                let [a, b] =
+                    both.map(|it| u8::from((it < limit) ^ (is_reversed && position < 503)));
+                write!(vcf, "\t{a}/{b}").unwrap();
+            }
+        } else {
+            vcf.push_str(line);
+        }
+        vcf.push('\n');
+    }
+    folder.write(&file, vcf);
+}
+
+#[test]
+fn linkage_tells_a_true_association_from_a_reversal() {
+    let folder = Folder::new();
+    write_associated(&folder, "controls", 380, false);
+    for (frequency, is_reversed, lost) in [(620, false, vec![]), (381, true, vec![500, 501])] {
+        write_associated(&folder, "cases", frequency, is_reversed);
+        assert_eq!(set_aside(&folder, &["controls.vcf", "cases.vcf"]).0, lost);
+    }
+}
+
+#[test]
+fn calls_that_were_made_up_for_a_batch_stop_the_import_without_a_header() {
+    let folder = Folder::new();
+    write(&folder, "a", 300, 0, |_| false);
+    let (list, lacking) = (folder.list("a.vcf"), "awk '/^#/ || NR % 20'");
+    for (drift, edit, merge, declared, is_stopped) in [
+        (0, lacking, "-0", "", true),
+        (0, lacking, "-0", "accept = ['filled-calls']", false),
+        (0, lacking, "", "", false),
+        (400, "cat", "-0", "", false),
+    ] {
+        write(&folder, "b", 250, drift, |_| false);
+        folder.run(&format!(
+            "{edit} b.vcf >c.vcf; bcftools merge --no-version --no-index {merge} a.vcf c.vcf >out.vcf"
+        ));
+        let verdict = folder.verdict(&["out.vcf"], declared, &list, &[]);
+        assert_eq!(verdict == "stopped: filled-calls", is_stopped, "{verdict} {drift} {merge}");
+    }
+    write(&folder, "b", 250, 0, |_| false);
+    folder.run(&format!(
+        "{lacking} b.vcf >c.vcf; bcftools merge --no-index a.vcf c.vcf >out.vcf
+         plink1.9 --vcf out.vcf --keep-allele-order --fill-missing-a2 --make-bed --out out --memory 500"
+    ));
+    assert_eq!(folder.verdict(&["out.bed"], "", &list, &[]), "stopped: filled-calls");
+}
+
+#[test]
+fn a_pedigrees_private_alleles_are_not_taken_for_made_up_calls() {
+    let (folder, mut random) = (Folder::new(), Random(1));
+    let mut vcf = vcf_header(0..1000);
+    for variant in 1..=200 {
+        write!(vcf, "1\t{variant}\t.\tA\tG\t.\t.\t.\tGT").unwrap();
+        for person in 0..1000 {
+            let frequency = if variant % 20 == 0 { 400 * usize::from(person < 100) } else { 2 };
+            write!(vcf, "\t0/{}", u8::from(random.chance(frequency))).unwrap();
+        }
+        vcf.push('\n');
+    }
+    folder.write("in.vcf", vcf);
+    assert_eq!(folder.verdict(&["in.vcf"], "", &folder.list("in.vcf"), &[]), "right");
+}

@@ -16,6 +16,7 @@ mod importing;
 mod lists;
 mod ploidy;
 mod recorded_steps;
+mod sequenced;
 mod shared_positions;
 mod split_indels;
 mod stale_dosages;

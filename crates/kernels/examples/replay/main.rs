@@ -63,6 +63,9 @@ struct Options {
     /// Take each first read only when it is asked for. Otherwise its time is among that of the counts
     #[arg(long)]
     two_visits: bool,
+    /// The chunks to count in one run. A large site's worker takes more than one while it reads ahead
+    #[arg(long, default_value_t = 1)]
+    joint_chunks: usize,
     /// The folder for null fits and recorded tasks
     #[arg(long, default_value = "target/replay")]
     work: PathBuf,
@@ -105,7 +108,7 @@ fn fit(
         known.clone().unwrap_or_else(|| site.fit_null(scan, &mut sum))
     };
     let nulls = Vec::from_iter(scans.iter().map(null));
-    let (mut worker, mut models) = (Worker::new(&site.store, !options.two_visits), Vec::new());
+    let (mut worker, mut models) = (Worker::new(&site.store, options), Vec::new());
     for ((scan, _), null) in scans.iter().zip(&nulls) {
         let (mut model, columns) = site.model(scan, null);
         worker.prepare(&model, null, &columns);
@@ -154,7 +157,7 @@ fn replay(options: &Options, name: &str, scans: &[(Scan, Option<NullModel>)]) {
     let site = Site::open(options, name);
     let turn = |_| {
         // New designs remember nothing of the last turn.
-        let mut worker = Worker::new(&site.store, !options.two_visits);
+        let mut worker = Worker::new(&site.store, options);
         for (scan, null) in scans {
             let null = null.as_ref().expect(UNRECORDED);
             let (model, columns) = site.model(scan, null);

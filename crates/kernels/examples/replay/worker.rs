@@ -90,14 +90,27 @@ pub(crate) struct Worker<'a> {
     early_reads: BTreeMap<(usize, u32), EarlyRead>,
     /// Whether it takes each first read with its counts, as a worker with room for them does.
     reads_early: bool,
+    /// The chunks that it counts in one run.
+    joint_chunks: usize,
     costs: Costs,
     pub jobs: Vec<Job>,
 }
 
 impl<'a> Worker<'a> {
-    pub(crate) fn new(store: &'a Store, reads_early: bool) -> Self {
+    pub(crate) fn new(store: &'a Store, options: &crate::Options) -> Self {
+        let (reads_early, joint_chunks) = (!options.two_visits, options.joint_chunks);
         let (designs, scratch, chunks, early_reads, costs, jobs) = Default::default();
-        Self { store, designs, scratch, chunks, early_reads, reads_early, costs, jobs }
+        Self {
+            store,
+            designs,
+            scratch,
+            chunks,
+            early_reads,
+            reads_early,
+            joint_chunks,
+            costs,
+            jobs,
+        }
     }
 
     /// Computes the next scan's design from the inputs that a gateway sends, and prepares it.
@@ -160,7 +173,9 @@ impl<'a> Worker<'a> {
             let asked = places.iter().flat_map(|&place| tasks[place].1.variants());
             let size =
                 asked.fold(0u128, |all, it| all | 1 << (it % CHUNK_VARIANTS)).count_ones() as usize;
-            match runs.last_mut().filter(|run| run.0 == kind && run.1 + size <= MAX_RUN_VARIANTS) {
+            let joint = if kind == "counts" { self.joint_chunks } else { 1 };
+            let most = MAX_RUN_VARIANTS.max(joint * CHUNK_VARIANTS as usize);
+            match runs.last_mut().filter(|run| run.0 == kind && run.1 + size <= most) {
                 Some(run) => (run.1, run.2) = (run.1 + size, [&run.2[..], &places].concat()),
                 None => runs.push((kind, size, places)),
             }

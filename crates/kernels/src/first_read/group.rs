@@ -9,6 +9,7 @@ use cofit_genotypes::Chunk;
 use cofit_regression::linalg::lanes::LANES;
 
 use super::records::DenseRecord;
+use crate::simd::register::MAX_REGISTER_LANES;
 
 /// The most variants in a group. Their decoded spans and planes then still fit in an L2 cache.
 const MAX_GROUP_VARIANTS: usize = CHUNK_VARIANTS as usize;
@@ -100,18 +101,14 @@ pub(super) fn group<'a>(
             let scans = |group: &Group| {
                 Vec::from_iter(group.readers.iter().map(|rows| requests[rows[0].0.request].scan))
             };
-            let has_room = |old: &&mut Group| {
-                old.records.len() + new.records.len() <= MAX_GROUP_VARIANTS
-                    && scans(old) == scans(&new)
-            };
-            match groups.iter_mut().find(has_room) {
+            match groups.iter_mut().find(|old| scans(old) == scans(&new)) {
                 Some(old) => old.append(new),
                 None if new.records.is_empty() => {}
                 None => groups.push(new),
             }
         }
     }
-    (groups.iter().map(Group::sorted).collect(), sparse)
+    (groups.iter().flat_map(Group::split).collect(), sparse)
 }
 
 impl<'a> Group<'a> {
@@ -165,14 +162,23 @@ impl<'a> Group<'a> {
         self.records.extend(other.records);
     }
 
-    /// Puts the records that lack calls last, and the rarest next to each other. Few registers then need any
+    /// Splits the group into parts of nearly equal size, of which all but the last fill whole registers.
+    ///
+    /// The records that lack calls come last, and the rarest are next to each other. Few registers then need any
     /// work for missing calls, or a long search for carriers.
-    fn sorted(&self) -> Self {
+    fn split(&self) -> Vec<Self> {
         let mut order = Vec::from_iter(0..self.records.len());
         order.sort_by_key(|&lane| {
             (self.records[lane].has_missing, Reverse(self.records[lane].carriers))
         });
-        self.among(&order)
+        let (mut rest, mut parts) = (&order[..], Vec::new());
+        for left in (1..=order.len().div_ceil(MAX_GROUP_VARIANTS)).rev() {
+            let size = rest.len().div_ceil(left).next_multiple_of(MAX_REGISTER_LANES);
+            let part;
+            (part, rest) = rest.split_at(size.min(rest.len()));
+            parts.push(self.among(part));
+        }
+        parts
     }
 
     /// Returns the group of only those records that are `chosen` by their numbers.

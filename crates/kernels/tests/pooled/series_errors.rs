@@ -68,7 +68,7 @@ fn cohort() -> PooledCohort {
     cohort
 }
 
-/// A secure sum that counts the fine series. Only those have numbers of over a million units.
+/// A secure sum that counts the fine series of a logistic fit. The kinds of their numbers tell them from aims.
 struct CountingSeries(LocalSum, usize);
 
 impl SecureSum for CountingSeries {
@@ -85,9 +85,7 @@ impl SecureSum for CountingSeries {
     }
 
     async fn sum_fields(&mut self, mine: Fields) -> Vec<i64> {
-        let is_fine = |(own, forecast): (i64, Forecast)| {
-            matches!(forecast, Forecast::Near { kind: ..50, .. }) && own.abs() > 1 << 20
-        };
+        let is_fine = |(_, forecast)| matches!(forecast, Forecast::Near { kind: 10..40, .. });
         self.1 += usize::from(mine.iter().any(is_fine));
         self.0.sum_fields(mine).await
     }
@@ -137,8 +135,8 @@ fn a_site_with_few_cases_settles_its_own_columns_without_a_failed_verdict() {
     let runs = local_sums(5).into_iter().map(|sum| fine_series(&cohort, sum));
     let counts = block_on(join_all(runs)).remove(0);
     let [once, more] = [1..2, 2..9].map(|it| counts.iter().filter(|&n| it.contains(n)).count());
-    // Without the repeated read, 32 rows have two. Some series have no number that is large enough to count.
-    assert!(once > 40 && more < 16, "{once} once and {more} more often");
+    // Without the repeated read, 58 rows have two.
+    assert!(once + more == VARIANTS && more < 16, "{once} once and {more} more often");
 }
 
 /// This is an open bug: see `journal/bugs/rounds-differ-by-one-sites-error.md`.

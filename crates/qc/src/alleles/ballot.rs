@@ -43,3 +43,8 @@ pub(super) async fn others_margins(mine: &[i8], sum: &mut impl SecureSum) -> Vec
     let totals = count(&Vec::from_iter(mine.iter().map(|&vote| (vote + 1) as u8)), 2, sum).await;
     totals.into_iter().zip(mine).map(|(total, &own)| total - sites - i32::from(own)).collect()
 }
+
+/// Returns such a margin as a share of the other sites among a variant's `holders`.
+pub(super) fn share_of_others(margin: i32, holders: usize) -> f64 {
+    f64::from(margin) / holders.saturating_sub(1).max(2) as f64
+}

@@ -2,10 +2,14 @@
 
 use cofit_core::SecureSum;
 use cofit_core::sum::side_by_side;
+use cofit_genotypes::RoughFrequency;
 
-use super::ballot::{SecretLimits, count, others_margins};
-use super::{MIN_MARGIN, VotedVariant};
+use super::VotedVariant;
+use super::ballot::{SecretLimits, count, others_margins, share_of_others};
+use super::weights::Agreement;
 
+/// The other sites have a clear majority from this margin.
+const MIN_MARGIN: i32 = 2;
 /// A site votes for its commoner allele if the other's frequency is below a secret limit in this range.
 const CLEAR_LIMITS: [f64; 2] = [0.35, 0.45];
 /// It also calls the other allele rare below a limit in this range.
@@ -36,8 +40,7 @@ pub(super) struct OthersFrequency {
 impl FrequencyVotes {
     /// Returns what the other sites say, if they have a clear majority and this site has a frequency.
     pub(super) fn others(&self) -> Option<OthersFrequency> {
-        let own = self.own.map_or(0, |vote| if vote { 1 } else { -1 });
-        let margin = self.totals[1] - self.totals[0] - own;
+        let margin = self.others_margin();
         let agree = self.variant.frequency?.is_alt_major == (margin > 0);
         // Among many sites, a few vote either way by chance.
         let least = MIN_MARGIN.max(self.variant.holders.saturating_sub(1) as i32 / 2);
@@ -45,11 +48,28 @@ impl FrequencyVotes {
         (margin.abs() >= least).then_some(OthersFrequency { agree, is_rare })
     }
 
+    /// Returns how well a frequency with this [`lean`] agrees with the others' votes on the commoner and on the rare allele.
+    pub(super) fn agreement(&self, lean: f64) -> Agreement {
+        let margins = [self.others_margin(), self.others_rare_margin];
+        margins.map(|it| lean * share_of_others(it, self.variant.holders))
+    }
+
+    fn others_margin(&self) -> i32 {
+        self.totals[1] - self.totals[0] - self.own.map_or(0, |vote| if vote { 1 } else { -1 })
+    }
+
     /// Returns whether all the sites that hold the variant call the same allele rare. It is then not
     /// reversed at any, and nothing is asked about its linkage. All sites give the same answer.
     pub(super) fn is_settled(&self) -> bool {
         self.rare_margin.unsigned_abs() as usize >= self.variant.holders
     }
+}
+
+/// Returns the frequency of ALT less that of REF, or zero if it is unknown.
+pub(super) fn lean(frequency: Option<RoughFrequency>) -> f64 {
+    frequency.map_or(0.0, |it| {
+        (1.0 - 2.0 * it.minor()).max(0.0) * if it.is_alt_major { 1.0 } else { -1.0 }
+    })
 }
 
 /// Takes the votes on these `variants`, in one round.

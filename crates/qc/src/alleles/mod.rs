@@ -3,30 +3,35 @@
 //! Such a file has the bytes of a sound one, so the sites vote: on each variant's commoner allele
 //! ([`frequency`]), and on the sign of its correlation with its neighbours ([`linkage`]). A site that loses
 //! over whole stretches stops the freeze ([`strand`]). Otherwise each site works out which single
-//! variants it must set aside ([`reversals`]).
+//! variants it must set aside ([`reversals`]), also if only some of its people have them reversed ([`slices`]).
 //!
 //! Each site has one vote whatever its size, so a large site cannot make the others look wrong. It abstains
 //! beyond a secret limit for each question, so that no vote turns on one person at a known point.
 
 mod ballot;
 mod chain;
+mod evidence;
 mod frequency;
 mod linkage;
 mod reversals;
+mod slices;
 mod strand;
 #[cfg(test)]
 mod tests;
+mod weights;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use cofit_core::sum::{SharedSum, side_by_side};
 use cofit_core::{Digest, SecureSum, VariantIndex};
 use cofit_genotypes::RoughFrequency;
 
-use self::ballot::{SecretLimits, others_margins};
-use self::frequency::FrequencyVotes;
-pub use self::linkage::{Linkage, neighbour_pairs};
-use self::reversals::LinkageVotes;
+use self::ballot::{SecretLimits, others_margins, share_of_others};
+use self::evidence::{Evidence, Pair};
+use self::frequency::{FrequencyVotes, lean};
+pub use self::linkage::MeasuredLinkage;
+use self::linkage::neighbour_pairs;
+use self::slices::Group;
 use self::strand::StrandTally;
 pub use self::strand::StrandVerdict;
 
@@ -39,8 +44,8 @@ const MEASURING_ROUNDS: usize = 3;
 const MAX_SEARCHES: usize = 4;
 /// A site with fewer calls abstains, since its votes would be close to one person's genotypes.
 pub const MIN_VOTE_CALLS: u32 = 20;
-/// The other sites outvote one by this margin, and not by less.
-const MIN_MARGIN: i32 = 2;
+/// The groups of slices together may lose this share of the sound variants that the whole site may.
+const GROUPS_ALLOWANCE: f64 = 0.7;
 /// A site votes on a pair's sign if its linkage is above a secret limit in this range.
 const LINKAGE_LIMITS: [f64; 2] = [0.25, 0.4];
 
@@ -61,9 +66,9 @@ pub struct VotedVariant {
 
 /// Measures a site's linkage for [`compare_alleles`].
 pub trait LinkageSource: Sync {
-    /// Returns the linkage of each of the [`neighbour_pairs`] of these `variants`. The work should begin at
+    /// Measures the linkage between neighbours among these `variants`. The work should begin at
     /// once, since the future is polled only some rounds later.
-    fn measure(&self, variants: Vec<VariantIndex>) -> impl Future<Output = Vec<Linkage>> + Send;
+    fn measure(&self, variants: Vec<VariantIndex>) -> impl Future<Output = MeasuredLinkage> + Send;
 
     /// Runs `work`, which takes a fraction of a second. It too should begin at once, on another thread.
     fn compute<T: Send + 'static>(
@@ -143,42 +148,62 @@ fn unsettled(block: &[FrequencyVotes]) -> (Vec<usize>, Vec<VariantIndex>) {
 /// A site's votes on the signs of a block's pairs.
 struct LinkageBallot {
     block: Vec<FrequencyVotes>,
-    /// Each pair's places among the [`unsettled`] variants, and its linkage here.
-    pairs: Vec<([usize; 2], Linkage)>,
+    measured: MeasuredLinkage,
+    /// Each voted pair's number among the measured ones, and its places among the [`unsettled`] variants.
+    pairs: Vec<(usize, [usize; 2])>,
     signs: Vec<i8>,
 }
 
 impl LinkageBallot {
     fn new(
         block: Vec<FrequencyVotes>,
-        measured: Vec<Linkage>,
+        measured: MeasuredLinkage,
         source: &impl LinkageSource,
         limits: SecretLimits,
     ) -> Self {
         let (_, variants) = unsettled(&block);
-        let mut pairs = Vec::from_iter(neighbour_pairs(&variants).zip(measured));
-        pairs.retain(|(pair, _)| source.is_held_widely(pair.map(|at| variants[at])));
-        let signs = Vec::from_iter(pairs.iter().map(|(pair, linkage)| {
+        let mut pairs = Vec::from_iter(neighbour_pairs(&variants).enumerate());
+        pairs.retain(|(_, pair)| source.is_held_widely(pair.map(|at| variants[at])));
+        let signs = Vec::from_iter(pairs.iter().map(|&(number, pair)| {
             let question = ("linkage", pair.map(|at| variants[at]));
-            let abstains = limits.is_below(linkage.value().abs(), &question, LINKAGE_LIMITS);
-            if abstains { 0 } else { linkage.value().signum() as i8 }
+            let linkage = measured.pairs[number].value();
+            let abstains = limits.is_below(linkage.abs(), &question, LINKAGE_LIMITS);
+            if abstains { 0 } else { linkage.signum() as i8 }
         }));
-        Self { block, pairs, signs }
+        Self { block, measured, pairs, signs }
     }
 
     /// Returns the block's reversed variants, given the other sites' `margins` on its pairs.
-    fn reversed(self, margins: Vec<i32>, limits: SecretLimits) -> Vec<VariantIndex> {
+    fn reversed(self, margins: Vec<i32>, limits: SecretLimits) -> BTreeSet<VariantIndex> {
         let (places, variants) = unsettled(&self.block);
-        let mut earlier = vec![[chain::Pair::default(); linkage::NEIGHBOURS]; places.len()];
-        for (([first, second], linkage), margin) in self.pairs.into_iter().zip(margins) {
-            let agrees =
-                (margin.abs() >= MIN_MARGIN).then_some((linkage.value() > 0.0) == (margin > 0));
-            let question = ("band of linkage", variants[first], variants[second]);
-            let shift = agrees.map_or(0.0, |_| limits.draw(&question, chain::BAND_SHIFTS));
-            earlier[second][second - first - 1] =
-                chain::Pair { strength: linkage.value().abs(), shift, agrees };
+        let whole = Group {
+            linkages: self.measured.pairs.iter().map(|it| it.value()).collect(),
+            leans: places.iter().map(|&at| lean(self.block[at].variant.frequency)).collect(),
+        };
+        let limit = limits.draw(&("slices", variants.first()), slices::CONTRADICTION_LIMITS);
+        let groups = slices::contradicting_groups(&self.measured.slices, &variants, limit);
+        let allowances = std::iter::repeat(GROUPS_ALLOWANCE / groups.len() as f64);
+        let judged = groups.iter().zip(allowances).chain([(&whole, 1.0)]);
+        let found = judged.flat_map(|(people, allowance)| {
+            reversals::find(&self.evidence(people, &places, &margins), allowance, limits)
+        });
+        found.collect()
+    }
+
+    /// Sets what was measured in some of the site's `people`, at these `places`, beside the other sites' `margins`.
+    fn evidence(&self, people: &Group, places: &[usize], margins: &[i32]) -> Evidence {
+        let block = &self.block;
+        let mut agreements =
+            Vec::from_iter(block.iter().map(|it| it.agreement(lean(it.variant.frequency))));
+        for (&at, &lean) in places.iter().zip(&people.leans) {
+            agreements[at] = block[at].agreement(lean);
         }
-        let found = reversals::find(&self.block, &LinkageVotes { places, pairs: earlier }, limits);
-        found.into_iter().map(|at| self.block[at].variant.index).collect()
+        let mut pairs = vec![[Pair::default(); linkage::NEIGHBOURS]; places.len()];
+        for (&(number, [first, second]), &margin) in self.pairs.iter().zip(margins) {
+            let holders = [first, second].map(|at| block[places[at]].variant.holders);
+            let others = share_of_others(margin, holders[0].min(holders[1]));
+            pairs[second][second - first - 1] = Pair { own: people.linkages[number], others };
+        }
+        Evidence::new(block, agreements, places, &pairs)
     }
 }

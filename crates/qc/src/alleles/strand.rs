@@ -24,6 +24,11 @@ const FALSE_ALARM_CHANCE: f64 = 1e-6;
 const RARE_VOTES_PER_STRETCH: u32 = 1024;
 /// A last stretch may have only this many.
 const MIN_RARE_VOTES: u32 = 256;
+/// They are also reversed if it loses this share of all such votes. Near one half, the search for single variants
+/// could not tell which half is the sound one.
+const MAX_LOST_RARE_SHARE: f64 = 0.3;
+/// That takes this many votes, since fewer may be those of a few haplotypes.
+const MIN_ALL_RARE_VOTES: u32 = 4096;
 
 /// Whether a freeze may go on. It is the same at every site.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,7 +39,7 @@ pub enum StrandVerdict {
     Outvoted(Vec<usize>),
     /// The sites are on different strands, and neither has a majority.
     Divided,
-    /// The sites with these indices count the other allele at most variants of some stretch.
+    /// The sites with these indices count the other allele at most variants of some stretch, or at many of all.
     Reversed(Vec<usize>),
 }
 
@@ -54,6 +59,8 @@ pub(super) struct StrandTally {
     steps: Vec<Stretch>,
     /// Its latest votes on rare alleles.
     rare: Tally,
+    /// All of those, except at the A/T and C/G SNPs, whose errors have another remedy.
+    all_rare: Tally,
     has_reversed_stretch: bool,
 }
 
@@ -62,6 +69,7 @@ impl StrandTally {
         Self {
             steps: vec![Stretch::default()],
             rare: Tally::default(),
+            all_rare: Tally::default(),
             has_reversed_stretch: false,
         }
     }
@@ -86,6 +94,8 @@ impl StrandTally {
         }
         // All of Y or MT is linked, so one haplogroup's share can turn a stretch of it.
         if let Some(others) = votes.others().filter(|it| it.is_rare && variant.is_autosomal) {
+            self.all_rare.votes += u32::from(!variant.is_palindromic);
+            self.all_rare.lost += u32::from(!variant.is_palindromic && !others.agree);
             self.rare.votes += 1;
             self.rare.lost += u32::from(!others.agree);
             if self.rare.votes == RARE_VOTES_PER_STRETCH {
@@ -102,10 +112,13 @@ impl StrandTally {
     /// Combines the sites' findings in one round.
     pub(super) async fn verdict(mut self, sum: &mut impl SecureSum) -> StrandVerdict {
         self.end_rare_stretch();
+        let Tally { votes, lost, .. } = self.all_rare;
+        let has_many =
+            votes >= MIN_ALL_RARE_VOTES && f64::from(lost) > MAX_LOST_RARE_SHARE * f64::from(votes);
         let (sites, me) = (sum.site_count(), sum.site_index());
         let mut mine = vec![0; 2 * sites + 1];
         mine[me] = excess_tenths(&self.steps, |tally| tally.lost);
-        mine[sites + me] = self.has_reversed_stretch.into();
+        mine[sites + me] = (self.has_reversed_stretch || has_many).into();
         mine[2 * sites] = excess_tenths(&self.steps, |tally| tally.lost_or_tied).min(1);
         let totals = sum.sum_i64(mine).await;
         // A flipped site sides with a distant one where that has drifted, and so costs a sound site some

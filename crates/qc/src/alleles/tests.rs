@@ -6,14 +6,15 @@ use futures::executor::block_on;
 use futures::future::join_all;
 
 use super::StrandVerdict::{Agreed, Divided, Outvoted, Reversed};
-use super::linkage::PackedCalls;
+use super::linkage::{Linkage, PackedCalls};
 use super::*;
 
 struct Unlinked;
 
 impl LinkageSource for Unlinked {
-    async fn measure(&self, variants: Vec<VariantIndex>) -> Vec<Linkage> {
-        neighbour_pairs(&variants).map(|_| Linkage::default()).collect()
+    async fn measure(&self, variants: Vec<VariantIndex>) -> MeasuredLinkage {
+        let pairs = neighbour_pairs(&variants).map(|_| Linkage::default()).collect();
+        MeasuredLinkage { pairs, slices: Vec::new() }
     }
 
     fn is_held_widely(&self, _: [VariantIndex; 2]) -> bool {
@@ -138,9 +139,9 @@ impl Calls {
 }
 
 impl LinkageSource for Calls {
-    async fn measure(&self, variants: Vec<VariantIndex>) -> Vec<Linkage> {
-        let packed = |at: usize| PackedCalls::new(self.0[variants[at] as usize].iter().copied());
-        neighbour_pairs(&variants).map(|[a, b]| packed(a).linkage(&packed(b))).collect()
+    async fn measure(&self, variants: Vec<VariantIndex>) -> MeasuredLinkage {
+        let packed = |&at: &VariantIndex| PackedCalls::new(self.0[at as usize].iter().copied());
+        MeasuredLinkage::of_calls(&Vec::from_iter(variants.iter().map(packed)), &variants)
     }
 
     fn is_held_widely(&self, _: [VariantIndex; 2]) -> bool {
@@ -186,12 +187,46 @@ fn linked_variants_that_are_reversed_together_do_not_vouch_for_each_other() {
 }
 
 #[test]
+fn a_variant_that_one_batch_reverses_is_set_aside() {
+    let reversed = Vec::from_iter((5..400).step_by(37));
+    for batch in [0..200, 100..260, 300..400] {
+        let mut sites = Vec::from_iter((0..5).map(Calls::new));
+        for &variant in &reversed {
+            sites[2].0[variant as usize][batch.clone()].iter_mut().for_each(|it| *it = 2.0 - *it);
+        }
+        assert_eq!(outcomes(&sites).1, [vec![], vec![], reversed.clone(), vec![], vec![]]);
+    }
+}
+
+#[test]
+fn the_only_rare_allele_is_set_aside_where_it_is_the_common_one() {
+    for variants in [40, 400] {
+        let run = async |mut sum: cofit_core::sum::LocalSum| {
+            let site = sum.site_index();
+            let variants = (0..variants).map(|index| {
+                let minor = if index == 7 { 0.03 } else { 0.48 };
+                let frequency = Some(RoughFrequency::new(minor, site == 0 && index == 7));
+                VotedVariant {
+                    index,
+                    is_palindromic: false,
+                    is_autosomal: true,
+                    holders: 6,
+                    frequency,
+                }
+            });
+            compare_alleles(variants, &Unlinked, Digest::of("test", &site), &mut sum).await.1
+        };
+        assert_eq!(block_on(join_all(local_sums(6).into_iter().map(run))).concat(), [7]);
+    }
+}
+
+#[test]
 fn a_long_stretch_of_reversed_dosages_names_its_site() {
-    let verdict_if_reversed = |stretch: std::ops::Range<u32>| {
+    let verdict_if_reversed = |is_reversed: fn(u32) -> bool| {
         let run = async |mut sum: cofit_core::sum::LocalSum| {
             let is_odd = sum.site_index() == 2;
             let variants = (0..5000).map(|index| {
-                let frequency = Some(RoughFrequency::new(0.04, is_odd && stretch.contains(&index)));
+                let frequency = Some(RoughFrequency::new(0.04, is_odd && is_reversed(index)));
                 VotedVariant {
                     index,
                     is_palindromic: false,
@@ -204,15 +239,22 @@ fn a_long_stretch_of_reversed_dosages_names_its_site() {
         };
         block_on(join_all(local_sums(5).into_iter().map(run))).remove(0)
     };
-    assert_eq!(verdict_if_reversed(1500..3500), Reversed(vec![2]));
-    assert_eq!(verdict_if_reversed(1500..2000), Agreed);
+    assert_eq!(verdict_if_reversed(|it| (1000..2100).contains(&it)), Reversed(vec![2]));
+    assert_eq!(verdict_if_reversed(|it| (1500..2000).contains(&it)), Agreed);
+    assert_eq!(verdict_if_reversed(|it| it % 2 == 0), Reversed(vec![2]));
+    assert_eq!(verdict_if_reversed(|it| it % 5 == 0), Agreed);
+}
+
+fn linkage_of(calls: [&[f64]; 2]) -> f64 {
+    let rows = calls.map(|it| PackedCalls::new(it.iter().copied()));
+    MeasuredLinkage::of_calls(&rows, &[0, 1]).pairs[0].value()
 }
 
 #[test]
 fn no_vote_on_linkage_rests_on_a_few_people_or_turns_on_one() {
     let of_carriers = |carriers: usize| {
-        let calls = PackedCalls::new((0..2000).map(|person| f64::from(person < carriers)));
-        calls.linkage(&calls).value()
+        let calls = Vec::from_iter((0..2000).map(|person| f64::from(person < carriers)));
+        linkage_of([&calls, &calls])
     };
     assert!((0..=6).all(|carriers| of_carriers(carriers) < LINKAGE_LIMITS[0]));
     let [low, high] = LINKAGE_LIMITS;
@@ -222,11 +264,10 @@ fn no_vote_on_linkage_rests_on_a_few_people_or_turns_on_one() {
 
 #[test]
 fn linkage_is_the_correlation_among_those_who_have_both_calls() {
-    let packed = |calls: [f64; 6]| PackedCalls::new(calls.repeat(500).into_iter());
     let (one, other) = ([0.0, 1.0, 2.0, 0.1, f64::NAN, 2.0], [2.0, 1.0, 1.0, 1.9, 0.0, f64::NAN]);
     // The rounded pairs are (0, 2), (1, 1), (2, 1) and (0, 2).
     let expected = -1.5 / 2.75_f64.sqrt();
-    assert!((packed(one).linkage(&packed(other)).value() - expected).abs() < 0.015);
+    assert!((linkage_of([&one.repeat(500), &other.repeat(500)]) - expected).abs() < 0.015);
 }
 
 #[test]

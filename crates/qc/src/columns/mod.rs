@@ -2,7 +2,7 @@
 //!
 //! One site's age in months, or its other code for sex, makes every row wrong, although its file is sound
 //! in itself. So each site tells the others a coarse [`profile`] of the trait, each shared covariate and
-//! each filter's column. All sites then find the same outvoted ones ([`vote`]), and the scan fails until
+//! each filter's column, and the trait's [`trends`] with those. All sites then find the same outvoted ones ([`vote`]), and the scan fails until
 //! those have recoded or [confirmed](confirmations) their columns.
 //!
 //! A profile describes all of a site's people who have not withdrawn, whatever the scan's filters keep. An
@@ -10,6 +10,7 @@
 
 mod confirmations;
 mod profile;
+mod trends;
 mod vote;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,8 +25,8 @@ use self::profile::Profile;
 use self::vote::Difference;
 use crate::{SexColumn, is_sex_column, mentions_sex};
 
-/// The length of a site's message about a trait, age and sex.
-const USUAL_MESSAGE_BYTES: usize = 128;
+/// The length of a site's message about a trait, age and sex, and their trends.
+const USUAL_MESSAGE_BYTES: usize = 256;
 /// The most memory that one site's message may take once it is decoded.
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
@@ -99,6 +100,13 @@ pub async fn compare_columns(
 ) -> Result<(), OutvotedColumns> {
     let of_males = analysis.males.as_ref().map(|males| males.column.as_str());
     let confirmed = own.confirmations.confirmed();
+    let cached = |key: ProfileKey, make: &dyn Fn() -> Option<Profile>| {
+        let mut profiles = own.profiles.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let name = key.0.clone();
+        let profile = profiles.entry(key).or_insert_with(make).clone()?;
+        let is_confirmed = confirmed.get(&name).is_some_and(|then| profile.resembles(then));
+        Some((name, (profile, is_confirmed)))
+    };
     let describe = |name: &str| {
         let is_sex = of_males == Some(name) || mentions_sex(name);
         let make = || {
@@ -106,22 +114,30 @@ pub async fn compare_columns(
                 .then(|| SexColumn::count(name, own.table, own.samples, &[], own.males).coding());
             Profile::of(own.table, own.samples, name, sexes)
         };
-        let key = (name.to_owned(), is_sex.then_some(own.males.is_empty()));
-        let mut profiles = own.profiles.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let profile = profiles.entry(key).or_insert_with(make).clone()?;
-        let is_confirmed = confirmed.get(name).is_some_and(|then| profile.resembles(then));
-        Some((name.to_owned(), (profile, is_confirmed)))
+        cached((name.to_owned(), is_sex.then_some(own.males.is_empty())), &make)
     };
     let names = compared_columns(analysis, own.table);
-    let mine: Ballot = names.into_iter().filter_map(describe).collect();
-    let message = postcard::to_stdvec(&(own.site, &mine)).expect("our own types serialise");
+    let outcome = analysis.phenotype.as_str();
+    let mut mine: Ballot = names.iter().copied().filter_map(describe).collect();
+    let is_ordered = |name: &str| mine.get(name).is_some_and(|it| trends::is_ordered(&it.0));
+    let ordered =
+        names.iter().filter(|&&it| it != outcome && is_ordered(it) && is_ordered(outcome));
+    let own_trends = Ballot::from_iter(ordered.filter_map(|&name| {
+        let make = || {
+            let both = own.table.numbers(&[outcome, name], own.samples).ok()?;
+            trends::measure(&both[0], &both[1])
+        };
+        cached((trends::name(outcome, name), None), &make)
+    }));
+    let message =
+        postcard::to_stdvec(&(own.site, &mine, &own_trends)).expect("our own types serialise");
     let messages = sum.all_gather_within(message, USUAL_MESSAGE_BYTES).await;
     let decode = |bytes: &Vec<u8>| decode_within(bytes, MAX_MESSAGE_BYTES);
-    let ballots: Vec<(SiteName, Ballot)> = messages.iter().filter_map(decode).collect();
+    let ballots: Vec<(SiteName, Ballot, Ballot)> = messages.iter().filter_map(decode).collect();
 
     let mut outvoted = BTreeMap::<_, Vec<_>>::new();
     for name in BTreeSet::from_iter(ballots.iter().flat_map(|it| it.1.keys())) {
-        let voters = ballots.iter().filter_map(|(site, all)| Some((site, all.get(name)?)));
+        let voters = ballots.iter().filter_map(|(site, all, _)| Some((site, all.get(name)?)));
         let profiles = Vec::from_iter(voters.clone().map(|(_, (profile, _))| profile));
         let role = vote::Role {
             is_trait: analysis.phenotype == *name,
@@ -133,12 +149,43 @@ pub async fn compare_columns(
             }
         }
     }
+    outvote_trends(&ballots, outcome, &mut outvoted);
+    mine.extend(own_trends);
     let is_lost = |name: &str| outvoted.iter().any(|it| it.0.0 == name && it.1.contains(own.site));
     let verdicts = mine.iter().map(|(name, (profile, _))| (name, profile, is_lost(name)));
     if let Err(error) = own.confirmations.note_votes(verdicts) {
         tracing::warn!("cannot note the outvoted columns, so they cannot be confirmed: {error}");
     }
     if outvoted.is_empty() { Ok(()) } else { Err(OutvotedColumns(outvoted)) }
+}
+
+/// Adds the sites whose trend is `outvoted`, if either column could be reversed unseen. A site whose column is
+/// already outvoted or confirmed is known to be unlike the others, and is not asked about it again.
+fn outvote_trends(
+    ballots: &[(SiteName, Ballot, Ballot)],
+    outcome: &str,
+    outvoted: &mut BTreeMap<(String, Difference), Vec<SiteName>>,
+) {
+    for (site, columns, own_trends) in ballots {
+        for column in columns.keys() {
+            let name = trends::name(outcome, column);
+            let (Some((own, false)), Some((of_outcome, false)), (of_column, false)) =
+                (own_trends.get(&name), columns.get(outcome), &columns[column])
+            else {
+                continue;
+            };
+            let is_named = |((name, _), sites): (&(String, _), &Vec<_>)| {
+                (name == outcome || name == column) && sites.contains(site)
+            };
+            let all = Vec::from_iter(ballots.iter().filter_map(|it| Some(&it.2.get(&name)?.0)));
+            if (trends::is_reversible(of_outcome, true) || trends::is_reversible(of_column, false))
+                && trends::is_outvoted(own, &all)
+                && !outvoted.iter().any(is_named)
+            {
+                outvoted.entry((name, Difference::Trend)).or_default().push(site.clone());
+            }
+        }
+    }
 }
 
 /// Returns the columns of the files whose values must mean the same at every site.

@@ -35,6 +35,7 @@ pub(super) enum Difference {
     ExchangedCases,
     Spread,
     Range,
+    Trend,
 }
 
 impl std::fmt::Display for Difference {
@@ -43,6 +44,7 @@ impl std::fmt::Display for Difference {
             Self::Codes => "has other codes",
             Self::ExchangedSexes => "codes the sexes of the genotypes the other way round",
             Self::ExchangedCases => "seems to have its cases and controls exchanged",
+            Self::Trend => "is the opposite of most sites', as if one of the two were reversed,",
             Self::Spread => "has another spread, as with another unit,",
             Self::Range => {
                 "has another range, as with another origin or a code for missing values,"

@@ -38,7 +38,7 @@ use cofit_core::{Coding, DisclosureThresholds, Row, SecureSum, VariantIndex};
 pub use self::context::BatchError;
 pub(crate) use self::context::{BatchContext, add_fields, count_sites};
 pub(crate) use self::exact_means::RoundedMean;
-pub use self::masks::{MaskColumn, MaskModel};
+pub use self::masks::{MaskColumn, MaskModel, NonCarrierSums, UnitPairs};
 use self::model::Model;
 pub use self::parts::cases::CaseFrequencies;
 pub use self::voters::PrivacyGroups;

@@ -6,19 +6,25 @@
 //!
 //! Otherwise each formula has its own set. A site never shows its coefficients, but only adds one to the count
 //! of their *label*, which is a short hash of their rounded values.
+//!
+//! A formula that holds about as well at the other sites removes no site from a total, and has no label. That is
+//! so of age and its square within a decade.
 
 use cofit_core::{Covariate, Digest, SecureSum};
 
 use super::AnalysedData;
 use super::combinations::squares_about_mean;
 use super::sharing::{MIN_MATERIAL_VARIANCE, MIN_VOTERS};
-use crate::linalg::{PackedTriangle, total};
+use crate::linalg::{PackedTriangle, add_scaled, dot, total};
 
 /// Is added to the diagonal of a matrix of correlations, so that it has an inverse.
 const RIDGE: f64 = 1e-10;
 /// Coefficients are rounded to powers of each of these. The first joins formulas whose results were rounded, and
 /// the second parts exact ones that are close.
 const GRID_RATIOS: [f64; 2] = [1.13, 1.0013];
+/// A formula has no label if it leaves this share of the variance at its site that it leaves in the whole scan. The
+/// value is part of the disclosure rules, and far stricter than [`MIN_MATERIAL_VARIANCE`].
+const MIN_SUPPLIED_VARIANCE: f64 = 0.25;
 /// The number of labels on each grid. Two formulas have the same one by chance once in so many times.
 const LABELS_PER_GRID: usize = 256;
 const LABELS_PER_COVARIATE: usize = GRID_RATIOS.len() * LABELS_PER_GRID;
@@ -32,7 +38,13 @@ pub(super) struct Formulas {
 }
 
 impl Formulas {
-    pub(super) fn of(covariates: &[&Covariate], data: &AnalysedData) -> Self {
+    /// Finds this site's formulas. Any `pooled` vectors are one for each of the `covariates`, and their products
+    /// are the covariances in the whole scan. Without them, every formula has a label.
+    pub(super) fn of(
+        covariates: &[&Covariate],
+        pooled: Option<&[Vec<f64>]>,
+        data: &AnalysedData,
+    ) -> Self {
         let (columns, ones) = (data.columns, vec![1.0; data.outcome.len()]);
         let standardise = |covariate: &&Covariate| {
             let values = columns.of_analysed(&covariate.values);
@@ -53,6 +65,14 @@ impl Formulas {
         for j in 0..count {
             let variance_inflation = inverse(j, j);
             found.are_unpredicted[j] = variance_inflation * MIN_MATERIAL_VARIANCE < 1.0;
+            let coefficients = (0..count).map(|k| inverse(j, k) / variance_inflation * factors[k]);
+            let is_supplied = |pooled| {
+                let own = 1.0 / (variance_inflation * ones.len() as f64);
+                own > MIN_SUPPLIED_VARIANCE * variance_of(coefficients, pooled)
+            };
+            if pooled.is_some_and(is_supplied) {
+                continue;
+            }
             let others = (0..count).filter(|&k| k != j && !found.are_unpredicted[j]);
             let terms = others.map(|k| (k, inverse(j, k) / variance_inflation));
             let terms = terms.filter(|it| it.1.powi(2) > MIN_MATERIAL_VARIANCE);
@@ -89,6 +109,15 @@ impl Formulas {
             |&(_, users): &(usize, i64)| users > 0 && sites - users as f64 >= MIN_VOTERS.into();
         labels.into_iter().zip(totals).filter(is_counted).map(|it| it.0).collect()
     }
+}
+
+/// Returns the variance of a combination of the covariates for which the `pooled` vectors stand.
+fn variance_of(coefficients: impl Iterator<Item = f64>, pooled: &[Vec<f64>]) -> f64 {
+    let mut sum = vec![0.0; pooled.iter().map(Vec::len).max().unwrap_or(0)];
+    for (coefficient, vector) in coefficients.zip(pooled) {
+        add_scaled(&mut sum[..vector.len()], coefficient, vector);
+    }
+    dot(&sum, &sum)
 }
 
 /// Returns the label of a formula on one `grid`. Its `terms` are places of covariates, with their coefficients.

@@ -169,7 +169,7 @@ pub async fn supplier_sets(
     }
     let varying = varying.into_iter().zip(add(sum, squares).await);
     let varying = varying.map(|((values, scale), squares)| (values, scale, squares / samples));
-    let (further, formulas) = votes_at_scales(varying, &data);
+    let (further, formulas) = votes_at_scales(varying, None, &data);
     votes.extend(further);
     voters.extend(add(sum, votes[covariates..].iter().copied().map(f64::from).collect()).await);
     let unpredicted = &voters[voters.len() - formulas.are_unpredicted.len()..];
@@ -286,17 +286,23 @@ fn further_votes(null: &NullModel, data: &AnalysedData) -> (Vec<bool>, Formulas)
         Family::Linear => null.loss / f64::from(null.samples),
         Family::Logistic => 0.0,
     };
-    let covariates = null.basis.sources_as_combinations().filter_map(|(source, combination)| {
-        let ((place, scale), variance) = (source?, dot(&combination, &combination) / null.weight());
-        Some((&columns.covariates[place].values[..], scale, variance))
-    });
-    let outcome = (&columns.outcome[..], null.outcome_scale, variance);
-    votes_at_scales([outcome].into_iter().chain(covariates), data)
+    let (mut varying, mut pooled) =
+        (vec![(&columns.outcome[..], null.outcome_scale, variance)], Vec::new());
+    for (source, combination) in null.basis.sources_as_combinations() {
+        let Some((place, scale)) = source else { continue };
+        let variance = dot(&combination, &combination) / null.weight();
+        varying.push((&columns.covariates[place].values[..], scale, variance));
+        let unit = scale.spread / null.weight().sqrt();
+        pooled.push(Vec::from_iter(combination.iter().map(|it| it * unit)));
+    }
+    votes_at_scales(varying.into_iter(), Some(&pooled), data)
 }
 
 /// Computes [`further_votes`] from the values, the scale and the pooled variance of each `varying` column.
+/// [`Formulas::of`] says what the `pooled` vectors are.
 fn votes_at_scales<'a>(
     varying: impl Iterator<Item = (&'a [f64], ColumnScale, f64)>,
+    pooled: Option<&[Vec<f64>]>,
     data: &AnalysedData,
 ) -> (Vec<bool>, Formulas) {
     let columns = data.columns;
@@ -313,7 +319,7 @@ fn votes_at_scales<'a>(
             votes.extend([squares > 0.0 || side > 0.0, squares > 0.0 || side < 0.0]);
         }
     }
-    let formulas = Formulas::of(&covariates, data);
+    let formulas = Formulas::of(&covariates, pooled, data);
     votes.extend(&formulas.are_unpredicted);
     (votes, formulas)
 }

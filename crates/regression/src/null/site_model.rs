@@ -56,6 +56,8 @@ pub struct SiteModel {
     pub(crate) conditioning_means: Vec<RoundedMean>,
     /// The model that fits the variants.
     pub(crate) fit: ModelFit,
+    /// Whether its columns may take the shared pass, which assumes dosages up to 2.
+    pub(crate) takes_shared_pass: bool,
 }
 
 impl SiteModel {
@@ -120,6 +122,7 @@ impl SiteModel {
             conditioning_means: Vec::new(),
             covariate_count: columns.covariates.len(),
             fit: ModelFit::of_plan(null.family, None),
+            takes_shared_pass: true,
         }
     }
 

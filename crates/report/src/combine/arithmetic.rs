@@ -23,7 +23,7 @@ impl Effect {
         normal_log10p(self.beta / self.se)
     }
 
-    fn weight(&self) -> f64 {
+    pub(super) fn weight(&self) -> f64 {
         (self.se * self.se).recip()
     }
 }

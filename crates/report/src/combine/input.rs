@@ -21,7 +21,7 @@ pub struct InputRow {
     pub beta: f64,
     /// Its standard error.
     pub se: f64,
-    /// The test statistic of a scan.
+    /// The test statistic, if the input gives it.
     pub chisq: f64,
     /// A scan's -log10 p.
     pub log10p: f64,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use cofit_genotypes::VariantList;
 
+use super::likelihood::CommonEffect;
 use super::page::{Test, write_page};
 use super::rows::SideBySide;
 use super::{FixedEffects, Input, InputRow};
@@ -21,6 +22,8 @@ pub struct MetaAnalysis {
     pub inputs: Vec<Input>,
     /// How many of the inputs are scans.
     pub scans: usize,
+    /// Whether the effects are those of linear regressions.
+    pub is_linear: bool,
 }
 
 impl MetaAnalysis {
@@ -52,12 +55,13 @@ impl MetaAnalysis {
     /// Fails if the file cannot be written. An earlier file at `path` is then as it was.
     pub fn write_table(&self, path: &Path) -> io::Result<u64> {
         self.side_by_side().write(path, &HEADINGS.map(String::from), |rows, cells| {
-            let combined = FixedEffects::of(rows);
+            let (common, combined) =
+                (CommonEffect::of(rows, self.is_linear), FixedEffects::of(rows));
             let people = rows.iter().filter(|row| row.effect().is_some()).map(|row| row.people);
             cells.count(people.reduce(|a, b| a + b).unwrap_or(f64::NAN));
-            cells.real(combined.map(|it| it.effect.beta));
-            cells.real(combined.map(|it| it.effect.se));
-            cells.real(combined.map(|it| it.effect.log10p()));
+            cells.real(common.map(|it| it.effect.beta));
+            cells.real(common.map(|it| it.effect.se));
+            cells.real(common.map(|it| it.log10p));
             cells.real(combined.and_then(|it| it.q));
             cells.real(combined.and_then(|it| it.heterogeneity_log10p()));
             cells.count(combined.map_or(0, |it| it.count));
@@ -74,8 +78,8 @@ impl MetaAnalysis {
         let tests = [
             Test {
                 title: "Fixed effects",
-                meaning: "This tests the inputs' mean effect, weighted by the inverse of each variance.",
-                log10p: &|rows| Some(FixedEffects::of(rows)?.effect.log10p()),
+                meaning: "This tests the one effect that best explains all inputs.",
+                log10p: &|rows| Some(CommonEffect::of(rows, self.is_linear)?.log10p),
             },
             Test {
                 title: "Heterogeneity",

@@ -7,6 +7,7 @@
 mod arithmetic;
 mod compare;
 mod input;
+mod likelihood;
 mod meta;
 mod page;
 mod plausibility;

@@ -27,7 +27,7 @@ impl MetaAnalysis {
     /// # Errors
     ///
     /// Fails if a file nearly copies another input, or if a temporary file cannot be read.
-    pub fn doubts(&self, is_linear: bool) -> io::Result<Vec<String>> {
+    pub fn doubts(&self) -> io::Result<Vec<String>> {
         let step = self.list.len().div_ceil(MAX_SAMPLED_VARIANTS).max(1);
         let (mut samples, mut notices) = (Vec::<Vec<_>>::new(), Vec::new());
         for input in self.inputs.iter().filter(|_| self.scans < self.inputs.len()) {
@@ -55,7 +55,7 @@ impl MetaAnalysis {
                 }));
             }
             match (scale(sample), scale(&samples[0])) {
-                (Some(own), Some(other)) if is_linear && (own / other).max(other / own) > MAX_SCALE_RATIO => {
+                (Some(own), Some(other)) if self.is_linear && (own / other).max(other / own) > MAX_SCALE_RATIO => {
                     notices.push(format!(
                         "the trait's deviation in {label} seems {:.2} times that in {}; if its unit or \
                          transformation differs, the combined rows are wrong",
@@ -64,7 +64,7 @@ impl MetaAnalysis {
                     ));
                 }
                 // That scale is at least 2 for a log odds ratio, and at most a half for a 0/1 trait.
-                (Some(own), _) if !is_linear && own < 1.0 => notices.push(format!(
+                (Some(own), _) if !self.is_linear && own < 1.0 => notices.push(format!(
                     "{label} has standard errors too small for log odds ratios; if it is a linear fit, \
                      as by BOLT-LMM, convert it first"
                 )),

@@ -81,8 +81,8 @@ pub fn safe_destination(results: &Results, path: &Path, lacks_rows: bool) -> Pat
 pub fn require_replaceable(results: &Results, path: &Path, lacks_rows: bool) -> io::Result<()> {
     if safe_destination(results, path, lacks_rows) != path {
         return Err(io::Error::other(format!(
-            "{} was left as it is, since it may be the last copy of rows that the ledger has lost; \
-             move it, or choose another name",
+            "{} was left as it is, since it may be the last copy of rows that the ledger has lost, \
+             or is still fetching from the sites; move it, or choose another name",
             path.display()
         )));
     }

@@ -231,6 +231,11 @@ impl Region {
         self.add_obstacle(given, "a conditional scan failed");
     }
 
+    /// Notes that the scan that conditions on `given` is held or has been interrupted, or waits for such a one.
+    pub fn add_stop(&mut self, given: Conditioning) {
+        self.add_obstacle(given, "a conditional scan has yet to run");
+    }
+
     fn add_obstacle(&mut self, given: Conditioning, obstacle: &'static str) {
         let scan = self.scans.entry(given).or_default();
         (scan.obstacle, scan.is_refitted) = (Some(obstacle), true);

@@ -60,9 +60,18 @@ impl AuditedSender {
 
     /// Writes a description of `message` to the audit log, and sends it only if that succeeded.
     pub(super) fn send(&self, message: &FromSite) {
+        self.send_as(message, |frame| frame);
+    }
+
+    /// Does the same for a message that others may [overtake](Frame::giving_way).
+    pub(super) fn send_giving_way(&self, message: &FromSite) {
+        self.send_as(message, Frame::giving_way);
+    }
+
+    fn send_as(&self, message: &FromSite, mark: fn(Frame) -> Frame) {
         if self.audit(&describe(message)) {
             update_metrics(message);
-            let frame = Frame::of(message);
+            let frame = mark(Frame::of(message));
             let reservation = self.link.reserve(frame.size_bytes());
             self.logged.send((frame, reservation)).ok();
         }

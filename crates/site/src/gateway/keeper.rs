@@ -9,15 +9,15 @@ use cofit_protocol::bundle::{self, Span};
 use cofit_protocol::keeping::{
     FromKeeper, KeeperReply, KeeperRequest, Receipt, RowSet, SentBatch, Space,
 };
-use cofit_protocol::retirement::Retirement;
 use cofit_protocol::site::FromSite;
-use cofit_protocol::{Batch, Certified, Signed};
+use cofit_protocol::{Batch, Certified};
 use cofit_transport::Reservation;
 use metrics::gauge;
-use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, interval_at};
 
 use super::GatewayState;
+use super::archive::{self, Step};
 use super::audit::AuditedSender;
 use super::copy_check::report_faults;
 use crate::blocking::run_blocking;
@@ -80,17 +80,37 @@ impl RecentRecords {
     }
 }
 
-/// Tells one coordinator what the site keeps, and answers its requests in order.
+/// Tells one coordinator what the site keeps, and answers its requests in order, except those for the archive.
 ///
 /// This is a task of its own, so that a slow disk does not delay the rounds.
 pub(super) async fn serve(sender: AuditedSender, requests: UnboundedReceiver<NumberedRequest>) {
+    let (to_archive, for_archive) = unbounded_channel();
     // In one task, the news of a fault cannot follow the report that ends it.
-    tokio::join!(biased; report_faults(&sender), report_and_answer(&sender, requests));
+    tokio::join!(
+        biased;
+        report_faults(&sender),
+        report_and_answer(&sender, requests, to_archive),
+        answer_for_archive(&sender, for_archive)
+    );
+}
+
+/// Answers the requests that use the site's archive. They have a queue of their own, since it may be slow or hang.
+async fn answer_for_archive(
+    sender: &AuditedSender,
+    mut requests: UnboundedReceiver<NumberedRequest>,
+) {
+    while let Some(request) = requests.recv().await {
+        let site = sender.site.clone();
+        for message in run_blocking(move || answer(&site, vec![request])).await {
+            sender.send(&FromSite::Keep(message));
+        }
+    }
 }
 
 async fn report_and_answer(
     sender: &AuditedSender,
     mut requests: UnboundedReceiver<NumberedRequest>,
+    to_archive: UnboundedSender<NumberedRequest>,
 ) {
     let mut health = sender.site.settings.ledger_copy.rows.health().subscribe();
     health.mark_changed();
@@ -103,6 +123,10 @@ async fn report_and_answer(
             biased;
             _ = health.changed() => Vec::from_iter(run_blocking(move || report(&site)).await),
             1.. = requests.recv_many(&mut waiting, MAX_REQUESTS_PER_SYNC) => {
+                let uses_archive = |(_, request, _): &mut NumberedRequest| {
+                    matches!(request, KeeperRequest::Archive(..) | KeeperRequest::Retire(..))
+                };
+                waiting.extract_if(.., uses_archive).for_each(|it| drop(to_archive.send(it)));
                 run_blocking(move || answer(&site, waiting)).await
             }
             _ = room_checks.tick() => {
@@ -180,7 +204,12 @@ fn answer(site: &GatewayState, requests: Vec<NumberedRequest>) -> Vec<FromKeeper
                     false => KeeperReply::Refused,
                 })
             }
-            KeeperRequest::Retire(retirement, bodies) => delete_retired(site, &retirement, &bodies),
+            KeeperRequest::Retire(retirement, bodies) => {
+                archive::take(Step::Delete, site, &retirement, bodies)
+            }
+            KeeperRequest::Archive(retirement, bodies) => {
+                archive::take(Step::Write, site, &retirement, bodies)
+            }
             KeeperRequest::Discard(discard) => {
                 let own = site.identity().public();
                 let is_proven = |challenge| discard.is_proven(challenge, &own, site.charter());
@@ -201,24 +230,6 @@ fn answer(site: &GatewayState, requests: Vec<NumberedRequest>) -> Vec<FromKeeper
         FromKeeper::Reply(number, reply.unwrap_or(KeeperReply::DiskError), space)
     };
     replies.into_iter().map(message).chain(wants_report.then(|| report(site)).flatten()).collect()
-}
-
-/// Deletes some of these `bodies`, if an approver has signed that archives have exactly those.
-fn delete_retired(
-    site: &GatewayState,
-    retirement: &Signed<Retirement>,
-    bodies: &[(u64, Digest)],
-) -> Result<KeeperReply, CopyError> {
-    let Retirement { scan, root, .. } = &retirement.body;
-    if retirement.check(site.charter()).is_err() || Retirement::root_of(scan, bodies) != *root {
-        return Ok(KeeperReply::Refused);
-    }
-    let digests = bodies.iter().map(|&(_, digest)| digest);
-    if !site.settings.ledger_copy.rows.delete_retired(&scan.0, digests)? {
-        return Ok(KeeperReply::Unfinished);
-    }
-    tracing::info!(%scan, approver = %retirement.signer, "keeps no row of a retired scan");
-    Ok(KeeperReply::Done)
 }
 
 /// Adds the records to batches that came without them, and joins the batches of each body. A short request could name one record very
@@ -257,7 +268,12 @@ pub(super) fn describe(message: &FromKeeper) -> String {
             KeeperReply::Receipt(_) => "a signed receipt for published rows".into(),
             KeeperReply::Done => "that it has deleted copies of rows, or has reported".into(),
             KeeperReply::Unfinished => "that it has deleted some rows of a retired scan".into(),
-            KeeperReply::Refused => "that it will not vouch for some rows, or delete them".into(),
+            KeeperReply::Archived(lacking) => {
+                format!("that its archive lacks {} batches of a scan", lacking.len())
+            }
+            KeeperReply::Refused => {
+                "that it will not vouch for some rows, archive them or delete them".into()
+            }
         },
     };
     format!("sent {what}, and its free space")

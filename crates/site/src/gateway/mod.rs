@@ -22,6 +22,7 @@
 //! - `ledger_log`, which keeps the site's copy of the ledger's log.
 
 mod accepted;
+mod archive;
 mod audit;
 mod cache_file;
 mod charter_exchange;
@@ -108,6 +109,8 @@ pub struct Gateway {
     pub history_dir: PathBuf,
     /// The site's copy of the ledger, which is under `history_dir` except in simulations.
     pub ledger_copy: Arc<LedgerCopy>,
+    /// The directory to which the rows of retired scans move. Without one, the site deletes none of them.
+    pub archive_dir: Option<PathBuf>,
     /// The instant from which a simulation counts the site's time. With `None`, the system's clock is read.
     pub clock_start: Option<tokio::time::Instant>,
     /// Whether the site consents to whatever an approver signs, without asking its operator.

@@ -102,6 +102,12 @@ impl GatewayState {
         kept.filter(|kept| kept.genotypes == surveyed_genotypes(manifest, layout))
     }
 
+    /// Returns whether the kept findings, of whatever genotypes, give people's sexes. This blocks the thread.
+    pub(super) fn keeps_surveyed_sexes(&self) -> bool {
+        let kept = QualityFindings::load(&self.settings.state_dir);
+        kept.ok().flatten().is_some_and(|kept| !kept.survey.males().is_empty())
+    }
+
     /// Lets `change` edit the findings about the genotypes of `manifest`, saves them and returns them.
     /// If the disk has none, the workers first survey the genotypes. This blocks the thread.
     pub(super) async fn update_findings(

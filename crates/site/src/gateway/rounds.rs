@@ -1,13 +1,13 @@
 //! Connects a job's [rounds](cofit_fitting::rounds) to the gateway's audit log and withdrawal list.
 
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use cofit_core::SecureSum;
 use cofit_core::sum::Fields;
 pub(super) use cofit_fitting::rounds::PendingTotal;
 use cofit_fitting::rounds::{JobLink, Rounds};
-use cofit_protocol::site::{JobId, Reply};
+use cofit_protocol::site::{FromSite, JobId, Reply};
 use cofit_transport::Reservation;
 use futures::future::BoxFuture;
 
@@ -35,11 +35,13 @@ pub(super) struct AuditedJobLink {
     id: JobId,
     /// The withdrawal list's last edit when the job began, if the job is one that honours them.
     pub withdrawals: OnceLock<u32>,
+    /// Whether the job's uploads give way to those of look-ups.
+    pub gives_way: AtomicBool,
 }
 
 impl AuditedJobLink {
     pub(super) fn new(sender: AuditedSender, id: JobId) -> Arc<Self> {
-        Arc::new(Self { sender, id, withdrawals: OnceLock::new() })
+        Arc::new(Self { sender, id, withdrawals: OnceLock::new(), gives_way: false.into() })
     }
 
     /// Declines if the withdrawal list has become unreadable or has grown since the job began.
@@ -62,7 +64,11 @@ impl JobLink for AuditedJobLink {
     }
 
     fn reply(&self, reply: Reply) {
-        self.sender.reply(self.id, reply);
+        // The job's next upload waits for this one's total.
+        match self.gives_way.load(Relaxed) && matches!(reply, Reply::Upload { .. }) {
+            true => self.sender.send_giving_way(&FromSite::Reply(self.id.into(), reply)),
+            false => self.sender.reply(self.id, reply),
+        }
     }
 
     fn reserve(&self, bytes: usize) -> Reservation {

@@ -8,10 +8,9 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use cofit_core::{Analysis, Digest};
+use cofit_core::{Analysis, Digest, VariantIndex};
 use cofit_genotypes::{ScoreWeights, WEIGHTS_EXTENSION};
 use cofit_phenotypes::{RegisteredScore, ScoreSource, find_beside};
-use cofit_protocol::ScanRequest;
 use cofit_transport::{AbortOnDrop, spawn};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -28,6 +27,9 @@ type Outcome = Result<Arc<[f64]>, String>;
 pub(super) struct ScoreCache {
     folder: PathBuf,
     entries: Mutex<BTreeMap<String, CacheEntry>>,
+    outlines: Mutex<BTreeMap<String, Arc<ScoreOutline>>>,
+    /// The counts of the scores' variants among the people of recent scans.
+    pub counts: super::jobs::CountCache,
 }
 
 /// One computation. It belongs to no job, since jobs start again whenever any site reconnects.
@@ -47,13 +49,15 @@ struct Scores {
 
 impl ScoreCache {
     pub(super) fn new(state_dir: &std::path::Path) -> Arc<Self> {
-        Arc::new(Self { folder: state_dir.join("scores"), entries: Mutex::default() })
+        let (entries, outlines, counts) = Default::default();
+        Arc::new(Self { folder: state_dir.join("scores"), entries, outlines, counts })
     }
 
     /// Ends the computations, and deletes the scores, of other genotypes. This blocks the thread.
     pub(super) fn delete_outdated(&self, manifest: &SiteManifest) {
         let present = manifest.digest.to_string();
         self.entries.lock().retain(|name, _| name.contains(&present));
+        self.outlines.lock().retain(|name, _| name.contains(&present));
         for file in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
             if !file.file_name().to_string_lossy().contains(&present) {
                 fs::remove_file(file.path()).ok();
@@ -95,21 +99,35 @@ pub(super) fn source(site: &GatewayState, manifest: &SiteManifest) -> Arc<dyn Sc
     Arc::new(Scores { cache, registered, genotypes: manifest.digest })
 }
 
-/// Refuses a request that would put a score beside a variant.
-///
-/// A score can be nearly one variant. A row of that variant's near copy, given the score or with the score as
-/// the trait, would then be of the few people in whom they differ, and the rules of conditioning would not apply.
-pub(super) fn check_use(site: &GatewayState, request: &ScanRequest) -> Result<(), String> {
-    let (charter, analysis) = (site.charter(), &request.analysis);
-    let has_variants = request.variants.count() > 0 || !analysis.conditioning.is_empty();
-    let is_used = |it: &&RegisteredScore| analysis.columns().any(|name| name == it.name);
-    match charter.scores.iter().find(is_used) {
-        Some(RegisteredScore { name, .. }) if has_variants => Err(format!(
-            "the score {name} cannot go with variants or --condition, since a variant and a score can \
-             differ in one person. No approval allows that. Use `cofit fit`, or --no-variants"
-        )),
-        _ => Ok(()),
+/// Returns the registered scores that `analysis` reads.
+pub(super) fn used_by(site: &GatewayState, analysis: &Analysis) -> Vec<RegisteredScore> {
+    let is_used = |score: &&RegisteredScore| analysis.columns().any(|it| it == score.name);
+    site.charter().scores.iter().filter(is_used).cloned().collect()
+}
+
+/// What the rules for a score need of its weights.
+pub(super) struct ScoreOutline {
+    /// Its variants, in ascending order.
+    pub variants: Vec<VariantIndex>,
+    /// See [`ScoreWeights::largest_share`].
+    pub largest_share: f64,
+}
+
+/// Returns a score's outline, or why the site cannot read its weights. This blocks the thread.
+pub(super) fn outline(
+    site: &GatewayState,
+    manifest: &SiteManifest,
+    score: &RegisteredScore,
+) -> Result<Arc<ScoreOutline>, String> {
+    let (name, outlines) = (file_name(manifest.digest, score), &site.scores.outlines);
+    if let Some(known) = outlines.lock().get(&name) {
+        return Ok(known.clone());
     }
+    let weights = read_weights(&site.settings.phenotypes, score, manifest)?;
+    let variants = weights.weights.iter().map(|it| it.variant).collect();
+    let outline = Arc::new(ScoreOutline { variants, largest_share: weights.largest_share() });
+    outlines.lock().insert(name, outline.clone());
+    Ok(outline)
 }
 
 /// Computes the scores that `analysis` reads, unless the site has them. A failure is reported when the score's
@@ -123,9 +141,9 @@ pub(super) async fn compute(
     manifest: &Arc<SiteManifest>,
     analysis: &Analysis,
 ) {
-    let registered = site.charter().scores.clone();
-    let used = registered.iter().filter(|score| analysis.columns().any(|it| it == score.name));
-    for mut outcome in Vec::from_iter(used.map(|score| find_or_start(site, manifest, score))) {
+    let used = used_by(site, analysis);
+    for mut outcome in Vec::from_iter(used.iter().map(|score| find_or_start(site, manifest, score)))
+    {
         outcome.wait_for(Option::is_some).await.ok();
     }
 }

@@ -214,7 +214,10 @@ impl Session {
         let disk = rustix::fs::statvfs(folder_of(path)).map_err(std::io::Error::from)?;
         if disk.f_bavail.saturating_mul(disk.f_frsize) < needed_bytes {
             let megabytes = needed_bytes.div_ceil(1_000_000);
-            let problem = format!("{name} is damaged, and its repair needs {megabytes} MB of room");
+            let problem = format!(
+                "{name} is damaged, and its repair needs {megabytes} MB of room; restarting a worker \
+                 frees what its `scratch` takes of that disk"
+            );
             return Err(CopyError::Unavailable(problem));
         }
         let rows = self.salvage_into(&draft, needs_patch);

@@ -8,7 +8,7 @@
 //!
 //! 1. Nothing sound is given up. Whatever fails its hash is missing, and the rest is still served. A
 //!    damaged file is rebuilt from its sound rows, and only then set aside. It is never deleted.
-//!    Only rows that five other sites have just vouched for are deleted.
+//!    Only rows that five other sites have just vouched for, or that its own archive has, are deleted.
 //! 2. A store counts only while its [`Health`] has no fault. Any error is a fault, and only a check
 //!    that writes, syncs and verifies clears it.
 

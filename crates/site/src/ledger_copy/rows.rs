@@ -228,13 +228,12 @@ impl RowStore {
         self.delete(&set.scan, Some(set.signers), digests).map(|()| true)
     }
 
-    /// Deletes the next few of a retired scan's bodies. Once none is left, it forgets the scan and returns true.
-    pub fn delete_retired(
+    /// Returns the first of these bodies that the store has, as many as one transaction should delete.
+    pub fn next_to_delete(
         &self,
-        scan: &str,
         digests: impl Iterator<Item = Digest> + Clone,
-    ) -> Result<bool, CopyError> {
-        let next = self.database.read(|connection| {
+    ) -> Result<Vec<Digest>, CopyError> {
+        self.database.read(|connection| {
             let mut size =
                 connection.prepare_cached("SELECT length(body) FROM bodies WHERE digest = ?1")?;
             let (mut next, mut bytes) = (Vec::new(), 0);
@@ -247,8 +246,12 @@ impl RowStore {
                 }
             }
             Ok(next)
-        })?;
-        self.delete(scan, None, &next).map(|()| next.is_empty())
+        })
+    }
+
+    /// Deletes bodies of a retired scan, which the site's archive must have. Without any, it forgets the scan.
+    pub fn delete_retired(&self, scan: &str, digests: &[Digest]) -> Result<(), CopyError> {
+        self.delete(scan, None, digests)
     }
 
     /// Deletes bodies, and forgets the marks of their scan's row sets, or of the one with these `signers`.

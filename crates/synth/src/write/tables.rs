@@ -63,7 +63,10 @@ pub(crate) fn true_loci(consortium: &SyntheticConsortium, path: &Path) -> Result
 pub(crate) fn scores(consortium: &SyntheticConsortium, folder: &Path) -> Result<(), SynthError> {
     consortium.traits.iter().try_for_each(|t| {
         create(&folder.join(format!("{}.txt", t.name)), |out| {
-            let effects = BTreeMap::from_iter(t.loci.iter().copied());
+            // Like a real score, it also has small weights on variants without an effect.
+            let count = consortium.genome.variants();
+            let others = (0..count).step_by(count.div_ceil(40) as usize).map(|it| (it, 0.002));
+            let effects = BTreeMap::from_iter(others.chain(t.loci.iter().copied()));
             writeln!(
                 out,
                 "###PGS CATALOG SCORING FILE\n#format_version=2.0\n#pgs_id=SYN_{}",

@@ -3,6 +3,7 @@
 
 mod budget;
 mod driver;
+mod pacing;
 mod queues;
 
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub(crate) use self::driver::BUFFER_BYTES;
-use crate::frame::{self, Frame, PREFIX_BYTES};
+use crate::frame::{self, Frame, MAKE_WAY_PREFIX, PREFIX_BYTES};
 use crate::{HEARTBEAT_INTERVAL, LinkError};
 pub use budget::{MemoryBudget, MemoryPool, Reservation, SharedCharge};
 use queues::LinkQueues;
@@ -23,7 +24,8 @@ use queues::LinkQueues;
 /// A decoded message may take this much more memory than its link's frame limit.
 const DECODING_SLACK_BYTES: usize = 64 << 10;
 
-/// A two-way, ordered stream of messages to one authenticated peer.
+/// A two-way stream of messages to one authenticated peer. It keeps their order, unless one
+/// [gives way](Frame::giving_way).
 pub struct Link {
     /// The key that the peer has proved to hold.
     pub peer: PublicKey,
@@ -76,6 +78,14 @@ impl Sender {
     /// Queues a message that is already encoded, as [`Sender::send`] does.
     pub fn send_frame(&self, frame: &Frame) {
         self.queues.push_outgoing(frame.clone());
+    }
+
+    /// Has both ends spread out their messages that [give way](Frame::giving_way) for the next few seconds, so that
+    /// the others do not wait behind them.
+    pub fn make_way(&self) {
+        if self.queues.pace(pacing::Pace::renew) {
+            self.queues.push_outgoing(Frame::of_bytes(MAKE_WAY_PREFIX.into()));
+        }
     }
 
     /// Counts memory that the node keeps for this peer. The link ends if that exceeds its budget.

@@ -7,8 +7,10 @@ use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::sync::{Mutex, MutexGuard};
 
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use super::budget::{LinkUsage, Reservation, SharedCharge};
+use super::pacing::Pace;
 use crate::{Frame, LinkError};
 
 /// The link ends if more than this is waiting to be written.
@@ -43,6 +45,7 @@ pub(super) struct LinkQueues {
 #[derive(Default)]
 struct QueueState {
     outgoing: Vec<(Frame, Reservation)>,
+    pace: Pace,
     incoming: VecDeque<(Vec<u8>, Reservation)>,
     incoming_bytes: usize,
     frame_limit: usize,
@@ -98,7 +101,7 @@ impl LinkQueues {
         reservation
     }
 
-    pub(super) fn push_outgoing(&self, frame: Frame) {
+    pub(super) fn push_outgoing(&self, mut frame: Frame) {
         let memory_bytes = frame.size_bytes() + FRAME_OVERHEAD_BYTES;
         let reservation = self.reserve_shared(memory_bytes, frame.charge());
         let mut state = self.state();
@@ -111,9 +114,15 @@ impl LinkQueues {
             drop(state);
             return self.end(LinkError::Backlog);
         }
+        frame.gives_way = frame.gives_way && state.pace.count(bytes, Instant::now());
         state.outgoing.push((frame, reservation));
         drop(state);
         self.to_send.notify_one();
+    }
+
+    /// Calls `visit` with the link's pace and the present time.
+    pub(super) fn pace<T>(&self, visit: impl FnOnce(&mut Pace, Instant) -> T) -> T {
+        visit(&mut self.state().pace, Instant::now())
     }
 
     /// Waits for frames to write, and takes them all. Returns `None` once the link has ended and

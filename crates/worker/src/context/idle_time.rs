@@ -13,7 +13,6 @@ use super::WorkerContext;
 use crate::BoxError;
 use crate::designs::ResolvedTask;
 use crate::messages::{PinnedChunk, TaskOutput};
-use crate::read_ahead::Claim;
 use cofit_transport::blocking::{DedicatedThread, run_blocking};
 
 /// How long a worker does without reading ahead after that has failed.
@@ -31,7 +30,7 @@ impl WorkerContext {
         loop {
             self.read_ahead.turns.idle().await;
             progress.mark_unchanged();
-            match self.read_next_chunk(&mut thread).await {
+            match self.read_next_chunks(&mut thread).await {
                 Ok(true) => yield_now().await,
                 Ok(false) => drop(progress.changed().await),
                 Err(error) => {
@@ -44,22 +43,28 @@ impl WorkerContext {
         }
     }
 
-    /// Reads one chunk ahead. Returns `false` if none is wanted, or there is no room.
-    async fn read_next_chunk(
+    /// Reads a chunk or two ahead. Returns `false` if none is wanted, or there is no room.
+    async fn read_next_chunks(
         self: &Arc<Self>,
         (thread, scratch): &mut (DedicatedThread, Scratch),
     ) -> Result<bool, BoxError> {
         let this = self.clone();
         let claim = move || this.read_ahead.claim(this.source.store.inventory());
-        let Some(claim @ Claim { chunk, .. }) = run_blocking(claim).await? else {
+        let mut claims = Vec::new();
+        for claim in run_blocking(claim).await? {
+            let mut wanted = self.source.variants_of(claim.chunk);
+            wanted.retain(|it| {
+                claim.tasks.iter().any(|one| one.variants().binary_search(it).is_ok())
+            });
+            let records = self.fetch(claim.chunk, wanted).await?;
+            claims.push((claim, records));
+        }
+        if claims.is_empty() {
             return Ok(false);
-        };
-        let mut wanted = self.source.variants_of(chunk);
-        wanted.retain(|it| claim.tasks.iter().any(|one| one.variants().binary_search(it).is_ok()));
-        let records = self.fetch(chunk, wanted).await?;
+        }
         let (read_ahead, runtime) = (self.read_ahead.clone(), Handle::current());
         let mut memory = std::mem::take(scratch);
-        let read = move || (read_ahead.read(claim, &records, runtime, &mut memory), memory);
+        let read = move || (read_ahead.read(&claims, runtime, &mut memory), memory);
         let outcome;
         (outcome, *scratch) = thread.run(read).await;
         outcome.map(|()| true)

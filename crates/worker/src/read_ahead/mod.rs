@@ -15,12 +15,12 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
-use cofit_core::{CHUNK_VARIANTS, VariantIndex};
+use cofit_core::CHUNK_VARIANTS;
 use cofit_genotypes::{Chunk, Inventory};
 use cofit_kernels::{ChunkTask, EarlyRead, Scratch};
 use cofit_protocol::Selection;
 use cofit_protocol::site::MAX_GROUP_MEMBERS;
-use cofit_regression::{DosageCounts, Partials, SampleGroup, Task, Work};
+use cofit_regression::{Partials, SampleGroup, Task, Work};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
@@ -34,11 +34,18 @@ use crate::BoxError;
 /// The disk space of a site's workers together. Derived: it holds the 200 million rows that a site's workers
 /// read in a quarter of an hour at most, if they are to finish a week's scans in half an hour.
 const MAX_SITE_BYTES: u64 = 48_000_000_000;
-/// A worker's disk space is at most this many times its memory. The index then takes about a thirtieth of that.
+/// A worker's disk space is at most this many times its memory. The index then takes about a sixteenth of that.
 const MAX_DISK_PER_MEMORY_BYTE: u64 = 3;
+/// The most chunks that a reader computes together. One chunk leaves its last register of variants half empty on
+/// average. Tuned, as is the next limit: `journal/leaner-first-read.md` has the measurements.
+const MAX_JOINT_CHUNKS: usize = 2;
+/// With fewer samples, it costs more to hand several chunks' rows back than their products gain.
+const MIN_JOINT_SAMPLES: usize = 50_000;
+/// A scan with fewer chunks in stock may soon wait for its next one, which is therefore computed alone.
+const MIN_JOINT_STOCK: usize = 4;
 
-/// The limit on the carriers, some variants, and their counts.
-type Counts = (Option<u32>, Vec<VariantIndex>, Vec<DosageCounts>);
+/// A task of counting, and its reply. Both are as compact on the disk as on a link.
+type Counts = (Task, Partials);
 
 /// What a worker has read ahead, and what it will. It outlives the links to the gateway.
 pub(super) struct ReadAhead {
@@ -70,7 +77,8 @@ enum ChunkRead {
     Awaited(Counts),
 }
 
-/// A chunk that one thread is going to read ahead, with each scan's task of counting it.
+/// A chunk that one thread is going to read ahead, with each scan's task of counting it. Claims that are made together
+/// share their attempt.
 pub(super) struct Claim {
     pub chunk: PinnedChunk,
     pub tasks: Vec<ResolvedTask>,
@@ -168,31 +176,38 @@ impl ReadAhead {
         Some(reads.keys().next()?.number..reads.keys().next_back()?.number + 1)
     }
 
-    /// Chooses the chunk that will be needed soonest, if the budget has room. This blocks the thread.
-    pub(super) fn claim(&self, store: &Inventory) -> Result<Option<Claim>, BoxError> {
+    /// Chooses the chunks that will be needed soonest, if the budget has room. This blocks the thread.
+    pub(super) fn claim(&self, store: &Inventory) -> Result<Vec<Claim>, BoxError> {
         let share = *self.share.lock();
         if !self.scans.lock().values_mut().any(|scan| scan.next(store, share).is_some()) {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         let file = self.open_file()?;
         let all = u64::from(store.variants.div_ceil(CHUNK_VARIANTS)) * share.count as u64;
         let own_bytes = MAX_SITE_BYTES / all.max(1) * store.chunks.len() as u64;
         if !file.has_room(own_bytes.min(self.max_bytes))? {
-            return Ok(None);
+            return Ok(Vec::new());
         }
-        let mut scans = self.scans.lock();
-        let soonest = scans.values_mut().filter_map(|scan| scan.next(store, share)).min();
-        let Some((_, chunk)) = soonest else { return Ok(None) };
-        let attempt = Arc::new(Attempt::new());
+        let (mut scans, attempt, mut claims) =
+            (self.scans.lock(), Arc::new(Attempt::new()), Vec::new());
         let claimed = Arc::new(ChunkRead::Claimed(attempt.clone()));
-        let tasks = scans.values_mut().filter_map(|scan| {
-            scan.next(store, share).filter(|&(_, next)| next == chunk)?;
-            scan.reads.insert(chunk, claimed.clone());
-            let variants = store.variants_of(chunk.number).filter(|&it| scan.variants.contains(it));
-            let task = Task::new(variants.collect(), scan.progress.as_ref()?.0.clone());
-            Some(ResolvedTask { design: scan.design.clone(), task })
-        });
-        Ok(Some(Claim { chunk, tasks: tasks.take(MAX_GROUP_MEMBERS).collect(), file, attempt }))
+        let mut has_time = store.sample_ids.len() >= MIN_JOINT_SAMPLES;
+        while claims.is_empty() || has_time && claims.len() < MAX_JOINT_CHUNKS {
+            let soonest = scans.values_mut().filter_map(|scan| scan.next(store, share)).min();
+            let Some((_, chunk)) = soonest else { break };
+            let tasks = scans.values_mut().filter_map(|scan| {
+                scan.next(store, share).filter(|&(_, next)| next == chunk)?;
+                has_time &= scan.reads.len() >= MIN_JOINT_STOCK;
+                scan.reads.insert(chunk, claimed.clone());
+                let variants =
+                    store.variants_of(chunk.number).filter(|&it| scan.variants.contains(it));
+                let task = Task::new(variants.collect(), scan.progress.as_ref()?.0.clone());
+                Some(ResolvedTask { design: scan.design.clone(), task })
+            });
+            let tasks = tasks.take(MAX_GROUP_MEMBERS).collect();
+            claims.push(Claim { chunk, tasks, file: file.clone(), attempt: attempt.clone() });
+        }
+        Ok(claims)
     }
 
     fn open_file(&self) -> std::io::Result<Arc<SpillFile>> {
@@ -202,33 +217,35 @@ impl ReadAhead {
         Ok(file)
     }
 
-    /// Computes what is still wanted of `claim`, and stores it. This blocks the thread, which takes turns with the
-    /// requests of the `runtime`.
+    /// Computes what is still wanted of some `claims` that were made together, and stores it. This blocks the thread,
+    /// which takes turns with the requests of the `runtime`.
     pub(super) fn read(
         &self,
-        mut claim: Claim,
-        chunk: &Chunk,
+        claims: &[(Claim, Arc<Chunk>)],
         runtime: Handle,
         scratch: &mut Scratch,
     ) -> Result<(), BoxError> {
-        let mut designs = Vec::new();
-        claim.tasks.retain(|ResolvedTask { design, .. }| {
-            let is_claimed = |scan: &FollowedScan| scan.reads.contains_key(&claim.chunk);
-            if !self.scans.lock().get(&design.id).is_some_and(is_claimed) {
-                return false;
+        let Some((Claim { attempt, .. }, _)) = claims.first() else { return Ok(()) };
+        let mut wanted = Vec::new();
+        for (claim, chunk) in claims {
+            for one @ ResolvedTask { design, .. } in &claim.tasks {
+                let is_claimed = |scan: &FollowedScan| scan.reads.contains_key(&claim.chunk);
+                if !self.scans.lock().get(&design.id).is_some_and(is_claimed) {
+                    continue;
+                }
+                match design.kept() {
+                    Some(prepared) => wanted.push((claim, one, chunk, prepared)),
+                    None => self.pause(design.id),
+                }
             }
-            let is_prepared = design.kept().map(|prepared| designs.push(prepared)).is_some();
-            if !is_prepared {
-                self.pause(design.id);
-            }
-            is_prepared
-        });
-        let tasks = claim.tasks.iter().zip(&designs);
-        let tasks = tasks.map(|(one, design)| (ChunkTask { chunk, design, task: &one.task }, true));
-        self.turns.read(&claim.attempt, runtime, || {
+        }
+        let tasks = wanted
+            .iter()
+            .map(|(_, one, chunk, design)| (ChunkTask { chunk, design, task: &one.task }, true));
+        self.turns.read(attempt, runtime, || {
             let results = cofit_kernels::run_reading_early(&Vec::from_iter(tasks), scratch)?;
-            let mut results = claim.tasks.iter().zip(results);
-            Ok(results.try_for_each(|(task, result)| self.store(&claim, task, result))?)
+            let mut results = wanted.iter().zip(results);
+            Ok(results.try_for_each(|((claim, one, ..), result)| self.store(claim, one, result))?)
         })
     }
 
@@ -239,8 +256,7 @@ impl ReadAhead {
         ResolvedTask { design, task }: &ResolvedTask,
         (counts, first_read): (Partials, Option<EarlyRead>),
     ) -> std::io::Result<()> {
-        let Partials::Counts(counts) = counts else { return Ok(()) };
-        let counts = (counted_up_to(task.work()), task.variants().into(), counts);
+        let counts = (task.clone(), counts);
         let read = if attempt.is_wanted() && design.early_reads.make_room() {
             first_read.into_iter().for_each(|read| design.early_reads.keep(*chunk, read));
             ChunkRead::Awaited(counts)
@@ -301,7 +317,7 @@ impl ReadAhead {
             return None;
         }
         let wanted = counted_up_to(task.work())?;
-        let (enough, variants, counts): Counts = match &*stored {
+        let (counted, reply): Counts = match &*stored {
             ChunkRead::Claimed(_) => return None,
             ChunkRead::Stored { counts, .. } => counts.read()?,
             ChunkRead::Awaited(counts) => {
@@ -310,9 +326,10 @@ impl ReadAhead {
                 counts.clone()
             }
         };
-        let of = |variant| Some(counts[variants.binary_search(variant).ok()?]);
+        let Partials::Counts(counts) = reply else { return None };
+        let of = |variant| Some(counts[counted.variants().binary_search(variant).ok()?]);
         let counts = task.variants().iter().map(of).collect::<Option<_>>()?;
-        (enough == Some(wanted)).then_some(Partials::Counts(counts))
+        (counted_up_to(counted.work()) == Some(wanted)).then_some(Partials::Counts(counts))
     }
 }
 

@@ -1,5 +1,6 @@
 //! Follows a scan through the variant list, to tell which chunks it will count next.
 
+use std::cmp::max_by_key;
 use std::ops::Range;
 
 /// Counts arrive at most this many chunks out of order. Derived: the coordinator's window has at most
@@ -10,7 +11,7 @@ const MAX_DISORDER_CHUNKS: u32 = 4096;
 pub(super) struct Position {
     /// The chunks that it has passed since it last jumped back.
     passed: Range<u32>,
-    /// Those that it had passed before that.
+    /// The most that it had passed before any such jump.
     passed_earlier: Range<u32>,
     /// The first chunk that has not been considered for reading ahead.
     next: u32,
@@ -24,8 +25,15 @@ impl Position {
 
     /// Notes that the scan has asked for the counts of `chunk`.
     pub(super) fn note_count(&mut self, chunk: u32) {
-        if chunk < self.oldest_in_use() {
-            *self = Self { passed_earlier: self.passed.clone(), ..Self::at(chunk) };
+        if self.passed.end <= self.passed_earlier.start && self.passed_earlier.contains(&chunk) {
+            // The count is from before the scan wrapped around.
+            return;
+        }
+        // In a short list, a scan that wraps around steps back no further than a late count.
+        if chunk < self.oldest_in_use().max(self.passed.start) {
+            let longer =
+                max_by_key(self.passed_earlier.clone(), self.passed.clone(), |it| it.len());
+            *self = Self { passed_earlier: longer, ..Self::at(chunk) };
         }
         self.passed.end = self.passed.end.max(chunk + 1);
         self.next = self.next.max(self.passed.end);
@@ -71,6 +79,22 @@ mod tests {
         position.note_count(10);
         assert_eq!(position.next(every_tenth), Some((9, 20)));
         position.note_count(20);
+        assert_eq!(position.next(every_tenth), None);
+    }
+
+    #[test]
+    fn a_scan_of_a_short_list_is_followed_after_it_wraps_around() {
+        let mut position = Position::at(500);
+        [620, 10].into_iter().for_each(|chunk| position.note_count(chunk));
+        assert_eq!(position.next(every_tenth), Some((9, 20)));
+    }
+
+    #[test]
+    fn counts_may_overtake_each_other_where_the_scan_wraps_around() {
+        let mut position = Position::at(5000);
+        [9990, 10, 9980, 0, 9970, 20].into_iter().for_each(|chunk| position.note_count(chunk));
+        assert_eq!(position.next(every_tenth), Some((9, 30)));
+        position.note_count(4990);
         assert_eq!(position.next(every_tenth), None);
     }
 }

@@ -26,7 +26,7 @@ struct Load {
 /// Counts one request until it is dropped.
 pub(crate) struct RequestTurn(Arc<Turns>);
 
-/// One reader's work on one chunk.
+/// One reader's work on the chunks that it has claimed together.
 pub(crate) struct Attempt {
     is_wanted: AtomicBool,
     /// Has no permits, and is closed when the attempt ends.

@@ -9,7 +9,7 @@ use cofit_protocol::history::{
     Approval, Basis, HistoryOutcome, HistoryTask, HistoryUpdate, RebuildRequest,
 };
 use cofit_protocol::site::{ContextId, Job, ToSite};
-use cofit_protocol::{Plan, Signed, Verdict};
+use cofit_protocol::{Freeze, Plan, ReversedVariants, Signed, Verdict};
 
 use crate::attacker::{Epoch, MaliciousCoordinator, copies, signed};
 use crate::testbed::{COMMON, SAMPLES_PER_SITE, SITES, Testbed, dosage, identity};
@@ -65,6 +65,61 @@ fn genotypes_change_only_with_an_approver_even_before_the_first_scan() {
             assert_eq!(freeze_and_scan(&mut attacker).await.is_ok(), passes, "{signer}");
         }
     });
+}
+
+/// Makes the later half of a site's variants rare, and has the last count the other allele if it `is_reversed`. The
+/// vote learns from the others what a rare allele is worth.
+fn write_last_variant(testbed: &Testbed, site: &str, is_reversed: bool) {
+    let last = testbed.list.len() - 1;
+    testbed.write_store(site, SAMPLES_PER_SITE, |sample, variant| {
+        let is_carrier = (sample + 13 * variant as usize) % SAMPLES_PER_SITE < 12;
+        match is_carrier {
+            _ if variant < last / 2 => dosage(site, sample, variant),
+            true => 1,
+            false => 2 * u16::from(is_reversed && variant == last),
+        }
+    });
+}
+
+/// Returns what the site "a" sets aside in a second freeze, once it has lost its note of the first and the
+/// coordinator withholds that. Its last variant is reversed, and so are the others' where `are_reversed` says so.
+async fn set_aside_without_a_note(are_reversed: [bool; 2], is_scanned: bool) -> ReversedVariants {
+    let testbed = Testbed::with_admission(400);
+    SITES
+        .iter()
+        .for_each(|&site| write_last_variant(&testbed, site, site == "a" || are_reversed[0]));
+    let (mut attacker, epoch, freeze) = MaliciousCoordinator::frozen_in(testbed).await;
+    if is_scanned {
+        let request = attacker.testbed.request(freeze.digest, "height");
+        attacker.scan(epoch, freeze, request).await.unwrap();
+    }
+    for site in SITES {
+        attacker.testbed.stop(site);
+        write_last_variant(&attacker.testbed, site, site == "a" || are_reversed[1]);
+        attacker.testbed.restart(site);
+        attacker.accept_sites(1).await;
+    }
+    let epoch = attacker.epoch(&SITES).await.unwrap();
+    let request = Signed::new(attacker.freeze_request().body, &identity("approver"));
+    attacker.run_history_job(epoch, HistoryTask::Freeze(request)).await.unwrap();
+    attacker.take_freeze(epoch).await.decode::<Freeze>().reversed_at(&"a".into()).clone()
+}
+
+#[test]
+fn a_withheld_freeze_does_not_take_a_sites_part_out_of_a_row() {
+    let lists = |is_scanned| {
+        let found = run(None, set_aside_without_a_note([true, false], is_scanned));
+        [found.missing, found.withheld]
+    };
+    assert_eq!([lists(false), lists(true)], [[vec![399], vec![]], [vec![], vec![399]]]);
+}
+
+/// See `journal/bugs/withheld-freeze-shows-reversed-part.md`.
+#[test]
+#[should_panic(expected = "the row gains the site's part")]
+fn a_withheld_freeze_does_not_put_a_sites_part_back_into_a_row() {
+    let found = run(None, set_aside_without_a_note([false, true], true));
+    assert!(found != ReversedVariants::default(), "the row gains the site's part");
 }
 
 /// Scans a trait, corrects one person's value, and returns the context of the same scan again.

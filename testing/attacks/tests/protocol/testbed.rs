@@ -288,6 +288,7 @@ impl Testbed {
             withdrawn: Some(self.path(site, "withdrawn")),
             peer_memory_bytes: self.peer_memory_bytes,
             clock_start: None,
+            archive_dir: Some(self.path(site, "archive")),
             ledger_copy: self
                 .ledger_copies
                 .entry(site)

@@ -5,6 +5,7 @@
 
 use std::cell::Cell;
 use std::fs;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use cofit_core::{Digest, LogEntry};
@@ -50,10 +51,7 @@ pub(crate) async fn run(cluster: &Cluster, mut rng: Rng) -> Result<(), &'static 
     let bodies = bodies_at_sites(cluster, &digests);
 
     for _ in 0..rng.u8(1..=2) {
-        cluster
-            .archives()
-            .iter()
-            .for_each(|it| fs::create_dir_all(it).expect("scratch is writable"));
+        all_archives(cluster).for_each(|it| fs::create_dir_all(it).expect("scratch is writable"));
         for command in [Command::Retire, Command::Recall] {
             for _ in 0..rng.u8(1..=3) {
                 disks.back_up();
@@ -68,6 +66,13 @@ pub(crate) async fn run(cluster: &Cluster, mut rng: Rng) -> Result<(), &'static 
             insist(cluster, command, &id).await?;
             if command == Command::Retire {
                 until_nobody_has(cluster, &digests, &id).await?;
+                let folders = cluster.member_sites().into_iter();
+                let folders = Vec::from_iter(folders.map(|it| cluster.sites_archive().join(it)));
+                let whole = folders.iter().filter(|it| archive_has(it, &bodies)).count();
+                if whole < KEEPERS.min(folders.len()) {
+                    let loss = format!("only {whole} sites have a retired scan in their archives");
+                    lock(&cluster.trace).losses.push(loss);
+                }
                 disks.back_up();
                 damage_an_archive(cluster, &mut rng);
                 require_same_exports(cluster, before.clone()).await;
@@ -77,10 +82,7 @@ pub(crate) async fn run(cluster: &Cluster, mut rng: Rng) -> Result<(), &'static 
                 }
             }
         }
-        cluster
-            .archives()
-            .iter()
-            .for_each(|it| fs::remove_dir_all(it).expect("scratch is writable"));
+        all_archives(cluster).for_each(|it| fs::remove_dir_all(it).expect("scratch is writable"));
         Disaster { spares_histories: true, ..Disaster::default() }.strike(disks).await;
         recover(disks).await?;
         require_same_exports(cluster, before.clone()).await;
@@ -92,7 +94,7 @@ pub(crate) async fn run(cluster: &Cluster, mut rng: Rng) -> Result<(), &'static 
 async fn attempt(cluster: &Cluster, command: Command, id: &ScanId) -> bool {
     let mut approver = cluster.analyst("analyst");
     let outcome = match command {
-        Command::Retire => approver.retire(id).await.map(drop),
+        Command::Retire => approver.retire(id, |_| {}).await.map(drop),
         Command::Recall => approver.recall(id, |_| {}).await,
     };
     tracing::info!("{command:?}: {outcome:?}");
@@ -119,9 +121,9 @@ async fn attempt_among_faults(
 ) -> Result<(), &'static str> {
     let cluster = disks.cluster;
     if cluster.bug == Some(InjectedBug::DeletedBeforeArchived) {
-        let digests = Inventory::published(cluster).await.bodies;
+        let digests = Vec::from_iter(Inventory::published(cluster).await.bodies);
         for copy in cluster.member_sites().into_iter().map(|site| cluster.ledger_copy(site)) {
-            copy.rows.delete_retired(&id.0, digests.iter().copied()).expect("memory is writable");
+            copy.rows.delete_retired(&id.0, &digests).expect("memory is writable");
         }
         sleep(2 * COUNT_INTERVAL).await;
     }
@@ -160,17 +162,22 @@ fn bodies_at_sites(cluster: &Cluster, digests: &[Digest]) -> Vec<Vec<u8>> {
     digests.iter().map(|digest| at_any_site(digest).expect("it is published")).collect()
 }
 
-/// Returns whether each archive has a finished file with the bytes of all `bodies`.
+fn all_archives(cluster: &Cluster) -> impl Iterator<Item = PathBuf> {
+    cluster.archives().into_iter().chain([cluster.sites_archive()])
+}
+
 fn archives_have(cluster: &Cluster, bodies: &[Vec<u8>]) -> bool {
+    cluster.archives().iter().all(|archive| archive_has(archive, bodies))
+}
+
+/// Returns whether an archive has a finished file with the bytes of all `bodies`.
+fn archive_has(archive: &Path, bodies: &[Vec<u8>]) -> bool {
     let has_all = |file: fs::DirEntry| {
         let bytes = fs::read(file.path()).unwrap_or_default();
         file.path().extension().is_some_and(|it| it == "rows")
             && bodies.iter().all(|body| bytes.windows(body.len()).any(|it| it == body))
     };
-    cluster
-        .archives()
-        .iter()
-        .all(|archive| fs::read_dir(archive).into_iter().flatten().flatten().any(has_all))
+    fs::read_dir(archive).into_iter().flatten().flatten().any(has_all)
 }
 
 /// Returns once a batch has too few copies and is not in both archives, and records that.

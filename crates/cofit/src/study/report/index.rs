@@ -18,7 +18,9 @@ pub(super) fn titled(study: &str) -> Page {
 /// Returns the whole page. `thresholds` says what was sought, and `problems` what the report lacks.
 pub(super) fn page(study: &str, tables: &Tables, thresholds: &str, problems: &[String]) -> Page {
     let mut page = titled(study);
-    problems.iter().for_each(|problem| page.warning(problem));
+    if !problems.is_empty() {
+        page.warning("This report is not whole. The end of the page says what it lacks.");
+    }
     page.note(&format!("{thresholds} The files beside this page have all columns and digits."));
     let traits = ["NAME", "MODEL", "#N", "#N_CASES", "#N_ESTIMATES", "#LAMBDA", "#N_LOCI", "NOTES"];
     add(&mut page, "Traits", traits, &tables.traits, |_| true);
@@ -34,6 +36,10 @@ pub(super) fn page(study: &str, tables: &Tables, thresholds: &str, problems: &[S
         probability.is_some_and(|it| it > crate::scan::coloc::MIN_SHARED_PROBABILITY)
     });
     add(&mut page, "Fits", ["NAME", "TERM", "#BETA", "#SE", "#P", "#N"], &tables.fits, |_| true);
+    if !problems.is_empty() {
+        page.heading("What this report lacks");
+        problems.iter().for_each(|problem| page.warning(problem));
+    }
     page
 }
 

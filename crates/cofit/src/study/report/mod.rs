@@ -1,15 +1,19 @@
 //! `cofit study report`, which writes a paper's tables and figures, and a deposit for the GWAS Catalog.
 //!
-//! It holds one scan's rows at a time, and keeps only the text of the tables.
+//! It holds the rows of the scan that it is writing and of those whose [`searches`] are running. Of the others it
+//! keeps only the text of the tables.
 
 mod index;
+mod searches;
 mod table;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use cofit_client::{Analyst, Error, genome_build, require_whole_study, snapshot};
-use cofit_genotypes::VariantList;
+use cofit_client::strata::complete_results;
+use cofit_client::{Analyst, FrozenVariants, frozen, genome_build, require_whole_study, snapshot};
 use cofit_protocol::StudyRow;
 use cofit_protocol::analyst::ScanStatus;
 use cofit_report::gene_tests::{GENE_WIDE_LOG10P, gene_tests, write_gene_table, write_mask_table};
@@ -17,14 +21,16 @@ use cofit_report::signals::{ColocPriors, Thresholds};
 use cofit_report::{Genes, Report, Results, export_cells, export_columns, write_deposit};
 use serde_json::json;
 
+use self::searches::{Searched, Searches};
 use self::table::Table;
 use super::{StudyName, is_complete, require_more_than_dry_run, status, wait_for_all};
 use crate::fit;
 use crate::last_copy::require_replaceable;
 use crate::output::Printer;
 use crate::scan::export::MetadataArgs;
+use crate::scan::joined_by_site;
 use crate::scan::loci::{self, LEAD_COLUMNS, Line, SIGNAL_COLUMNS};
-use crate::scan::stepwise::{Locus, Source, obstacle, print_caveats};
+use crate::scan::stepwise::{Locus, Source, obstacle, require_no_stops};
 use crate::scan::{coloc, thresholds::ThresholdArgs};
 
 const INDEX: &str = "index.html";
@@ -79,6 +85,7 @@ struct Tables {
     traits: Table,
     loci: Table,
     signals: Table,
+    caveats: Table,
     coloc: Table,
     fits: Table,
 }
@@ -91,6 +98,11 @@ struct Writer<'a> {
     /// Whether the folder had a report before.
     is_repeat: bool,
     tables: Tables,
+    /// The variants of the last scan's freeze, which the next probably has too.
+    frozen: Option<FrozenVariants>,
+    searches: Searches,
+    /// The number of deposits that the GWAS Catalog would not take, for each reason.
+    unfit_deposits: BTreeMap<String, usize>,
     /// The name, the digest of the variant list and the signals of each scan so far, for `--coloc`.
     searched: Vec<(String, cofit_core::Digest, Vec<Locus>)>,
 }
@@ -104,6 +116,8 @@ struct Findings {
     signals: Option<usize>,
     genes: Option<usize>,
     notes: Vec<String>,
+    /// What the report lacks of it, in a phrase that follows its name.
+    problem: Option<String>,
 }
 
 /// Waits for the study, writes the report of its complete scans, and then fails if anything is lacking.
@@ -115,7 +129,7 @@ pub(super) async fn run(analyst: &mut Analyst, args: &ReportArgs, output: &Print
     let scans = wait_for_all(analyst, study).await?;
     require_whole_study(study, &scans)?;
     require_more_than_dry_run(study, &scans)?;
-    for freeze in std::collections::BTreeSet::from_iter(scans.iter().map(|it| it.freeze)) {
+    for freeze in BTreeSet::from_iter(scans.iter().map(|it| it.freeze)) {
         args.metadata.check(analyst, freeze).await?;
         if let Some(genes) = &genes {
             loci::check_build(analyst, genes, freeze).await?;
@@ -127,16 +141,41 @@ pub(super) async fn run(analyst: &mut Analyst, args: &ReportArgs, output: &Print
         page.warning("This report is unfinished. Repeat the command that began it.");
         page.write(&folder.join(INDEX))?;
     }
-    let (tables, searched) = Default::default();
-    let mut writer = Writer { args, thresholds, genes, is_repeat, tables, searched };
-    let mut problems = Vec::new();
-    for scan in &scans {
-        let mut findings = Findings { notes: scan.notices.clone(), ..Findings::default() };
-        if let Some(problem) = writer.add(analyst, scan, &mut findings).await? {
-            problems.push(format!("{} {problem}", status::name(scan)));
-            findings.notes.push(format!("it {problem}"));
+    let (tables, frozen, searches, unfit_deposits, searched) = Default::default();
+    let mut writer = Writer {
+        args,
+        thresholds,
+        genes,
+        is_repeat,
+        tables,
+        frozen,
+        searches,
+        unfit_deposits,
+        searched,
+    };
+    let mut findings = Vec::<Findings>::new();
+    for (place, scan) in scans.iter().enumerate() {
+        let name = status::name(scan);
+        let is_new = scans[..place].iter().all(|it| status::name(it) != name);
+        ensure!(is_new, "two scans of the study have the name {name}");
+        let mut found = Findings { notes: joined_by_site(&scan.notices), ..Findings::default() };
+        if let Some(source) = writer.add(analyst, scan, &mut found).await? {
+            writer.searches.start(analyst, place, source).await?;
         }
-        writer.tables.traits.extend(&TRAIT_COLUMNS, [trait_cells(scan, findings)]);
+        findings.push(found);
+        let is_last = place + 1 == scans.len();
+        while let Some(searched) = writer.searches.make_room(analyst, is_last).await? {
+            let place = searched.place;
+            writer.add_signals(status::name(&scans[place]), searched, &mut findings[place]);
+        }
+    }
+    let mut problems = Vec::new();
+    for (scan, mut found) in scans.iter().zip(findings) {
+        if let Some(problem) = &found.problem {
+            problems.push(format!("{} {problem}", status::name(scan)));
+            found.notes.push(format!("it {problem}"));
+        }
+        writer.tables.traits.extend(&TRAIT_COLUMNS, [trait_cells(scan, found)]);
     }
     problems.extend(scans.iter().find_map(ScanStatus::why_unconfirmed).cloned());
     writer.finish(&problems, output)?;
@@ -206,26 +245,29 @@ fn add_lines(
 }
 
 impl Writer<'_> {
-    /// Adds a scan to the tables, and writes its own files. Says what it lacks, in a phrase that follows its name.
+    /// Adds a scan to the tables, and writes its own files. Returns it if its signals are to be sought.
     async fn add(
         &mut self,
         analyst: &mut Analyst,
         scan: &ScanStatus,
         found: &mut Findings,
-    ) -> Result<Option<String>> {
+    ) -> Result<Option<Arc<Source>>> {
         let name = status::name(scan);
         StudyRow::check_name(name).map_err(anyhow::Error::msg)?;
-        let is_new = self.tables.traits.rows.iter().all(|it| it["NAME"] != name);
-        ensure!(is_new, "two scans of the study have the name {name}");
         if scan.variants == 0 || !is_complete(scan) {
             let columns = [&fit::table::NAME_COLUMNS[..], &fit::table::COLUMNS].concat();
             let fit = fit::read(analyst, scan).await?;
             let add = |fit| self.tables.fits.extend(&columns, fit::table::named_rows(scan, &fit));
-            return Ok(fit.map(add).err());
+            found.problem = fit.map(add).err();
+            return Ok(None);
         }
         let snapshot = snapshot(analyst, &scan.id).await?;
-        let (mut results, _, missing) = analyst.results_as_of(snapshot.clone()).await?;
-        ensure!(missing.is_none(), Error::MissingRows);
+        let variants = match self.frozen.take().filter(|it| it.digest == scan.freeze) {
+            Some(known) => known,
+            None => frozen(analyst, scan.freeze).await?,
+        };
+        let variants = self.frozen.insert(variants);
+        let mut results = complete_results(analyst, snapshot.clone(), variants).await?;
         if self.is_repeat {
             require_replaceable(analyst, &results, &self.args.out.join(INDEX)).await?;
         }
@@ -249,23 +291,31 @@ impl Writer<'_> {
             found.notes.push(format!("the search for signals {why}"));
             return Ok(None);
         }
-        let source = Source::open(analyst, &scan.id, &results, self.thresholds).await?;
-        let loci = match source.signals(analyst, |_| true).await {
+        Source::open(analyst, &scan.id, results, self.thresholds).await.map(Some)
+    }
+
+    /// Adds the outcome of a scan's search to the tables.
+    fn add_signals(&mut self, name: &str, searched: Searched, found: &mut Findings) {
+        let results = &searched.source.results;
+        let loci = match searched.loci {
             Ok(loci) => loci,
-            Err(error) if matches!(error.downcast_ref(), Some(Error::Unavailable(_))) => {
-                return Err(error);
-            }
-            Err(error) => return Ok(Some(format!("lacks its signals: {error:#}"))),
+            Err(error) => return found.problem = Some(format!("lacks its signals: {error:#}")),
         };
-        print_caveats(&loci, &format!(" of {name}"));
-        let lines = loci::signal_lines(&results, &loci, self.genes.as_ref());
+        found.problem =
+            require_no_stops(&loci).err().map(|it| format!("has unfinished loci: {it}"));
+        let lines = loci::signal_lines(results, &loci, self.genes.as_ref());
         found.signals = Some(lines.len());
         let after = [&LEAD_COLUMNS[..], &SIGNAL_COLUMNS].concat();
-        add_lines(&mut self.tables.signals, name, &results, &after, lines);
+        add_lines(&mut self.tables.signals, name, results, &after, lines);
+        let caveats = loci.iter().flat_map(|Locus { number, caveats, .. }| {
+            caveats.iter().map(move |it| [name.into(), number.to_string(), format!("it {it}")])
+        });
+        self.tables
+            .caveats
+            .extend(&["NAME", "LOCUS", "CAVEAT"], caveats.map(|it| it.map(Some).into()));
         if self.args.coloc {
-            found.notes.extend(self.colocalise(name, &results.list, loci));
+            found.notes.extend(self.colocalise(name, results, loci));
         }
-        Ok(None)
     }
 
     /// Writes a scan's report and plots, and returns its genomic inflation.
@@ -298,25 +348,25 @@ impl Writer<'_> {
     }
 
     /// Writes a scan's files for the GWAS Catalog, and says why that would not take them, if it would not.
-    fn write_deposit(&self, name: &str, results: &Results) -> Result<Option<String>> {
+    fn write_deposit(&mut self, name: &str, results: &Results) -> Result<Option<String>> {
         let folder = self.args.out.join(DEPOSIT);
         make_folder(&folder)?;
         let rows = write_deposit(results, &folder.join(format!("{name}.tsv.gz")))?;
         let note = if rows < MIN_DEPOSIT_ROWS {
-            format!("the GWAS Catalog wants {MIN_DEPOSIT_ROWS} rows, and its deposit has {rows}")
+            format!("the GWAS Catalog wants {MIN_DEPOSIT_ROWS} rows, and the deposit has fewer")
         } else if results.provenance.field("assembly").is_none() {
             "the GWAS Catalog wants the genome build, which no freeze records; pass --assembly"
                 .into()
         } else {
             return Ok(None);
         };
-        eprintln!("notice: {name}: {note}");
+        *self.unfit_deposits.entry(note.clone()).or_default() += 1;
         Ok(Some(note))
     }
 
     /// Tests a scan's signals against those of each earlier scan, and says if it had to skip some.
-    fn colocalise(&mut self, name: &str, list: &VariantList, loci: Vec<Locus>) -> Option<String> {
-        let (digest, mut note) = (list.digest(), None);
+    fn colocalise(&mut self, name: &str, results: &Results, loci: Vec<Locus>) -> Option<String> {
+        let (list, digest, mut note) = (&results.list, results.list.digest(), None);
         let columns = [&["NAME_1", "NAME_2"], &coloc::COLUMNS[..]].concat();
         self.tables.coloc.extend(&columns, []);
         for (earlier, their_list, theirs) in &self.searched {
@@ -337,15 +387,19 @@ impl Writer<'_> {
 
     /// Writes the tables and then the index, and says what they hold.
     fn finish(&self, problems: &[String], output: &Printer) -> Result<()> {
-        let (Tables { traits, loci, signals, coloc, fits }, folder) =
+        let (Tables { traits, loci, signals, caveats, coloc, fits }, folder) =
             (&self.tables, &self.args.out);
         let all = [
             ("traits", traits),
             ("loci", loci),
             ("signals", signals),
+            ("caveats", caveats),
             ("coloc", coloc),
             ("fits", fits),
         ];
+        for (note, count) in &self.unfit_deposits {
+            eprintln!("notice: for {count} of the scans, {note}");
+        }
         let (mut counts, mut files) = (Vec::new(), serde_json::Map::new());
         for (name, table) in all.into_iter().filter(|it| !it.1.is_unused()) {
             let path = folder.join(format!("{name}.tsv"));

@@ -291,8 +291,9 @@ impl History {
         let then = self.names.iter().find(|(sites, _)| *sites == members);
         let name = then.filter(|_| !members.contains(&self.me)).map_or(&self.me, |(_, name)| name);
         let took_part = sealed.iter().any(|(site, _)| *site == name);
-        let (my_name, part) =
-            opened.unwrap_or_else(|| (name.clone(), (!took_part).then(PrivatePart::default)));
+        // Only the sites that admitted a scan can say that it had the fill of an earlier release.
+        let empty = || PrivatePart { fills_by_site: true, ..PrivatePart::default() };
+        let (my_name, part) = opened.unwrap_or_else(|| (name.clone(), (!took_part).then(empty)));
         self.damaged.remove(&id.to_string());
         self.records.insert(id, Opened { body, part, my_name });
     }

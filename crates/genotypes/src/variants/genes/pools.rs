@@ -171,6 +171,8 @@ pub(crate) struct PoolMembers {
     pub list: VariantList,
     /// The index of each one's pool in the consortium's list.
     pub pools: Vec<VariantIndex>,
+    /// The listed variants that the annotations name.
+    pub listed: BTreeSet<VariantIndex>,
 }
 
 impl PoolMembers {
@@ -186,17 +188,19 @@ impl PoolMembers {
         let genes = HashMap::<_, _>::from_iter(table.genes.iter().map(|it| &*it.name).zip(0_u32..));
         let (mut chosen, mut builder) =
             (HashMap::<u64, (u8, u32)>::new(), VariantListBuilder::default());
+        let mut named = BTreeSet::new();
         for (annotations, sets) in files {
             let (sets, mut is_used) = (sets.map(Sets::read).transpose()?, false);
             for_each_annotation(annotations, |variant, name, class| {
                 let (key, class) = (key(&variant), table.classes.iter().position(|it| it == class));
+                let listed = listed(index, &variant).inspect(|&it| _ = named.insert(it));
                 let Some((class, &gene)) = class.zip(genes.get(name)) else { return };
                 let place = list.get(table.genes[gene as usize].place());
                 let is_in_gene = chromosome_key(place.chromosome)
                     == chromosome_key(variant.chromosome)
                     && sets.as_ref().is_none_or(|sets| sets.gene_of(key, name).is_some());
                 is_used |= is_in_gene;
-                if is_in_gene && listed(index, &variant).is_none() {
+                if is_in_gene && listed.is_none() {
                     let pool = (class as u8, gene);
                     chosen.entry(key).and_modify(|it| *it = pool.min(*it)).or_insert_with(|| {
                         builder.push_record(Variant { id: ".", ..variant });
@@ -221,6 +225,6 @@ impl PoolMembers {
                 .expect("a gene has a pool for each class")
                 .variant
         };
-        Ok(Self { pools: members.iter().map(pool_of).collect(), list: members })
+        Ok(Self { pools: members.iter().map(pool_of).collect(), list: members, listed: named })
     }
 }

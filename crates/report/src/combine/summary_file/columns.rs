@@ -53,6 +53,7 @@ pub(super) struct Columns {
     is_ratio: bool,
     error: Option<usize>,
     interval: Option<[usize; 2]>,
+    chisq: Option<usize>,
     /// The columns whose sum is the number of people.
     pub people: Vec<usize>,
     test: Option<usize>,
@@ -70,6 +71,8 @@ pub(super) struct Columns {
 pub(super) struct Reported {
     pub beta: f64,
     pub se: f64,
+    /// The test statistic, which in REGENIE's files and in cofit's can be a likelihood ratio.
+    pub chisq: Option<f32>,
     pub frequency: f32,
     pub people: u32,
 }
@@ -140,6 +143,7 @@ impl Columns {
             is_ratio: beta.is_none(),
             error,
             interval,
+            chisq: find(&["CHISQ", "CHISQ.Y1"]),
             people: find(&PEOPLE).map_or(groups.map(Vec::from).unwrap_or_default(), |it| vec![it]),
             test: find(&["TEST"]),
             error_code: find(&["ERRCODE"]),
@@ -191,11 +195,13 @@ impl Columns {
             se = (on_log_scale(upper)? - on_log_scale(lower)?) / (2.0 * NORMAL_QUANTILE);
         }
         let frequency = number(self.frequency, (0.0, 1.0), "a frequency from 0 to 1")? as f32;
+        let chisq = number(self.chisq, (0.0, f64::INFINITY), "positive")? as f32;
+        let chisq = chisq.is_finite().then_some(chisq);
         let counts =
             self.people.iter().map(|&at| number(Some(at), (0.0, 2e9), "a number of people"));
         let people = counts.sum::<Result<f64, _>>()?.round() as u32;
         // Within these bounds, weights and their sums neither overflow nor vanish.
         let is_usable = beta.abs() < 1e50 && (1e-50..1e50).contains(&se);
-        Ok(is_usable.then_some(Reported { beta, se, frequency, people }))
+        Ok(is_usable.then_some(Reported { beta, se, chisq, frequency, people }))
     }
 }

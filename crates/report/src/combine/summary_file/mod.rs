@@ -209,8 +209,9 @@ impl SummaryFile {
     }
 }
 
-fn input_row(Reported { beta, se, frequency, people }: Reported) -> InputRow {
+fn input_row(Reported { beta, se, chisq, frequency, people }: Reported) -> InputRow {
     let people = if people == 0 { f64::NAN } else { people.into() };
-    let row = InputRow { people, frequency: frequency.into(), beta, se, ..InputRow::UNASKED };
+    let (frequency, chisq) = (frequency.into(), chisq.map_or(f64::NAN, f64::from));
+    let row = InputRow { people, frequency, beta, se, chisq, ..InputRow::UNASKED };
     if se > 0.0 { row } else { InputRow::UNASKED }
 }

@@ -14,9 +14,8 @@ use cofit_core::{
 };
 use cofit_disclosure::MIN_SITES;
 use cofit_protocol::PlanDetails;
-use cofit_regression::{DosageCounts, PrivacyGroups, ShareRule};
+use cofit_regression::{PrivacyGroups, ShareRule};
 
-use super::columns::SiteData;
 use super::row_rules::{DifferingSites, EarlierScans};
 use super::{DeclineReason, GatewayState, VerifiedPlan, VerifiedScan, frozen_genotypes, gather};
 
@@ -145,53 +144,56 @@ async fn rare_at_absent_sites(
     Ok(counts.filter(|(_, counts)| counts.iter().any(is_too_few)).map(|it| *it.0).collect())
 }
 
-/// Returns the place of the first conditioning variant whose row the rules above would withhold. It takes
-/// up to two rounds, and none if the scan has no set of sites that could be told apart.
-pub(super) async fn first_withheld_conditioning(
-    site: &GatewayState,
-    scan: &VerifiedScan,
-    (data, columns): (&SiteData, &Columns),
+/// Returns whether the rules above would withhold the row of each variant that a covariate is made of. Each comes with
+/// whether this site has a carrier among the people of `columns`, and among all.
+///
+/// It takes up to two rounds, and none if the scan has no set of sites that could be told apart.
+pub(super) async fn withheld_in_covariates(
+    (site, scan): (&GatewayState, &VerifiedScan),
+    variants: &[(VariantIndex, [bool; 2])],
+    columns: &Columns,
     earlier: EarlierScans<'_>,
     sites: &SiteSet,
     sum: &mut impl SecureSum,
-) -> Result<Option<usize>, DeclineReason> {
-    let (groups, conditioning) = (&site.charter().groups, &scan.request.analysis.conditioning);
+) -> Vec<bool> {
+    let (groups, mut withheld) = (&site.charter().groups, vec![false; variants.len()]);
     let has_sets =
         groups.len() > 1 || !earlier.counted_sets(&site.name, sites, sites)[0].is_empty();
-    if conditioning.is_empty() || !has_sets || !applies(site) {
-        return Ok(None);
+    if variants.is_empty() || !has_sets || !applies(site) {
+        return withheld;
     }
     let analyses = gather(columns.analysed_count() > 0, sum).await;
     let contributing: SiteSet =
         sites.iter().zip(analyses).filter(|it| it.1).map(|it| it.0.clone()).collect();
     let [analysing, others] = earlier.counted_sets(&site.name, sites, &contributing);
-    let (mut counts, mut mine) = (Vec::new(), Vec::new());
-    for (place, named) in conditioning.iter().enumerate() {
-        let is_reducible = scan.freeze.record.eligibility.reducible(named.variant);
-        if !is_reducible && groups.iter().any(|group| group.is_disjoint(&contributing)) {
-            return Ok(Some(place));
+    let lacks_a_group = groups.iter().any(|group| group.is_disjoint(&contributing));
+    let is_counted = |group: &&SiteSet| {
+        groups.len() > 1 && group.intersection(&contributing).count() >= MIN_SITES
+    };
+    let in_groups = Vec::from_iter(
+        groups.iter().filter(is_counted).map(|it| u32::from(it.contains(&site.name))),
+    );
+    let (mut places, mut mine) = (Vec::new(), Vec::new());
+    for (place, &(variant, [in_analysed, in_anyone])) in variants.iter().enumerate() {
+        let is_reducible = scan.freeze.record.eligibility.reducible(variant);
+        if !is_reducible && lacks_a_group {
+            withheld[place] = true;
+            continue;
         }
-        let dosages = data.dosages(named)?;
-        let [in_analysed, in_anyone] = [columns.of_analysed(dosages), dosages.to_vec()]
-            .map(|mut dosages| DosageCounts::of(&mut dosages).carriers() > 0);
-        let is_counted = |group: &&SiteSet| {
-            is_reducible
-                && groups.len() > 1
-                && group.intersection(&contributing).count() >= MIN_SITES
-        };
-        let in_groups =
-            groups.iter().filter(is_counted).map(|it| u32::from(it.contains(&site.name)));
+        let in_groups = in_groups.iter().copied().filter(|_| is_reducible);
         let of_analysed = in_groups.chain(analysing.iter().map(|set| set.own_weight));
         let of_analysed = of_analysed.map(|weight| weight * u32::from(in_analysed));
         for own in of_analysed.chain(others.iter().map(|set| set.own_weight * u32::from(in_anyone)))
         {
-            counts.push(place);
+            places.push(place);
             mine.push(own.into());
         }
     }
     let totals = if mine.is_empty() { mine } else { sum.sum_i64(mine).await };
-    let mut counts = counts.into_iter().zip(totals);
-    Ok(counts.find(|(_, sites)| (1..MIN_SITES as i64).contains(sites)).map(|(place, _)| place))
+    for (place, sites) in places.into_iter().zip(totals) {
+        withheld[place] |= (1..MIN_SITES as i64).contains(&sites);
+    }
+    withheld
 }
 
 /// Returns whether the rules for each variant's sites are in force.

@@ -6,7 +6,7 @@ use cofit_core::{Digest, SecureSum, SiteSet, VariantIndex};
 use cofit_disclosure::{MIN_SITES, VariantEligibility};
 use cofit_genotypes::RoughFrequency;
 use cofit_protocol::{Certified, Freeze, FreezeRequest, ReversedVariants};
-use cofit_qc::{Linkage, LinkageSource, StrandVerdict, VotedVariant, compare_alleles};
+use cofit_qc::{LinkageSource, MeasuredLinkage, StrandVerdict, VotedVariant, compare_alleles};
 use cofit_worker::list_query::ListQuery;
 
 use super::{DeclineReason, GatewayState, variant_list};
@@ -34,22 +34,24 @@ pub(super) struct AlleleVote<'a> {
     pub census: &'a VariantEligibility,
     /// This site's frequency of every variant that has enough calls.
     pub frequencies: &'a [Option<RoughFrequency>],
+    /// Whether the history has a scan of this site's present genotypes.
+    pub was_scanned: bool,
     /// The freeze before this one, according to the coordinator.
     pub earlier: Option<&'a Certified<Freeze>>,
 }
 
 impl AlleleVote<'_> {
-    /// Returns what each site sets aside. It declines if this site is outvoted over a whole stretch.
+    /// Returns what each site sets aside, and whether the list has genes. It declines if this site is outvoted over a whole stretch.
     pub(super) async fn take(
         &self,
         sum: &mut impl SecureSum,
-    ) -> Result<Vec<ReversedVariants>, DeclineReason> {
+    ) -> Result<(Vec<ReversedVariants>, bool), DeclineReason> {
         let Self { site, manifest, census, genotypes, .. } = *self;
         if manifest.variants == 0 {
-            return Ok(Vec::new());
+            return Ok(Default::default());
         }
         let palindromes = variant_list::ask(site, manifest, ListQuery::Palindromes, sum).await?;
-        let palindromes: Vec<u8> = palindromes.ok_or(NO_LIST)?;
+        let (palindromes, has_genes): (Vec<u8>, bool) = palindromes.ok_or(NO_LIST)?;
         let describe = |index| VotedVariant {
             index,
             is_palindromic: palindromes
@@ -67,7 +69,7 @@ impl AlleleVote<'_> {
         let mine = postcard::to_stdvec(&self.set_aside(reversed)).expect("our own types serialise");
         let all = sum.all_gather(mine).await;
         let all: Result<_, _> = all.iter().map(|bytes| postcard::from_bytes(bytes)).collect();
-        all.map_err(|_| {
+        all.map(|all| (all, has_genes)).map_err(|_| {
             "the sites have too many reversed variants to list; each should check which allele its \
              files count, and import again"
                 .into()
@@ -104,8 +106,9 @@ impl AlleleVote<'_> {
                 &indices[..],
                 format!(
                     "the dosages of {} count the other allele than most sites', at nearly all variants of \
-                 some stretch, which would reverse their effects. Such a site should export its files \
-                 again with dosages of ALT, and run `cofit import`; then run `cofit freeze` again",
+                 some stretch or at many throughout, which would reverse their effects. Such a site \
+                 should export its files again with dosages of ALT, and run `cofit import`; then run \
+                 `cofit freeze` again",
                     named(indices)
                 ),
             ),
@@ -139,6 +142,8 @@ impl AlleleVote<'_> {
             is_same.then(|| earlier.reversed_at(&site.name).missing.clone())
         };
         let settled = reversed_variants::noted_missing(site, manifest).or_else(of_earlier);
+        // A coordinator may have withheld the earlier freeze, whose rows can have any of these variants.
+        let settled = settled.or_else(|| self.was_scanned.then(Vec::new));
         match settled.filter(|_| site.charter().rules.policy.has_checks()) {
             Some(missing) => {
                 reversed.retain(|variant| missing.binary_search(variant).is_err());
@@ -150,7 +155,7 @@ impl AlleleVote<'_> {
 }
 
 impl LinkageSource for AlleleVote<'_> {
-    fn measure(&self, variants: Vec<VariantIndex>) -> impl Future<Output = Vec<Linkage>> + Send {
+    fn measure(&self, variants: Vec<VariantIndex>) -> impl Future<Output = MeasuredLinkage> + Send {
         self.site.pool.linkage(self.manifest, &variants)
     }
 

@@ -2,7 +2,7 @@
 
 use cofit_core::defence::Defence;
 use cofit_core::{Digest, SecureSum, SiteSet, Tagged};
-use cofit_disclosure::checks::{FreezeVerdict, accept_freeze};
+use cofit_disclosure::checks::{FreezeVerdict, GenotypeVersions, accept_freeze};
 use cofit_disclosure::{VariantCounts, dominates, take_census};
 use cofit_genotypes::{VariantSummary, usual_build_name};
 use cofit_protocol::history::HistoryOutcome;
@@ -13,6 +13,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::alleles::AlleleVote;
+use super::changed_pools::PoolChanges;
 use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
 use super::{DeclineReason, GatewayState, gather};
 use crate::ConsentRequest;
@@ -28,7 +29,8 @@ pub(super) async fn accept(
     sum: &mut impl SecureSum,
 ) -> Result<HistoryJobResult, Interruption> {
     let (site, consortium) = (run.site, run.site.consortium(run.sites));
-    let store = requested_genotypes(site, request, run.sites).await?.digests();
+    let manifest = requested_genotypes(site, request, run.sites).await?;
+    let store = manifest.digests();
     let (approver, subject) =
         (request.approver(site.charter()), Digest::of("cofit consent to a freeze", &store.current));
     sum.sum_i64(vec![0]).await;
@@ -56,11 +58,19 @@ pub(super) async fn accept(
             approver.err().unwrap_or_default()
         ),
         FreezeVerdict::NeedsConsent { sites } => {
+            let versions = GenotypeVersions::find(&consortium, &history, store);
+            let pools = PoolChanges::find(site, &manifest, versions, sum).await?;
             if sites.contains(&site.name) {
-                let description = "a freeze with this site's present genotypes. Comparing scans on \
+                let mut description =
+                    "a freeze with this site's present genotypes. Comparing scans on \
                                    it with earlier ones could expose this site's own sums, or the \
-                                   participants whose genotypes changed";
-                let (name, description) = (ConsentRequest::FREEZE.into(), description.into());
+                                   participants whose genotypes changed"
+                        .to_owned();
+                if let Some(summary) = pools.summary() {
+                    description += &format!(". {summary}. Their rows need the consent `pools` too");
+                }
+                pools.ask_for_consent(site)?;
+                let name = ConsentRequest::FREEZE.into();
                 site.ask_for_consent(&ConsentRequest {
                     name,
                     subject,
@@ -134,24 +144,28 @@ async fn take(
     job: &JobHandle,
     sum: &mut impl SecureSum,
 ) -> Result<Freeze, DeclineReason> {
-    let manifest = requested_genotypes(site, request, &sites).await?;
+    let (manifest, mut was_scanned) = (requested_genotypes(site, request, &sites).await?, false);
     let build = annotated_list.build.as_deref().and_then(usual_build_name);
     check_description(site, &request.body, annotated_list.digest, build).await?;
     let own =
         (manifest.fingerprints(site.identity()).current, manifest.origin.list.unwrap_or_default());
     let (genotypes, lists): (Vec<_>, Vec<_>) = gather(own, sum).await.into_iter().unzip();
     check_annotations(&sites, &lists, annotated_list.digest)?;
+    let mut versions = None;
     if site.charter().rules.policy.has_checks() && Defence::ChangedStores.is_enabled() {
         let consortium = site.consortium(&sites);
         let mut history = site.history.lock(&consortium, job, sum).await;
         let verdict =
             accept_freeze(&consortium, &mut history, manifest.digests(), false, false, sum);
-        if !matches!(verdict.await.map_err(unusable)?, FreezeVerdict::Accepted(_)) {
+        let verdict = verdict.await.map_err(unusable)?;
+        was_scanned = history.has_scanned(manifest.digests());
+        if !matches!(verdict, FreezeVerdict::Accepted(_)) {
             return Err(
                 "some site's genotypes have changed without an approval; run `cofit freeze` again"
                     .into(),
             );
         }
+        versions = Some(GenotypeVersions::find(&consortium, &history, manifest.digests()));
     }
     check_balance(&site.charter().groups, site, manifest.samples.len(), sum).await?;
     let _reservation =
@@ -185,12 +199,19 @@ async fn take(
         genotypes: &genotypes,
         census: &census.eligibility,
         frequencies: &frequencies,
+        was_scanned,
         earlier: earlier.as_deref(),
     };
-    let reversed = vote.take(sum).await?;
+    let (reversed, has_genes) = vote.take(sum).await?;
+    let changed_units = match versions.filter(|_| has_genes) {
+        Some(versions) => {
+            PoolChanges::find(site, &manifest, versions, sum).await?.settle(site, sum).await?
+        }
+        None => Vec::new(),
+    };
     let eligibility = census.without(
         reversed.iter().map(|it| &it.missing[..]),
-        reversed.iter().flat_map(|it| it.withheld.iter().copied()),
+        reversed.iter().flat_map(|it| it.withheld.iter()).chain(&changed_units).copied(),
     );
     let own = reversed.get(sum.site_index()).cloned().unwrap_or_default();
     let manifest = reversed_variants::apply(site, &manifest, &own);
@@ -205,8 +226,9 @@ async fn take(
     let reversed =
         Some(reversed).filter(|all| all.iter().any(|it| *it != ReversedVariants::default()));
     super::variant_sample::find(site, &manifest, &eligibility).await;
-    if !request.body.layout.x.is_empty() {
-        // The comparison of columns takes people's sexes from this survey.
+    // The comparison of columns takes people's sexes from this survey, and no scan's checks should wait for it.
+    // Only one is kept, and scans on an earlier list with X still need that list's.
+    if !request.body.layout.x.is_empty() || !site.keeps_surveyed_sexes() {
         site.update_findings(&manifest, &request.body.layout, |_| {}).await;
     }
     let (terms, model) = (site.charter().terms(), site.charter().model().map(String::from));
@@ -219,7 +241,11 @@ async fn take(
         model,
         models_in_use,
         eligibility,
-        details: Tagged(FreezeDetails { build: build.map(String::from), reversed }),
+        details: Tagged(FreezeDetails {
+            build: build.map(String::from),
+            reversed,
+            changed_units: Some(changed_units).filter(|it| !it.is_empty()),
+        }),
     })
 }
 

@@ -10,6 +10,7 @@ mod admitted_columns;
 mod alleles;
 mod batch;
 mod carry_over;
+mod changed_pools;
 pub(super) mod column_comparison;
 mod columns;
 mod diploid;
@@ -22,6 +23,7 @@ mod genome_build;
 mod heterogeneity;
 mod history;
 mod lost_values;
+mod mask_blocks;
 mod masks;
 pub(super) mod missing_calls;
 mod model;
@@ -35,6 +37,7 @@ mod rebuild;
 mod recipe;
 mod registered;
 mod row_rules;
+mod score_rules;
 mod site_job;
 mod site_pcs;
 mod traits;
@@ -52,6 +55,7 @@ use serde::de::DeserializeOwned;
 
 pub(super) use self::batch::build_model_ahead;
 use self::batch::{BatchJob, Declines};
+pub(super) use self::plan::CountCache;
 use self::site_job::ResolvedJob;
 use super::audit::AuditedSender;
 use super::context_cache::{ContextCache, VerifiedFreeze, VerifiedPlan, VerifiedScan, take_up};
@@ -71,7 +75,9 @@ pub(super) fn resolve(
         Job::Heterogeneity { plan, leads } => {
             ResolvedJob::of(heterogeneity::HeterogeneityJob { plan: contexts.plan(plan)?, leads })
         }
-        Job::Masks { plan } => ResolvedJob::of(masks::MasksJob(contexts.plan(plan)?)),
+        Job::Masks { plan, part } => {
+            ResolvedJob::of(masks::MasksJob { plan: contexts.plan(plan)?, part })
+        }
         Job::Traits(request) => ResolvedJob::of(traits::TraitsJob(*request)),
         Job::Freeze(request, annotated_list, earlier) => {
             ResolvedJob::of(freeze::FreezeJob { request: *request, annotated_list, earlier })

@@ -54,7 +54,16 @@ pub(super) async fn gather(
             warning.add_to(&mut warnings);
         }
     }
-    share(site, scan, &warnings, sum).await
+    let mut notices = share(site, scan, &warnings, sum).await;
+    let changed = scan.freeze.record.changed_units().iter();
+    if let count @ 1.. = changed.filter(|&&it| scan.request.variants.contains(it)).count() {
+        notices.push(format!(
+            "pools and their variants that are withheld, since they have changed for people of an \
+             earlier freeze: {count}; they return if each site that changed them runs `cofit history \
+             consent --config FILE pools`, and `cofit freeze` is run again"
+        ));
+    }
+    notices
 }
 
 /// Returns the warnings of `sites` about people whom their files fail to match, as sentences that follow a reason.

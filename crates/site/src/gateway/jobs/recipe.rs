@@ -53,7 +53,6 @@ pub(super) async fn for_scan(
     let analysis = &super::site_pcs::analysis_of(site, scan).map_err(Rejection::Refused)?;
     check_charter(site, analysis).map_err(Rejection::Refused)?;
     scan.request.check_masks().map_err(Rejection::Refused)?;
-    crate::gateway::scores::check_use(site, &scan.request).map_err(Rejection::Refused)?;
     scan.request.check_heterogeneity(&scan.freeze.record).map_err(Rejection::Refused)?;
     let policy = site.charter().rules.policy;
     scan.request.check_polygenic(&scan.freeze.record, policy).map_err(Rejection::Refused)?;
@@ -65,6 +64,7 @@ pub(super) async fn for_scan(
     if let Some(refusal) = permission.0 {
         return Err(Rejection::Refused(refusal));
     }
+    super::score_rules::check(site, &data.manifest, &scan.request, sum).await?;
     let family = earlier.family().filter(|_| analysis.family.is_none());
     let failure = |error| {
         Rejection::Failed(match family.map(|family| format!("{family:?}").to_lowercase()) {

@@ -28,7 +28,11 @@ pub(super) async fn screen(
         if !Defence::VariantEligibility.is_enabled() {
             None
         } else if !census.carried_widely(variant) {
-            Some(FewSites)
+            Some(if freeze.changed_units().binary_search(&variant).is_ok() {
+                EarlierScan
+            } else {
+                FewSites
+            })
         } else if lacks_a_group && !census.reducible(variant) {
             Some(PrivacyGroup)
         } else {

@@ -40,9 +40,7 @@ async fn prepare(site: &GatewayState, scan: &VerifiedScan) -> Result<(), Decline
     site.check_not_cancelled(scan.digest)?;
     // The next job reports a refusal.
     let Ok(analysis) = &analysis_of(site, scan) else { return Ok(()) };
-    if site.charter().has_score_of(analysis)
-        && crate::gateway::scores::check_use(site, &scan.request).is_ok()
-    {
+    if site.charter().has_score_of(analysis) {
         crate::gateway::scores::compute(
             site,
             &frozen_genotypes(site, &scan.freeze).await?,

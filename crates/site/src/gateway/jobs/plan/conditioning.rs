@@ -3,15 +3,14 @@
 //! The null fit opens exact sums of each conditioning variant, so a variant whose own row would be
 //! withheld cannot be one.
 
-use cofit_core::{Columns, SecureSum, in_lockstep, side_by_side};
+use cofit_core::{Columns, SecureSum, VariantIndex, in_lockstep, side_by_side};
 use cofit_regression::{
-    DosageCounts, dosage_if_no_carriers, first_with_few_suppliers, mean_if_enough_carriers,
-    supplier_sets,
+    DosageCounts, dosage_if_no_carriers, have_few_suppliers, mean_if_enough_carriers, supplier_sets,
 };
 
 use super::{Planning, Stop};
 use crate::blocking::poll_with_permit;
-use crate::gateway::jobs::absent_sites::{self, first_withheld_conditioning};
+use crate::gateway::jobs::absent_sites::{self, withheld_in_covariates};
 use crate::gateway::jobs::earlier_variants::{note_refusal, note_use};
 use crate::gateway::jobs::row_rules::EarlierScans;
 use crate::gateway::jobs::{DeclineReason, recipe};
@@ -28,9 +27,10 @@ impl Planning<'_> {
         let Self { site, scan, sites, data, .. } = *self;
         let (analysis, unconditioned) = (&scan.request.analysis, &*columns);
         let earlier = EarlierScans::of_admission(&self.checked);
+        let carried = self.has_carriers(unconditioned)?;
         let withheld =
-            first_withheld_conditioning(site, scan, (data, unconditioned), earlier, sites, sum);
-        if let Some(place) = withheld.await? {
+            withheld_in_covariates((site, scan), &carried, unconditioned, earlier, sites, sum);
+        if let Some(place) = withheld.await.iter().position(|&is| is) {
             return Err(self.refuse_variant(place));
         }
         let needs_suppliers =
@@ -46,8 +46,10 @@ impl Planning<'_> {
         };
         let means = means?.map_err(Stop::refused)?;
         let means = if analysis.site_intercepts { Vec::new() } else { means };
-        let carries = self.has_carriers(unconditioned)?;
-        if let Some(place) = first_with_few_suppliers(&carries, &suppliers, sum).await {
+        let carries = Vec::from_iter(carried.iter().map(|it| it.1[0]));
+        if let Some(place) =
+            have_few_suppliers(&carries, &suppliers, sum).await.iter().position(|&has| has)
+        {
             return Err(self.refuse_variant(place));
         }
         if !analysis.conditioning.is_empty() {
@@ -107,10 +109,13 @@ impl Planning<'_> {
         means.await.into_iter().collect()
     }
 
-    /// Says for each conditioning variant whether this site analyses a carrier.
-    fn has_carriers(&self, columns: &Columns) -> Result<Vec<bool>, String> {
-        let count = |dosages| DosageCounts::of(&mut columns.of_analysed(dosages)).carriers();
+    /// Says for each conditioning variant whether this site analyses a carrier, and whether it has any.
+    fn has_carriers(&self, columns: &Columns) -> Result<Vec<(VariantIndex, [bool; 2])>, String> {
+        let has = |dosages: &[f64]| {
+            [columns.of_analysed(dosages), dosages.to_vec()]
+                .map(|mut it| DosageCounts::of(&mut it).carriers() > 0)
+        };
         let variants = self.scan.request.analysis.conditioning.iter();
-        variants.map(|named| Ok(count(self.data.dosages(named)?) > 0)).collect()
+        variants.map(|named| Ok((named.variant, has(self.data.dosages(named)?)))).collect()
     }
 }

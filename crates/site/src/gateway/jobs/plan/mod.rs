@@ -10,6 +10,7 @@ mod conditioning;
 mod inputs;
 mod null_fit;
 mod record;
+mod score_variants;
 mod source_offsets;
 
 use cofit_core::defence::Defence;
@@ -21,6 +22,7 @@ use cofit_protocol::{Certified, InputPin, OffsetSource, Plan, Verdict};
 use self::null_fit::NullOutcome;
 pub(super) use self::null_fit::fit_segments;
 pub(super) use self::record::columns_digest;
+pub(in crate::gateway) use self::score_variants::CountCache;
 use super::columns::SiteData;
 use super::earlier_plans::{EarlierPlans, INPUTS_CHANGED, input_pin};
 use super::recipe::{self, ColumnPermission, Rejection};

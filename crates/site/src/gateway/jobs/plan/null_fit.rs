@@ -34,6 +34,9 @@ impl Planning<'_> {
         sum: &mut impl SecureSum,
     ) -> Result<NullOutcome, Stop> {
         let (site, request) = (self.site, &self.scan.request);
+        if earlier_fit.is_none() {
+            Box::pin(self.check_scores(columns, sum)).await?;
+        }
         let conditioning_means = self.add_conditioning(columns, earlier_fit.is_some(), sum).await?;
         let fits = match earlier_fit.filter(|it| it.conditioning_means == conditioning_means) {
             Some(earlier) => {
