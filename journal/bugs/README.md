@@ -624,6 +624,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [An error names the site at which one person has a rare label](rare-label-names-site.md)
 - [Under `standard`, a rare trait may be analysed at only three or four sites](rare-trait-at-few-sites.md)
 - [A coordinator removed an analyst who had been added again](readded-analyst-removed-again.md)
+- [A look-up failed between an amendment and the next freeze](reading-needs-present-freeze.md)
 - [A rebuild dropped scans of 0.1.0 from the history and reported success](rebuild-drops-earlier-scan.md)
 - [A rebuild forgets the people of a scan that it cannot recompute](rebuild-forgets-people.md)
 - [After a rebuild, strata that leave one person pass as repeats](rebuild-skips-distance-check.md)
@@ -661,6 +662,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A restored site with a new name analysed somebody who had withdrawn](renamed-site-forgets-withdrawal.md)
 - [Renaming a site made its earlier results unreadable](renamed-site-hides-results.md)
 - [Renamed sites forget their history of scans](renamed-sites-forget-history.md)
+- [Renewing a study's report emptied its signals](renewed-report-loses-signals.md)
 - [A repair damaged a sound entry for good](repair-breaks-repeated-key.md)
 - [The check and repair of a site's copy missed three kinds of damage](repair-of-copy-misses-damage.md)
 - [A site's repair put replaced entries in the place of sound ones](repair-revives-replaced-entries.md)
@@ -691,6 +693,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A reduced rerun blames the carrier filter for a dominated variant](rerun-blames-carrier-filter.md)
 - [One scan held linear and logistic rows](rerun-changes-model.md)
 - [One scan held rows of two versions of a site's data](rerun-reads-edited-data.md)
+- [A rerun scanned other variants, or kept the old build's X](rerun-scans-other-variants.md)
 - [A restart after a second unfinished rotation stopped scans](restart-after-second-rotation.md)
 - [A gateway that restarted during its key's rotation stopped scans](restart-during-rotation.md)
 - [A restart ends sign-in links](restart-ends-links.md)

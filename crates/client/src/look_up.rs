@@ -59,6 +59,24 @@ impl Analyst {
         Ok(ask!(self, Request::WithKey(key.into()), WithKey))
     }
 
+    /// Returns the last freeze that was made, even if the charter has since changed so that it takes no new scans.
+    ///
+    /// # Errors
+    ///
+    /// Fails if no coordinator answers.
+    pub async fn last_freeze(&mut self) -> Result<Option<Digest>, Error> {
+        Ok(ask!(self, Request::Freezes, Freezes).last().copied())
+    }
+
+    /// Returns whether new scans get this freeze. None does between a change of the sites and the next freeze.
+    ///
+    /// # Errors
+    ///
+    /// Fails if no coordinator answers.
+    pub async fn is_present_freeze(&mut self, digest: Digest) -> Result<bool, Error> {
+        Ok(self.overview().await?.freeze.is_some_and(|present| present.digest == digest))
+    }
+
     /// Fetches and verifies the outline of a freeze.
     ///
     /// # Errors

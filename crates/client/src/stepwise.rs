@@ -3,6 +3,7 @@
 
 use cofit_core::{NamedVariant, VariantIndex};
 use cofit_genotypes::VariantList;
+use cofit_protocol::analyst::ScanState;
 use cofit_protocol::history::{HistoryUpdate, Ruling};
 use cofit_protocol::{
     Certified, FitDefinition, OnSiteLoss, Plan, ScanId, ScanLabels, ScanRequest, Selection, Signed,
@@ -11,7 +12,7 @@ use cofit_protocol::{
 use cofit_report::signals::{Conditioning, Flag, Region, RegionSpan, Signal};
 
 use crate::reader::{document, snapshot};
-use crate::{CoordinatorApi, Error};
+use crate::{Analyst, CoordinatorApi, Error};
 
 /// The most variants that [`lacking_names`] gives, which keeps a table's cell readable.
 pub const MAX_NAMED_LACKING: usize = 20;
@@ -40,6 +41,32 @@ pub async fn pinned_request(
         let labels = ScanLabels { source: Some(inputs), ..ScanLabels::default() };
         ScanRequest { labels, ..source.body.clone() }
     }))
+}
+
+/// Returns the scan that any analyst has submitted for each of a search's `requests`, or `None` if one has none.
+/// A complete scan goes before the others.
+///
+/// # Errors
+///
+/// Fails if no coordinator answers, or if a scan's request does not verify.
+pub async fn earlier_steps(
+    analyst: &mut Analyst,
+    requests: &[ScanRequest],
+) -> Result<Option<Vec<ScanId>>, Error> {
+    let mut scans = analyst.list().await?;
+    scans.retain(|scan| requests.iter().any(|it| it.labels.name == scan.name));
+    scans.sort_by_key(|scan| scan.state != ScanState::Complete);
+    let mut ids = vec![None; requests.len()];
+    for scan in scans {
+        let known = snapshot(analyst, &scan.id).await?.request.body;
+        let is_same = |it: &ScanRequest| {
+            it.labels.request_key == known.labels.request_key && it.asks_the_same_as(&known)
+        };
+        for (id, _) in ids.iter_mut().zip(requests).filter(|it| is_same(it.1)) {
+            id.get_or_insert_with(|| scan.id.clone());
+        }
+    }
+    Ok(ids.into_iter().collect())
 }
 
 /// Returns the name of every conditional scan of a locus, which is counted from one.

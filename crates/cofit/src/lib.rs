@@ -23,6 +23,7 @@ mod demo;
 mod doctor;
 mod exporter;
 mod fit;
+mod fuller_table;
 mod genotype_settings;
 mod genotypes;
 mod history;

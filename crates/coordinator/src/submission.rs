@@ -28,20 +28,11 @@ impl Coordinator {
         analyst: &str,
         requests: &[Signed<ScanRequest>],
     ) -> Result<Vec<ScanId>, RequestError> {
-        let charter = self.charter();
-        charter.check_policy_is_chosen().map_err(rejected)?;
         if requests.len() > MAX_SUBMISSIONS {
             return Err(rejected(format!("submit at most {MAX_SUBMISSIONS} scans at once")));
         }
-        for Signed { body: request, .. } in requests {
-            charter.check_site_set(&request.sites).map_err(rejected)?;
-            request.analysis.check_size().map_err(rejected)?;
-            request.labels.check().map_err(rejected)?;
-            if !go_together(request, &requests[0].body) {
-                return Err(rejected(
-                    "scans of several request keys or studies were sent together",
-                ));
-            }
+        if !requests.iter().all(|request| go_together(&request.body, &requests[0].body)) {
+            return Err(rejected("scans of several request keys or studies were sent together"));
         }
         let Comparison { mut ids, new, .. } = self.compare(analyst, requests)?;
         if !new.is_empty() {
@@ -80,12 +71,20 @@ impl Coordinator {
         Ok(comparison)
     }
 
-    /// Applies the checks that a repeated request need not pass again.
+    /// Applies every check of a request's contents. A repeated request only reads, so it is answered whatever the
+    /// charter and the freeze have become.
     async fn check_new(
         &self,
         analyst: &str,
         new: &[(ScanId, &Signed<ScanRequest>)],
     ) -> Result<(), RequestError> {
+        let charter = self.charter();
+        charter.check_policy_is_chosen().map_err(rejected)?;
+        for (_, Signed { body: request, .. }) in new {
+            charter.check_site_set(&request.sites).map_err(rejected)?;
+            request.analysis.check_size().map_err(rejected)?;
+            request.labels.check().map_err(rejected)?;
+        }
         self.check_room()?;
         self.check_memory_limit(analyst, new.iter().map(|(_, it)| it.size_bytes()).sum())?;
         let newest = self.view.registry.borrow().freeze;

@@ -30,6 +30,21 @@ pub struct ScanLabels {
     /// Whether the scan is a stratum of a column whose levels have no order, even if they are numbers.
     #[cbor(n(12), with = "cofit_core::optional_field", has_nil)]
     pub is_unordered_stratum: bool,
+    /// The options that chose the variants, which a rerun applies to a later list. Releases up to 0.5.0 have none.
+    #[n(20)]
+    pub selected_by: Option<SelectedBy>,
+}
+
+/// The options that chose a scan's variants. Without any, it has the whole list.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(map)]
+pub struct SelectedBy {
+    /// The values of `--region`, as they were written.
+    #[n(0)]
+    pub regions: Vec<String>,
+    /// Whether `--extract` named the variants one by one.
+    #[n(1)]
+    pub has_extract: bool,
 }
 
 /// The encoding of [`ScanLabels`]. The first two variants have the bytes of the optional name and key

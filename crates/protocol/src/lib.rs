@@ -80,7 +80,7 @@ pub use fit::Fit;
 pub use health::HealthReport;
 pub use heterogeneity::{Heterogeneity, OfferedLeads};
 pub use job_tree::MerklePath;
-pub use labels::ScanLabels;
+pub use labels::{ScanLabels, SelectedBy};
 pub use masks::Masks;
 pub use outline::{Cohort, FirstReleaseColumns, FreezeOutline, PlanOutline};
 pub use pins::{Disagreement, InputPin, PlanPins, PlanePins, ScanPins, SourceInputs};

@@ -34,7 +34,9 @@ impl StudyRow {
     pub fn label(name: &str, requests: &mut [ScanRequest]) {
         let essence = |request: &ScanRequest| {
             let nonce = if request.dry_run { request.nonce } else { [0; 16] };
-            Digest::of("cofit study row", &ScanRequest { nonce, ..request.clone() })
+            // Another label has these options' digest, and a study of release 0.5.0 keeps its keys without them.
+            let labels = crate::ScanLabels { selected_by: None, ..request.labels.clone() };
+            Digest::of("cofit study row", &ScanRequest { nonce, labels, ..request.clone() })
         };
         let plan = Digest::of("cofit study", &Vec::from_iter(requests.iter().map(essence)));
         let (plan, rows) = (format!("{plan:.32}"), requests.len() as u32);

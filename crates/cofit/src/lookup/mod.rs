@@ -71,7 +71,7 @@ pub(crate) async fn run(
     // An ID may be known only to the newest freeze, on which nothing has been scanned yet.
     let mut freezes = BTreeSet::from_iter(by_freeze.keys().copied());
     if !freezes.is_empty() {
-        freezes.insert(analyst.current_freeze().await?.digest);
+        freezes.extend(analyst.last_freeze().await?);
     }
     let cells = table.as_ref().map(PublishedTable::names);
     let names = cells.as_deref().map_or(Names::Listed(text), Names::Exactly);

@@ -14,6 +14,7 @@ use super::export::{check_table_name, print_notices, require_rows};
 use super::full_ids;
 use super::stepwise::{Locus, Source, print_caveats, require_no_stops};
 use super::thresholds::{ThresholdArgs, parse_probability};
+use crate::fuller_table::keep_fuller_table;
 use crate::last_copy::require_replaceable;
 use crate::output::Printer;
 
@@ -99,6 +100,11 @@ pub(super) async fn run(analyst: &mut Analyst, args: ColocArgs, output: &Printer
         loci.push(found);
     }
     let pairs = pairs(&loci[0], &loci[1], priors);
+    keep_fuller_table(
+        &args.out,
+        pairs.iter().map(|_| None),
+        require_no_stops(loci.iter().flatten()),
+    )?;
     write_plain_table(&args.out, &COLUMNS, pairs.iter().map(|it| it.cells(&first.results.list)))?;
     let untested = pairs.iter().filter(|it| it.posteriors.is_none()).count();
     if untested > 0 {

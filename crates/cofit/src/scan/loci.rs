@@ -15,6 +15,7 @@ use super::export::{check_table_name, print_notices, require_rows};
 use super::stepwise::{Locus, Source, print_caveats, require_no_stops};
 use super::thresholds::ThresholdArgs;
 use super::{ScanIdArg, full_id};
+use crate::fuller_table::keep_fuller_table;
 use crate::last_copy::require_replaceable;
 use crate::output::Printer;
 
@@ -89,6 +90,8 @@ pub(super) async fn run(analyst: &mut Analyst, args: LociArgs, output: &Printer)
     let loci = source.signals(analyst, |_| true).await?;
     print_caveats(&loci, "");
     let lines = signal_lines(&source.results, &loci, genes.as_ref());
+    let sets = lines.iter().map(|line| line.cells[LEAD_COLUMNS.len()].as_deref());
+    keep_fuller_table(&args.out, sets, require_no_stops(&loci))?;
     write(&args, &source.results, &lines, Some(&loci), output)?;
     require_no_stops(&loci)
 }

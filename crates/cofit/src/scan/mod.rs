@@ -8,7 +8,7 @@ mod genes;
 mod list_file;
 pub(crate) mod loci;
 mod model;
-mod recorded_options;
+pub(crate) mod recorded_options;
 pub(crate) mod selection;
 mod status;
 pub(crate) mod stepwise;

@@ -160,6 +160,14 @@ pub(crate) enum GenomeBuild {
 }
 
 impl GenomeBuild {
+    /// Returns the build that a variant list names. It fails for one whose pseudoautosomal regions are not known.
+    pub(crate) fn of_list(name: &str) -> Result<Self> {
+        let usual = cofit_genotypes::usual_build_name(name).unwrap_or(name);
+        <Self as clap::ValueEnum>::from_str(usual, true).or_else(|_| {
+            bail!("the variant list is on {name}, and --x-males 0/1 knows only GRCh37 and GRCh38")
+        })
+    }
+
     /// Returns the positions of X between its two pseudoautosomal regions.
     fn hemizygous(self) -> Range<u32> {
         match self {

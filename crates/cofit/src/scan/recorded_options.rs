@@ -4,8 +4,27 @@
 //! may select the same there, and differ on a later freeze. A repeated request key must tell such a
 //! changed command from the original one.
 
-use cofit_core::Digest;
-use cofit_protocol::ScanRequest;
+use anyhow::Result;
+use cofit_core::{Digest, SiteSet};
+use cofit_protocol::{ScanRequest, SelectedBy};
+
+use super::selection::SelectionArgs;
+
+/// Returns the digest of a `selection` and of the sites that `--sites` names.
+pub(super) fn options_digest(selection: &SelectionArgs, sites: SiteSet) -> Result<Digest> {
+    Ok(Digest::of("cofit scan options", &(selection.digest()?, sites)))
+}
+
+/// Returns the options that chose the variants of `request`, if it shows them. Up to release 0.5.0, a request shows
+/// only whether there were any.
+pub(crate) fn selected_by(request: &ScanRequest) -> Option<SelectedBy> {
+    let had_none = |sites| {
+        options_digest(&SelectionArgs::default(), sites)
+            .is_ok_and(|it| records_others(request, it) == Some(false))
+    };
+    let had_none = [SiteSet::default(), request.sites.clone()].into_iter().any(had_none);
+    request.labels.selected_by.clone().or_else(|| had_none.then(SelectedBy::default))
+}
 
 /// Returns whether `request` records other options than these, or `None` if it records none.
 pub(super) fn records_others(request: &ScanRequest, options: Digest) -> Option<bool> {

@@ -11,8 +11,8 @@ use cofit_genotypes::{
     ChromosomeKey, GenomePosition, Variant, VariantList, VariantNames, VariantQuery,
     chromosome_covers, chromosome_key, is_pseudoautosomal,
 };
-use cofit_protocol::Selection;
 use cofit_protocol::analyst::FreezeSummary;
+use cofit_protocol::{SelectedBy, Selection};
 
 use super::list_file::ListFile;
 
@@ -20,7 +20,7 @@ use super::list_file::ListFile;
 const MAX_QUERIED_BYTES: usize = 256 << 10;
 
 /// The options that choose a scan's variants. If both are given, a variant must satisfy both.
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 #[command(next_help_heading = "Variants (all, by default)")]
 pub(crate) struct SelectionArgs {
     /// Only these chromosomes or regions, ends included, such as 1-5,X,6:25000000-35000000
@@ -110,7 +110,30 @@ pub(crate) fn possible_names(text: &str) -> Vec<&str> {
     [true, false].map(|is_id| names_by_line(text, |_| is_id)).concat().concat()
 }
 
+/// Returns the variants of `list` in the recorded `regions`, or all if there are none. A region that names positions
+/// needs each of its chromosomes to pass `check_positions`.
+pub(crate) fn select_regions(
+    list: &VariantList,
+    regions: &[String],
+    mut check_positions: impl FnMut(&ChromosomeKey) -> Result<()>,
+) -> Result<Selection> {
+    let region = regions.iter().map(|it| parse_region(it).map_err(anyhow::Error::msg));
+    let args = SelectionArgs { region: region.collect::<Result<_>>()?, ..Default::default() };
+    for region in args.region.iter().filter(|it| it.positions != (0..=u32::MAX)) {
+        let keys = list.chromosomes().into_iter().map(|it| chromosome_key(&it.0));
+        keys.filter(|it| region.chromosomes.contains(it))
+            .try_for_each(|it| check_positions(&it))?;
+    }
+    Ok(args.in_regions(list)?.into_iter().collect())
+}
+
 impl SelectionArgs {
+    /// Returns the options as a request records them.
+    pub(super) fn recorded(&self) -> SelectedBy {
+        let regions = self.region.iter().map(|region| region.text.clone()).collect();
+        SelectedBy { regions, has_extract: self.extract.is_some() }
+    }
+
     /// Returns a digest of what the options ask for on any freeze, whatever the order of their values.
     pub(crate) fn digest(&self) -> Result<Digest> {
         let regions = self.region.iter().map(|region| (region.span(), &region.pseudoautosomal));

@@ -12,8 +12,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use cofit_client::stepwise::{
-    conditional_request, has_signed_substitute, note_refusal, pinned_request, repeat_name,
-    repeat_request, scan_name, variant_name,
+    conditional_request, earlier_steps, has_signed_substitute, note_refusal, pinned_request,
+    repeat_name, repeat_request, scan_name, variant_name,
 };
 use cofit_client::{Analyst, snapshot};
 use cofit_core::{Coding, Digest, Policy, VariantIndex};
@@ -305,8 +305,13 @@ impl Search {
         if used.len() < steps.len() {
             if let Some(repeat) = self.repeat(analyst, false).await? {
                 return Ok(Some(repeat));
+            } else if let Some(why) = self.why_no_new_steps(analyst).await? {
+                let ids = earlier_steps(analyst, &requests).await?.context(why)?;
+                for ((step, request), id) in steps.into_iter().zip(requests).zip(ids) {
+                    self.submitted.push(SubmittedStep { step, request, id, is_old: true });
+                }
+                return Ok(None);
             }
-            self.require_present_freeze(analyst).await?;
         }
         let mut ids = Vec::new();
         while ids.len() < requests.len() {
@@ -329,6 +334,9 @@ impl Search {
             let is_final = has_signed_substitute(analyst, id, &reason).await?;
             let may_pass_now = !is_final && is_old
                 || reason.contains(SourceInputs::LOST_OFFSETS) && step.attempt < MAX_ATTEMPTS;
+            let retry = Step { attempt: step.attempt + 1, given: step.given.clone(), ..step };
+            let has_failed = matches!(status.state, ScanState::Refused | ScanState::Failed);
+            let may_pass_now = may_pass_now && has_failed && self.can_take(analyst, &retry).await?;
             let (locus, region) = &mut self.loci[step.locus];
             let scan = format!("scan {id} of locus {}", locus.number);
             match status.state {
@@ -337,9 +345,7 @@ impl Search {
                     locus.scans.entry(step.given.clone()).or_insert(id.clone());
                     region.add_scan(step.given, |_, variant| rows.get(variant));
                 }
-                ScanState::Refused | ScanState::Failed if may_pass_now => {
-                    retries.push(Step { attempt: step.attempt + 1, ..step });
-                }
+                ScanState::Refused | ScanState::Failed if may_pass_now => retries.push(retry),
                 ScanState::Refused => {
                     if !note_refusal(region, step.given, if is_final { &reason } else { "" }) {
                         self.notices.insert(format!("{scan} was refused: {reason}"));
@@ -368,21 +374,30 @@ impl Search {
         Ok(Next::Retry(retries))
     }
 
-    /// Fails unless new scans have the genotypes and the definition of the followed one.
-    async fn require_present_freeze(&self, analyst: &mut Analyst) -> Result<()> {
+    /// Says why new scans would lack the genotypes or the definition of the followed one, if they would. The search
+    /// can then only read the steps that have run.
+    async fn why_no_new_steps(&self, analyst: &mut Analyst) -> Result<Option<String>> {
         let id = &self.source.id;
-        ensure!(
-            analyst.current_freeze().await?.digest == self.request.freeze,
-            "the search for signals needs the genotypes of scan {id}, and there is a newer freeze; \
-             scan again"
-        );
         let definition = self.request.labels.source.as_ref().and_then(|it| it.definition);
-        ensure!(
-            definition == Some(FitDefinition::CURRENT),
-            "the search for signals cannot follow scan {id}, which an earlier release fitted under \
-             another definition; scan again"
-        );
-        Ok(())
+        Ok(if !analyst.is_present_freeze(self.request.freeze).await? {
+            Some(format!(
+                "the search for signals needs the genotypes of scan {id}, and there is a newer freeze, \
+                 or one is due; scan again"
+            ))
+        } else if definition != Some(FitDefinition::CURRENT) {
+            Some(format!(
+                "the search for signals cannot follow scan {id}, which an earlier release fitted under \
+                 another definition; scan again"
+            ))
+        } else {
+            None
+        })
+    }
+
+    /// Returns whether `step` can be submitted, or has been.
+    async fn can_take(&self, analyst: &mut Analyst, step: &Step) -> Result<bool> {
+        Ok(self.why_no_new_steps(analyst).await?.is_none()
+            || earlier_steps(analyst, &[self.request_for(step)]).await?.is_some())
     }
 
     /// Returns a repeat of the regions that has fewer people than the followed scan, if there is one. If it
@@ -394,11 +409,16 @@ impl Search {
             let asked = Digest::of("cofit repeated loci", &(&request.variants, attempt));
             let key = format!("stepwise-{}/{asked:.24}", self.followed);
             let is_new = analyst.used_keys(vec![key.clone()]).await?.is_empty();
-            if is_new && !is_needed {
-                break;
-            }
             (request.labels.request_key, request.nonce) = (Some(key), cofit_client::fresh_nonce());
-            let id = analyst.submit_some(std::slice::from_ref(&request)).await?.remove(0);
+            let only = std::slice::from_ref(&request);
+            let (id, is_new) = if is_new && !analyst.is_present_freeze(request.freeze).await? {
+                let Some(mut ids) = earlier_steps(analyst, only).await? else { break };
+                (ids.remove(0), false)
+            } else if is_new && !is_needed {
+                break;
+            } else {
+                (analyst.submit_some(only).await?.remove(0), is_new)
+            };
             let status = follow_printing(analyst, &id, false).await?;
             if status.state == ScanState::Complete {
                 let rows = Rows::read(analyst, &request, &id).await?;

@@ -13,7 +13,7 @@ use serde_json::json;
 use super::follow;
 use super::list_file::ListFile;
 use super::model::ModelArgs;
-use super::recorded_options::records_others;
+use super::recorded_options::{options_digest, records_others};
 use super::selection::SelectionArgs;
 use super::unconfirmed::AutomaticKey;
 use crate::output::{Printer, table};
@@ -114,7 +114,7 @@ pub(crate) async fn run(analyst: &mut Analyst, args: &SubmitArgs, output: &Print
         && let Some(id) = earlier.iter().flatten().next()
     {
         let freeze = cofit_client::snapshot(analyst, id).await?.request.body.freeze;
-        if is_replaced(analyst, freeze).await? {
+        if !analyst.is_present_freeze(freeze).await? {
             automatic.forget();
             bail!(
                 "it began scan {id} on an earlier freeze; add --request-key {key} to get its scans, \
@@ -226,7 +226,9 @@ async fn earlier_scan(
                 }
                 false => differs,
             }
-        } else if is_reworded == Some(false) || !is_replaced(analyst, earlier.body.freeze).await? {
+        } else if is_reworded == Some(false)
+            || analyst.is_present_freeze(earlier.body.freeze).await?
+        {
             return Ok(Some(id));
         } else if is_reworded.is_some() {
             differs
@@ -239,11 +241,6 @@ async fn earlier_scan(
         failure = Some(anyhow!(why));
     }
     failure.map_or(Ok(None), Err)
-}
-
-/// Returns whether `freeze` is no longer the one that new scans get.
-async fn is_replaced(analyst: &mut Analyst, freeze: Digest) -> Result<bool> {
-    Ok(analyst.overview().await?.freeze.is_none_or(|current| current.digest != freeze))
 }
 
 /// Adds to a failed submission's error which scans exist all the same, and how to submit the others
@@ -366,6 +363,7 @@ async fn requests_on(
         labels: ScanLabels {
             name: args.name.clone(),
             selection_options: Some(options),
+            selected_by: Some(args.selection.recorded()),
             allows_site_differences: args.model.no_site_intercepts,
             ..ScanLabels::default()
         },
@@ -387,8 +385,7 @@ impl SubmitArgs {
 
     /// Returns a digest of the options whose effect depends on the freeze.
     fn freeze_dependent_options(&self) -> Result<Digest> {
-        let sites = self.sites_among(SiteSet::default());
-        Ok(Digest::of("cofit scan options", &(self.selection.digest()?, sites)))
+        options_digest(&self.selection, self.sites_among(SiteSet::default()))
     }
 
     /// Returns the sites that `--sites` names, or else `all`.

@@ -35,6 +35,7 @@ impl AutomaticKey {
         let without_nonce = |request: &ScanRequest| {
             let mut request = request.clone();
             (request.nonce, request.labels.selection_options) = ([0; 16], None);
+            request.labels.selected_by = None;
             request.freeze = Digest([0; 32]);
             request
         };

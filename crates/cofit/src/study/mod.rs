@@ -3,6 +3,7 @@
 mod approve;
 pub(crate) mod by;
 mod file;
+mod list_change;
 mod options;
 mod report;
 mod rerun;

@@ -137,7 +137,7 @@ pub(super) async fn earlier_freeze(analyst: &mut Analyst, study: &str) -> Result
     }
     let scans = analyst.scans_of_study(study).await?;
     match scans.first().filter(|scan| !scan.dry_run) {
-        Some(scan) if scan.freeze != analyst.current_freeze().await?.digest => {
+        Some(scan) if !analyst.is_present_freeze(scan.freeze).await? => {
             require_whole_study(study, &scans)?;
             Ok(Some(scan.freeze))
         }

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use cofit_client::strata::complete_results;
 use cofit_client::{Analyst, FrozenVariants, frozen, genome_build, require_whole_study, snapshot};
 use cofit_protocol::StudyRow;
@@ -25,6 +25,7 @@ use self::searches::{Searched, Searches};
 use self::table::Table;
 use super::{StudyName, is_complete, require_more_than_dry_run, status, wait_for_all};
 use crate::fit;
+use crate::fuller_table::Contents;
 use crate::last_copy::require_replaceable;
 use crate::output::Printer;
 use crate::scan::export::MetadataArgs;
@@ -169,8 +170,12 @@ pub(super) async fn run(analyst: &mut Analyst, args: &ReportArgs, output: &Print
             writer.add_signals(status::name(&scans[place]), searched, &mut findings[place]);
         }
     }
-    let mut problems = Vec::new();
+    let (mut problems, mut whole) = (Vec::new(), BTreeSet::new());
     for (scan, mut found) in scans.iter().zip(findings) {
+        let lacks_search = args.stepwise && found.loci.is_some() && found.signals.is_none();
+        if found.problem.is_none() && !lacks_search {
+            whole.insert(status::name(scan));
+        }
         if let Some(problem) = &found.problem {
             problems.push(format!("{} {problem}", status::name(scan)));
             found.notes.push(format!("it {problem}"));
@@ -178,6 +183,10 @@ pub(super) async fn run(analyst: &mut Analyst, args: &ReportArgs, output: &Print
         writer.tables.traits.extend(&TRAIT_COLUMNS, [trait_cells(scan, found)]);
     }
     problems.extend(scans.iter().find_map(ScanStatus::why_unconfirmed).cloned());
+    writer.require_no_loss(&whole).map_err(|loss| match problems.is_empty() {
+        true => loss,
+        false => anyhow!("{loss:#}\nThe report is not whole:\n{}", problems.join("\n")),
+    })?;
     writer.finish(&problems, output)?;
     ensure!(problems.is_empty(), "the report is not whole:\n{}", problems.join("\n"));
     Ok(())
@@ -383,6 +392,23 @@ impl Writer<'_> {
         }
         self.searched.push((name.into(), digest, loci));
         note
+    }
+
+    /// Fails if an earlier table has more of some scan than the new one, unless the new report has that scan `whole`.
+    fn require_no_loss(&self, whole: &BTreeSet<&str>) -> Result<()> {
+        let Tables { loci, signals, coloc, fits, traits: _, caveats: _ } = &self.tables;
+        for (name, table) in
+            [("loci", loci), ("signals", signals), ("coloc", coloc), ("fits", fits)]
+        {
+            let mut contents = Contents::default();
+            table
+                .rows
+                .iter()
+                .for_each(|row| contents.add(|column| row.get(column).map(String::as_str)));
+            let path = self.args.out.join(format!("{name}.tsv"));
+            contents.require_no_less_than(&path, whole).context("no table was renewed")?;
+        }
+        Ok(())
     }
 
     /// Writes the tables and then the index, and says what they hold.
