@@ -332,9 +332,9 @@ def test_a_restart_keeps_the_parts_of_the_masks_that_have_ended(tmp_path):
         def parts(scan):
             with closing(sqlite3.connect(location, uri=True, timeout=60)) as ledger:
                 names = ledger.execute(
-                    "SELECT name FROM entries WHERE name LIKE ?", [f"masks/{scan}/%"]
+                    "SELECT name FROM entries WHERE name LIKE ?", [f"masks/{scan}%"]
                 )
-                return [name.split("/")[-1] for (name,) in names]
+                return [name.partition(f"{scan}/")[2] or "0" for (name,) in names]
 
         (point := cluster.state / "pause-points/part-of-masks").mkdir(parents=True)
         scan = cluster.submit(*options)

@@ -43,7 +43,7 @@ class Standby:
     def running(self) -> Iterator[None]:
         until(lambda: f"sees {self.site} ready" in self.doctor(), "the primary")
         with open(self.folder / "log", "w") as log:
-            words = [COFIT, "gateway", "--config", self.settings]
+            words = [self.cluster.program or COFIT, "gateway", "--config", self.settings]
             self.process = subprocess.Popen(words, stderr=log)
         try:
             until(lambda: "stands by" in (self.folder / "log").read_text(), "the standby")

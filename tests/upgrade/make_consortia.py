@@ -86,9 +86,11 @@ def scan_cohorts(cluster, fixture):
     }
     scans = {name: run_scan(cluster, fixture, name, words) for name, words in requests.items()}
     run_study(cluster, fixture)
-    cluster.kill("f-gateway")
-    without_site = f"--pheno glucose {MODEL} --site-timeout 20s --on-site-loss reduce"
-    scans["reduced"] = run_scan(cluster, fixture, "reduced", without_site)
+    # The strict policy has one privacy group, so none of its scans is reduced.
+    if cluster.options["policy"] != "strict":
+        cluster.kill("f-gateway")
+        without_site = f"--pheno glucose {MODEL} --site-timeout 20s --on-site-loss reduce"
+        scans["reduced"] = run_scan(cluster, fixture, "reduced", without_site)
     # From here on, only the site's memory and the ledger know who has withdrawn.
     withdrawn.write_text("")
     return scans

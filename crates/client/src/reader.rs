@@ -495,7 +495,8 @@ impl ScanReader {
         }
         if self.lacks_masks() {
             let (request, mut masks) = (self.request(), BTreeMap::new());
-            for part in request.body.mask_parts() {
+            let (mut part, mut parts) = (0, 1);
+            while part < parts {
                 let bytes = document(source, keys::masks(&request.id(), part)).await?;
                 let record = Certified::<Masks>::from_bytes(&bytes).ok();
                 let record = record.and_then(|it| it.verify_published(source.charter()).ok());
@@ -507,6 +508,7 @@ impl ScanReader {
                     .ok_or_else(|| {
                         untrusted("its masks are not those that the sites signed for this scan")
                     })?;
+                (part, parts) = (part + 1, record.parts);
                 masks.extend(record.into_estimates());
             }
             (results.masks, self.has_masks) = (Some(masks), true);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cofit_core::format::Stored;
+use cofit_core::format::{FormatError, Stored, decode};
 use cofit_core::{Coding, Digest, Estimate, SiteSet, VariantIndex};
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,8 @@ pub struct Masks {
     pub sites: SiteSet,
     /// The number of the part.
     pub part: u32,
+    /// How many parts the scan's masks have.
+    pub parts: u32,
     /// The number of masks that were not fitted, since only one or two sites carry some pair of their units.
     pub withheld: u32,
     /// The residual degrees of freedom of a least-squares fit.
@@ -67,8 +69,9 @@ pub struct Masks {
 
 impl Masks {
     /// Returns a record without any mask.
-    pub fn new(scan: Digest, sites: SiteSet, part: u32, freedom: u32) -> Self {
-        Self { scan, sites, part, withheld: 0, freedom, rows: Vec::new() }
+    pub fn new(request: &ScanRequest, sites: SiteSet, part: u32, freedom: u32) -> Self {
+        let (scan, parts) = (request.digest(), request.mask_parts().end);
+        Self { scan, sites, part, parts, withheld: 0, freedom, rows: Vec::new() }
     }
 
     /// Adds the mask of these `units`, rounded as a row is.
@@ -96,7 +99,13 @@ impl Certified<Masks> {
 
 impl Stored for Masks {
     const NAME: &'static str = "a scan's burden masks";
-    const FORMAT: u8 = 1;
+    const FORMAT: u8 = 2;
+
+    /// Release 0.5.0 published all of a scan's masks in one record, and withheld none.
+    fn from_earlier(_format: u8, body: &[u8]) -> Result<Self, FormatError> {
+        let (scan, sites, freedom, rows) = decode(Self::NAME, body)?;
+        Ok(Self { scan, sites, part: 0, parts: 1, withheld: 0, freedom, rows })
+    }
 }
 
 impl Signable for Masks {

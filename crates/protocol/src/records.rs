@@ -289,7 +289,10 @@ pub mod keys {
 
     /// Returns the key of one part of a scan's certified burden masks.
     pub fn masks(scan: &ScanId, part: u32) -> String {
-        format!("masks/{scan}/{part}")
+        match part {
+            0 => format!("masks/{scan}"),
+            _ => format!("masks/{scan}/{part}"),
+        }
     }
 
     /// Returns the key of a scan's certified tests of heterogeneity.

@@ -3,6 +3,8 @@
 //! The masks are results, so they wait for a site as rows do, and the scan is not complete without them. They come
 //! in parts, each of which is published when it ends.
 
+use std::ops::Range;
+
 use cofit_ledger::{Entry, LedgerError};
 use cofit_protocol::site::Job;
 use cofit_protocol::{Certified, Masks, keys};
@@ -16,12 +18,19 @@ use crate::sites::{JobAttempts, SharedJobContext};
 impl ScanDriver {
     /// Returns whether the scan asked for masks, and the ledger does not have them all.
     pub(super) async fn lacks_masks(&self) -> Result<bool, LedgerError> {
-        for part in self.request().mask_parts().rev() {
+        for part in self.mask_parts().await?.rev() {
             if self.published_masks(part).await?.is_none() {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Returns the numbers of the parts. The first part states them, since release 0.5.0 made only one.
+    async fn mask_parts(&self) -> Result<Range<u32>, LedgerError> {
+        let planned = self.request().mask_parts();
+        let first = if planned.is_empty() { None } else { self.published_masks(0).await? };
+        Ok(first.and_then(|body| stated(&body)).map_or(planned, |it| 0..it.parts))
     }
 
     async fn published_masks(&self, part: u32) -> Result<Option<Vec<u8>>, LedgerError> {
@@ -75,6 +84,11 @@ impl ScanDriver {
     }
 }
 
+/// Reads a published part without checking its signatures.
+fn stated(body: &[u8]) -> Option<Masks> {
+    Certified::<Masks>::from_bytes(body).ok()?.stated_masks()
+}
+
 /// What the parts of a scan's masks hold.
 #[derive(Default)]
 struct Tally {
@@ -84,9 +98,7 @@ struct Tally {
 
 impl Tally {
     fn add(&mut self, body: &[u8]) {
-        if let Some(record) =
-            Certified::<Masks>::from_bytes(body).ok().and_then(|it| it.stated_masks())
-        {
+        if let Some(record) = stated(body) {
             self.has_estimate |= !record.is_empty();
             self.withheld += u64::from(record.withheld);
         }

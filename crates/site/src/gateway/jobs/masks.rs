@@ -157,7 +157,7 @@ impl MasksJob {
         let weightless =
             weightless.map(|it| WeightlessPeople { people: it.people, cases: it.cases });
         let mut record =
-            Masks::new(scan.digest, sites, self.part, admitted.null_model.residual_freedom());
+            Masks::new(&scan.request, sites, self.part, admitted.null_model.residual_freedom());
         let segment_of = |units: &Units| scan.request.analysis.segment_of(units[0]);
         for masks in masks.chunk_by(|a, b| segment_of(a) == segment_of(b)) {
             let null = match segment_of(&masks[0]) {
