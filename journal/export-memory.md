@@ -48,5 +48,5 @@ These gateways did not import their stores.
 
 ## What is left
 
-- `verify` still reads the whole sidecar into memory, and `verify --online` the whole table.
+- `verify` still reads the whole sidecar into memory.
 - An import keeps several copies of a locator for each record. Three at once took 3.2 GB at 10 million variants, which projects to 5 GB each at 50 million. A gateway that imports takes that too.

@@ -15,6 +15,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [The rules on conditioning ignore earlier lists](conditioning-rules-ignore-earlier-lists.md)
 - [Copies at some sites hide a column from the subtraction check](copies-hide-the-nearest-column.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
+- [The vote on alleles misses many reversals in the array of a distant ancestry](distant-array-keeps-reversals.md)
 - [Each model gets new noise in the test of one site's difference](dominance-noise-drawn-again.md)
 - [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)
 - [A mask shows its only double carrier](double-carrier-of-a-mask.md)
@@ -247,7 +248,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Men who are diploid beside haploid ones are read as women](diploid-men-read-as-women.md)
 - [A scan that had lost its slot blamed a site that was back](displaced-scan-blames-sound-site.md)
 - [An approval of the distance check outlived its data](distance-approval-outlives-data.md)
-- [The vote on alleles misses many reversals in the array of a distant ancestry](distant-array-keeps-reversals.md)
 - [`doctor` wrongly said that a gateway and its workers hold different genotypes](doctor-compares-an-old-report.md)
 - [An analyst's `doctor` failed after a coordinator's key was rotated](doctor-fails-analyst-after-rotation.md)
 - [The doctor fails a working site that has removed its array](doctor-fails-removed-array.md)
@@ -502,6 +502,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A keeper counts for batches that it lacks, if its mark is beyond the ledger's head](mark-beyond-head.md)
 - [After a flipped bit in its write-ahead log, a keeper can claim batches that it lacks](mark-outlasts-bodies.md)
 - [A mask shows one site's product of two allele counts](mask-shows-one-sites-product.md)
+- [A scan that 0.5.0 had run with masks could not be read](masks-of-last-release-unreadable.md)
 - [A worker ignores a limit of cgroup version 1, and takes a whole Slurm node's memory as its share](memory-limits-unread.md)
 - [A site that was lost for declining never rejoined](mended-site-never-rejoins.md)
 - [A merged batch that has only HDS in some records was missing there](merged-batch-loses-hds.md)

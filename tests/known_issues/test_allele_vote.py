@@ -1,4 +1,4 @@
-"""What the sites' vote on reversed alleles sets aside without need."""
+"""What the sites' vote on reversed alleles misses, and what it sets aside without need."""
 
 from e2e.test_reversed_alleles import linked_study, scanned, write_reversed
 
@@ -15,3 +15,11 @@ def test_a_sound_variant_returns_once_the_sites_that_outvoted_it_are_corrected(s
     cluster.up()
     counts = {row["N_CALLED"] for row in scanned(cluster)[0]}
     require(counts == {"1500"}, "every file is sound, but the variants are still missing at a")
+
+
+@known_issue("the vote has no reference, so a tie outvotes nobody")
+def test_variants_that_half_of_the_sites_have_reversed_give_no_wrong_row(start, tmp_path):
+    cluster = start(write_reversed(linked_study(tmp_path, sites=6), "abc").data, {})
+    rows = scanned(cluster)[0]
+    has_all = all((row["STATUS"], row["N_CALLED"]) == ("OK", "1800") for row in rows)
+    require(not has_all, "every site counts at every variant")

@@ -20,7 +20,6 @@ from .support import (
     HEIGHT,
     finish,
     ledger,
-    soon,
 )
 from .test_serving import require_served
 
@@ -37,13 +36,16 @@ def test_one_damaged_entry_of_an_earlier_ledger_costs_no_earlier_scan(undo, tmp_
 
 @known_issue("requests are refused only once most sites are full")
 def test_the_log_does_not_grow_at_a_site_that_is_full(start):
+    """With a third site away, the full one has each request on its disk before that is confirmed."""
     cluster = start()
     fill(cluster, "site01")
+    cluster.run("scan", "list")
+    cluster.kill("site03-gateway")
     size = lambda: sum(file.stat().st_size for file in copy_of(cluster, "site01").glob("log.*"))
     before = size()
     for _ in range(40):
         cluster.run("scan", "submit", *HEIGHT, check=False)
-    require(not soon(lambda: size() > before + 200_000), "the log grows past the quota")
+    require(size() <= before + 200_000, "the log grows past the quota")
 
 
 @known_issue("rows count as lost until the database has them")

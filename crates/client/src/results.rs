@@ -44,6 +44,18 @@ impl Analyst {
         Ok(read_results(self, id, |_| false).await?.0)
     }
 
+    /// Does what [`Analyst::results`] does, for a caller that reads the rows in order. Those of a large list
+    /// are [paged](Results::paged).
+    ///
+    /// # Errors
+    ///
+    /// Fails in the same ways.
+    pub async fn paged_results(&mut self, id: &ScanId) -> Result<Results, Error> {
+        let snapshot = snapshot(self, id).await?;
+        let (results, reader) = read_available(self, snapshot, Results::paged, |_| false).await?;
+        if reader.is_behind(&results) { Err(Error::MissingRows) } else { Ok(results) }
+    }
+
     /// Fetches results as [`Analyst::results`] does, together with the evidence that lets an export
     /// of them be verified without the consortium.
     ///
