@@ -165,6 +165,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [ledger-growth](ledger-growth.md) | What may grow with the ledger, and what does a start, a takeover or a backup cost? |
 | [growth-targets](growth-targets.md) | Which targets for 250 sites, 50 million variants, 5 million people and 2,500 traits are met? |
 | [retirement](retirement.md) | How do a complete scan's rows leave the keepers for archives, and come back, without ever being lost? |
+| [standby-decisions](standby-decisions.md) | How does a standby gateway learn what its site has decided? |
 | [standby-gateway](standby-gateway.md) | How does a second gateway take over, without a site ever counting twice? |
 | [long-lists](long-lists.md) | What do thousands of scans cost the page, and 50 million variants a look-up and `scan loci`? |
 | [refilling-the-database](refilling-the-database.md) | How does a coordinator's database heal, and what replaced the code that served damaged copies? |

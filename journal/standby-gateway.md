@@ -25,6 +25,7 @@ The cost is that at least half of the primaries must be up. Both gateways have a
 With five pairs among seven sites, a scan's rows were missing. An election leaves out at most a quarter of the sites, and healed takeovers had added up to more. The design had one scripted schedule, with one pair. The model now switches any number of sites at random, beside its other faults.
 
 Everything else that a gateway keeps already had to survive an old or empty disk: the history comes from the other sites, the withdrawals from the ledger, saved rounds are computed again, and masks are fresh in each epoch. The tests show each for a takeover.
+That missed the site's decisions, which [now travel too](standby-decisions.md).
 
 ## Which one serves
 

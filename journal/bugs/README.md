@@ -512,6 +512,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Stores that an earlier release got wrong stayed in use](misread-stores-stay-in-use.md)
 - [Missing calls let a conditioned row be one site's](missing-calls-hide-conditioned-row.md)
 - [A missing document was not called damage](missing-document-not-called-damage.md)
+- [A mistyped id beside another id, or after a comment, withdrew nobody](mistyped-id-beside-another.md)
 - [Readers could not follow after most sites left](most-sites-leave.md)
 - [Analysts did not follow the only coordinator to a new address](moved-coordinator-strands-analysts.md)
 - [Batches on two scales of Y or MT are not noticed in a file without calls](mt-batches-on-two-scales.md)
@@ -831,7 +832,11 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [After a read error, a stand-in was never given some chunks](stand-in-shuns-chunks.md)
 - [A complete scan had no rows on the restored copy of a damaged ledger](stand-ins-count-as-no-rows.md)
 - [Backups of a former leader succeeded and gained nothing](standby-backup-is-stale.md)
+- [A standby gateway kept a withdrawn person's values](standby-keeps-withdrawn-values.md)
+- [Confirmations did not reach a standby gateway, and spent consents stayed there](standby-lacks-confirmations.md)
 - [A standby does not learn of an edition that only the log has](standby-lacks-logged-edition.md)
+- [A standby gateway scanned files that its primary had refused](standby-scans-half-copied-files.md)
+- [A takeover undid a decision to forget a withdrawal](standby-undoes-forget.md)
 - [A history that only a running standby had could not be kept](standbys-history-cannot-be-kept.md)
 - [A start without `ledger.sqlite` deleted the ledger's log](start-deletes-ledger-log.md)
 - [An analyst's genome build is obeyed against the variant list's](stated-build-obeyed.md)

@@ -8,7 +8,16 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
-from disclosure.cohort import REGISTERED, SITES, correct, edit, is_held, passes, write_cohorts
+from disclosure.cohort import (
+    REGISTERED,
+    SITES,
+    correct,
+    edit,
+    is_held,
+    passes,
+    wait_for_sites,
+    write_cohorts,
+)
 from e2e.cluster import COFIT, NO_ADMISSION, SMALL_GROUPS, Cluster, audit_files, cofit, synth, until
 from e2e.ports import free_port
 from e2e.settings import amend
@@ -42,6 +51,8 @@ class Standby:
     @contextmanager
     def running(self) -> Iterator[None]:
         until(lambda: f"sees {self.site} ready" in self.doctor(), "the primary")
+        # A job ends only once the ledger has what the primary has accepted.
+        wait_for_sites(self.cluster)
         with open(self.folder / "log", "w") as log:
             words = [self.cluster.program or COFIT, "gateway", "--config", self.settings]
             self.process = subprocess.Popen(words, stderr=log)

@@ -56,8 +56,8 @@ pub use column_levels::{ColumnLevels, usual_label};
 pub use column_report::label_counts;
 pub use error::ModelError;
 pub use files::{
-    CopyStatus, GenotypedSamples, PhenotypeFiles, WithdrawalCopy, WithdrawalDoubt, WithdrawalList,
-    Withdrawn, find_beside, find_table,
+    CopyStatus, GenotypedSamples, PhenotypeFiles, Reader, WithdrawalCopy, WithdrawalDoubt,
+    WithdrawalList, Withdrawn, find_beside, find_table,
 };
 pub use input_digest::input_digest;
 pub use model::{

@@ -132,6 +132,38 @@ fn an_fid_that_the_genotypes_cannot_confirm_may_be_a_mistyped_id() {
 }
 
 #[test]
+fn a_word_that_is_written_like_an_id_and_names_nobody_is_in_doubt() {
+    let read = |text: &str| {
+        let site = Site::new();
+        fs::write(site.path("data/withdrawn.txt"), format!("{text}\n")).unwrap();
+        site.read(&["BB123456", "BB654321"], &[]).map(|(left_out, _)| left_out)
+    };
+    for word in ["BB123457", "bb123456", "B123456", "BB12345", "BN123456", "B1B23456", "BB1234566"]
+    {
+        for text in [
+            format!("{word} BB654321"),
+            format!("{word}\tBB654321"),
+            format!("0 BB654321 {word}"),
+            format!("BB654321 # and {word}"),
+            format!("# {word}"),
+            format!("FID IID {word}"),
+        ] {
+            assert_eq!(read(&text), None, "{text}");
+        }
+    }
+    assert_eq!(read("# Withdrawals of 2026bb123456"), None);
+    assert_eq!(read("BB654321 # by letterBB123457"), None);
+    for text in [
+        "# Withdrawals of 2026\nBB654321",
+        "FAMILY17 BB654321",
+        "BB654321 BB654321 2026-05-04",
+        "BB654321 (ticket BB000001)",
+    ] {
+        assert_eq!(read(text), Some(vec![1]), "{text}");
+    }
+}
+
+#[test]
 fn a_confirmation_of_the_list_gives_up_only_the_parts_that_were_unreadable_then() {
     let site = Site::new();
     let note = |parts: &[u8]| {

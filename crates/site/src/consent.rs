@@ -150,7 +150,7 @@ impl Consents {
 }
 
 /// Removes a file durably, if it is there.
-fn remove(path: &Path) -> io::Result<()> {
+pub(crate) fn remove(path: &Path) -> io::Result<()> {
     match fs::remove_file(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         removed => removed.and_then(|()| fs::File::open(durable::folder_of(path))?.sync_all()),

@@ -1,8 +1,10 @@
 //! Parses the entries of a withdrawal list, and finds the samples that each one names.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeSet, HashMap};
 
 use super::GenotypedSamples;
+use super::id_shapes::IdShapes;
 use crate::table::ids::{as_number, split_id};
 
 /// One line of a withdrawal list.
@@ -35,6 +37,10 @@ pub(super) fn is_remark(line: &str) -> bool {
 fn fields(entry: &str) -> Vec<&str> {
     let fields = entry.split(|c: char| c.is_whitespace() || ",;\"".contains(c));
     fields.filter(|field| !field.is_empty()).take_while(|field| !field.starts_with('#')).collect()
+}
+
+fn is_between_words(c: char) -> bool {
+    !c.is_alphanumeric() && !"_-.".contains(c)
 }
 
 /// Returns whether an entry that starts with `first` and `second` reads more like two people's ids
@@ -96,13 +102,14 @@ pub(super) struct SampleIndex<'a> {
     /// The samples by the other forms of their IID: as a number, and without the FID of `FID_IID`.
     by_alias: HashMap<&'a str, Vec<usize>>,
     max_id_bytes: usize,
+    shapes: OnceCell<IdShapes>,
 }
 
 impl<'a> SampleIndex<'a> {
     pub(super) fn new(cohort: GenotypedSamples<'a>) -> Self {
         let max_id_bytes = cohort.samples.iter().map(String::len).max().unwrap_or(0);
-        let mut index =
-            Self { cohort, by_id: HashMap::new(), by_alias: HashMap::new(), max_id_bytes };
+        let (by_id, by_alias, shapes) = Default::default();
+        let mut index = Self { cohort, by_id, by_alias, max_id_bytes, shapes };
         for (sample, id) in cohort.samples.iter().map(|id| split_id(id, None).1).enumerate() {
             index.by_id.entry(id).or_default().push(sample);
             // A lone 0 is PLINK's FID for no family, and never the IID in `FID_IID`.
@@ -121,20 +128,28 @@ impl<'a> SampleIndex<'a> {
             return Named { samples: samples.iter().copied().collect(), ..Named::default() };
         }
         if is_remark(line) {
-            return Named { mentioned: self.mentioned_in(line), ..Named::default() };
+            let (mentioned, has_unknown_id) = self.mentioned_in(line);
+            return Named { mentioned, has_unknown_id, ..Named::default() };
         }
         self.read_entry(line)
     }
 
-    /// Returns whether a sample's id occurs in `text`.
+    /// Returns whether a sample's id occurs in `text`, or a word that may be a mistyped one.
     pub(super) fn has_id_in(&self, text: &str) -> bool {
-        !self.mentioned_in(text).is_empty()
+        let (samples, has_unknown_id) = self.mentioned_in(text);
+        has_unknown_id || !samples.is_empty()
+    }
+
+    fn shapes(&self) -> &IdShapes {
+        self.shapes.get_or_init(|| IdShapes::new(self.by_id.keys().copied()))
     }
 
     /// Returns the samples whose id is a word of `text`, or the end of one. An id ends up there if it
     /// is appended to a file that lacks its last line break. Each word counts for its longest id.
     /// Nothing can have been appended between parentheses.
-    fn mentioned_in(&self, text: &str) -> BTreeSet<usize> {
+    ///
+    /// It also returns whether a word is or ends like an id that no sample has.
+    fn mentioned_in(&self, text: &str) -> (BTreeSet<usize>, bool) {
         let is_inside_word = |at: usize| {
             let rest = &text[at..];
             rest.strip_prefix(['_', '-', '.']).unwrap_or(rest).starts_with(char::is_alphanumeric)
@@ -144,13 +159,20 @@ impl<'a> SampleIndex<'a> {
             text[..at].matches(['(', ')']).next_back() == Some("(")
                 && text[at..].matches(['(', ')']).next() == Some(")")
         };
-        let longest_id = |end: usize| {
+        let (mut samples, mut has_unknown_id) = (BTreeSet::new(), false);
+        for end in ends.filter(|&at| !is_in_parentheses(at)) {
             let starts = end.saturating_sub(self.max_id_bytes)..end;
-            let mut found =
-                starts.filter_map(|start| text.get(start..end)).map(|id| self.with_id(id));
-            found.find(|samples| !samples.is_empty())
-        };
-        ends.filter(|&at| !is_in_parentheses(at)).filter_map(longest_id).flatten().collect()
+            let mut endings = starts.filter_map(|start| text.get(start..end));
+            match endings.clone().map(|id| self.with_id(id)).find(|found| !found.is_empty()) {
+                Some(found) => samples.extend(found),
+                None => {
+                    let word = text[..end].rsplit(is_between_words).next().unwrap_or_default();
+                    has_unknown_id |= self.shapes().is_near(word)
+                        || endings.any(|ending| self.shapes().has(ending));
+                }
+            }
+        }
+        (samples, has_unknown_id)
     }
 
     /// Reads an entry as `IID`, as `FID IID` with any notes after it, or else as several ids.
@@ -163,7 +185,7 @@ impl<'a> SampleIndex<'a> {
         let is_family_unchecked = named.samples.iter().any(|&one| self.family_of(one) != fields[0]);
         let others = &fields[if is_pair { 2 } else { 0 }..];
         let has_id = |field: &&str| {
-            let mut pieces = field.split(|c: char| !c.is_alphanumeric() && !"_-.".contains(c));
+            let mut pieces = field.split(is_between_words);
             !self.with_id(field).is_empty() || pieces.any(|piece| !self.with_id(piece).is_empty())
         };
         // A line with two people's ids is a list of ids, of which any may be mistyped.
@@ -183,13 +205,22 @@ impl<'a> SampleIndex<'a> {
             || (is_list && is_family_unchecked);
         let mut notes = entry;
         if let (true, &[family, id, ..]) = (is_pair, &fields[..]) {
-            named.has_unchecked_family = is_family_unchecked && is_like_two_ids(entry, family, id);
+            named.has_unchecked_family = is_family_unchecked
+                && (is_like_two_ids(entry, family, id) || self.may_be_other_id(family, id));
             for field in [family, id] {
                 notes = notes.split_once(field).map_or(notes, |(_, rest)| rest);
             }
         }
-        named.mentioned = self.mentioned_in(notes);
-        named
+        let (mentioned, has_unknown_id) = self.mentioned_in(notes);
+        Named { mentioned, has_unknown_id: named.has_unknown_id || has_unknown_id, ..named }
+    }
+
+    /// Returns whether `family`, which stands before `id`, may instead be another person's mistyped id.
+    fn may_be_other_id(&self, family: &str, id: &str) -> bool {
+        let is_own = self.by_id.contains_key(&*format!("{family}_{id}"))
+            || without_zeros(family) == without_zeros(id)
+            || id.strip_prefix(family).is_some_and(|rest| !rest.starts_with(char::is_numeric));
+        !is_own && self.shapes().is_near(family)
     }
 
     /// Returns the samples whose id is another spelling of this one's, as a number or as `FID_IID`. Two

@@ -4,11 +4,14 @@
 //! `withdrawn.txt`. Any of them can be away, half copied or saved wrongly at the moment when a scan needs it. The site
 //! therefore remembers what it has seen, and an error from this module means "wait until it is fixed".
 
+mod accepted;
 mod copy_status;
 mod digests;
 mod entries;
+mod id_shapes;
 mod remembered;
 mod seen_record;
+mod settled_entries;
 mod whole;
 mod withdrawal_copy;
 mod withdrawal_record;
@@ -22,6 +25,8 @@ use std::time::{Duration, Instant};
 
 use cofit_core::{Digest, SiteWarning};
 
+pub use self::accepted::Reader;
+use self::accepted::{AcceptedRecord, PresentFiles};
 pub use self::copy_status::CopyStatus;
 use self::digests::FileDigests;
 use self::seen_record::SeenRecord;
@@ -102,6 +107,8 @@ pub struct PhenotypeFiles {
     path: PathBuf,
     memory_dir: PathBuf,
     record: SeenRecord,
+    /// What either gateway last accepted. Only a gateway has the key to it.
+    accepted: Option<AcceptedRecord>,
     digests: FileDigests,
     /// The last table, and when it was last used.
     cache: Mutex<Option<(Arc<ParsedFiles>, Instant)>>,
@@ -133,9 +140,16 @@ impl PhenotypeFiles {
             path: path.into(),
             memory_dir: remembered::folder(history_dir),
             record: SeenRecord::new(history_dir, state_dir),
+            accepted: None,
             digests: FileDigests::default(),
             cache: Mutex::default(),
         }
+    }
+
+    /// Has the files compared with those that the site's other gateway last accepted, and describes them for
+    /// that gateway. Both must give the same secret `key`.
+    pub fn read_by(self, reader: Reader, key: Digest) -> Self {
+        Self { accepted: Some(AcceptedRecord::new(&self.memory_dir, key, reader)), ..self }
     }
 
     /// Returns the table in the files, without comparing them with what was seen before. `families`
@@ -189,10 +203,13 @@ impl PhenotypeFiles {
             return Ok(table.clone());
         }
         let seen = seen.get_or_init(|| Seen::new(table).into());
-        let memory = (self.memory_dir.as_path(), &self.record);
-        let is_new = whole::check(memory, *digest, table, seen, cohort.samples, withdrawn)?;
+        let memory = (self.memory_dir.as_path(), &self.record, self.accepted.as_ref());
+        let present = PresentFiles { table, seen, cohort, withdrawn };
+        let is_new = whole::check(memory, *digest, present)?;
         if remembers {
+            // A crash between the two leaves an older description, with which the files are compared again.
             self.record.save(seen)?;
+            self.accepted.iter().try_for_each(|accepted| accepted.save(present))?;
             if is_new {
                 whole::remove_confirmation(&self.memory_dir);
             }
@@ -256,6 +273,21 @@ impl PhenotypeFiles {
     /// Fails if the one under `history_dir` cannot be written.
     pub fn mend_record(&self) -> Result<(), TableError> {
         self.record.mend()
+    }
+
+    /// Has a primary describe for its standby the files that it accepted before it had one.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the description cannot be saved.
+    pub fn describe_earlier_files(&self) -> Result<(), TableError> {
+        self.accepted.iter().try_for_each(|accepted| accepted.begin(&self.record))
+    }
+
+    /// Drops the table and the record of whom the files list from memory, so that nothing mends that record.
+    pub fn forget_people(&self) {
+        self.record.forget();
+        *self.cache.lock().unwrap_or_else(PoisonError::into_inner) = None;
     }
 
     /// Frees a large table that no scan has used for a while. It never waits.

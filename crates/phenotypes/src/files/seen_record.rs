@@ -46,6 +46,11 @@ impl SeenRecord {
         Ok(())
     }
 
+    /// Drops the copy in memory.
+    pub(super) fn forget(&self) {
+        *self.lock() = None;
+    }
+
     /// Writes any copy again that was damaged or lost since it was saved.
     pub(super) fn mend(&self) -> Result<(), TableError> {
         self.lock().as_ref().map_or(Ok(()), |seen| self.write(seen))

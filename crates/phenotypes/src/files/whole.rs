@@ -9,6 +9,7 @@ use cofit_core::format::{self, FormatError, Stored};
 use cofit_core::people::Matches;
 use serde::{Deserialize, Serialize};
 
+use super::accepted::{AcceptedRecord, Comparison, FileMarks, PresentFiles};
 use super::seen_record::SeenRecord;
 use super::{ROLES, remembered};
 use crate::table::{Recodings, Replacements, TableErrorKind, TableFile};
@@ -79,6 +80,37 @@ impl Seen {
         let named = recode.iter().flat_map(BTreeMap::keys);
         let absent_columns = named.filter(|name| !table.has(name)).cloned().collect();
         Self { files: table.files().iter().map(SeenFile::new).collect(), recode, absent_columns }
+    }
+
+    /// Returns a keyed digest of all that a doubt can be about. An edit of values leaves it as it is, unless
+    /// they are in a last line without a line break.
+    pub(super) fn keyed_digest(&self, key: &Digest) -> Digest {
+        let ids = Vec::from_iter(self.files.iter().map(|file| match file {
+            SeenFile::Lines(ids, _) => Some(ids),
+            SeenFile::Flags(..) => None,
+        }));
+        Digest::of("cofit accepted files", &(key, ids, self.marks(key)))
+    }
+
+    /// Returns keyed digests of what the files have besides their ids.
+    pub(super) fn marks(&self, key: &Digest) -> FileMarks {
+        let mut required = BTreeSet::new();
+        if let Some(columns) = &self.recode {
+            required.insert(Digest::of("cofit accepted recode.txt", key));
+            for (name, replacements) in columns {
+                let digest = |pair| Digest::of("cofit accepted code", &(key, name, pair));
+                required.extend(replacements.iter().map(digest));
+            }
+        }
+        let open_ends = self.files.iter().enumerate().filter_map(|(index, file)| match file {
+            SeenFile::Lines(ids, end) if end.is_open => {
+                Some(Digest::of("cofit accepted end", &(key, index, ids.lines().next_back(), end)))
+            }
+            _ => None,
+        });
+        let absent = |name| Digest::of("cofit accepted absent column", &(key, name));
+        let tolerated = open_ends.chain(self.absent_columns.iter().map(absent)).collect();
+        FileMarks { required, tolerated }
     }
 
     /// Returns every doubt about `table`, which is seen as `now`, each with its remedy. All are given
@@ -222,27 +254,31 @@ fn last_cell(file: &TableFile) -> &str {
     file.lines.last().map_or("", |line| file.cell(line, file.names.len() - 1))
 }
 
-/// Fails if the files, which have this `digest` and hold `table`, are in doubt and not confirmed.
-/// `now` describes `table`. It returns whether they are new or confirmed, which uses up any confirmation.
+/// Fails if the `present` files, which have this `digest`, are in doubt and not confirmed. It returns whether
+/// they are new or confirmed, which uses up any confirmation.
 pub(super) fn check(
-    (memory_dir, record): (&Path, &SeenRecord),
+    (memory_dir, record, accepted): (&Path, &SeenRecord, Option<&AcceptedRecord>),
     digest: Digest,
-    table: &PhenotypeTable,
-    now: &Seen,
-    samples: &[String],
-    withdrawn: &[bool],
+    present: PresentFiles,
 ) -> Result<bool, TableError> {
+    let PresentFiles { table, seen: now, cohort, withdrawn } = present;
     if remembered::load(&memory_dir.join(CONFIRMATION_FILE)) == Ok(Some(Confirmation(digest))) {
         return Ok(true);
     }
     let doubtful = |doubt| table.error(TableErrorKind::Doubtful(doubt));
-    let before = record.load().map_err(|_| {
+    let before = record.load();
+    match accepted.map(|accepted| accepted.compare(present, before.as_deref().ok())) {
+        None | Some(Comparison::OwnRecord) => {}
+        Some(Comparison::Whole) => return Ok(true),
+        Some(Comparison::Doubt(doubt)) => return Err(doubtful(doubt.into())),
+    }
+    let before = before.map_err(|_| {
         doubtful("the site cannot read its record of the rows that it had. Check that the files are whole".into())
     })?;
     if *before == *now {
         return Ok(false);
     }
-    match &before.doubts(now, table, samples, withdrawn)[..] {
+    match &before.doubts(now, table, cohort.samples, withdrawn)[..] {
         [] => Ok(true),
         doubts => Err(doubtful(doubts[..doubts.len().min(MAX_DOUBTS)].join(". Also, "))),
     }

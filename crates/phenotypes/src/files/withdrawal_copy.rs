@@ -36,7 +36,7 @@ impl WithdrawalCopy {
         }
     }
 
-    /// Adds what the site's `record` lacks, and returns how many entries it did not obey before.
+    /// Adds what the site's `record` lacks, and returns the entries that it did not obey before.
     ///
     /// It never makes the site forget an entry. Only the operator does that. If the site `was_away`,
     /// another disk may have served it since any decision that this copy lacks, and the person may have
@@ -46,12 +46,12 @@ impl WithdrawalCopy {
         record: &mut RememberedWithdrawals,
         decisions: &mut WithdrawalDecisions,
         was_away: bool,
-    ) -> usize {
+    ) -> Vec<String> {
         // An entry that returns counts as a new edit, so that running jobs notice it.
         let next = decisions.next_edit(record);
-        let mut restored = 0;
+        let mut restored = Vec::new();
         for (text, theirs) in &self.record.entries {
-            let forgotten = self.forgotten.get(text).copied().filter(|&edit| edit >= theirs.edit);
+            let forgotten = self.forgotten_edit(text);
             let ours = record.entries.get_mut(text);
             let is_obeyed = ours.as_ref().is_some_and(|ours| !decisions.has_forgotten(text, ours));
             match (ours, forgotten) {
@@ -68,17 +68,23 @@ impl WithdrawalCopy {
                     let mut entry = theirs.clone();
                     entry.edit = entry.edit.max(next);
                     record.entries.insert(text.clone(), entry);
-                    (record.has_existed, restored) = (true, restored + 1);
+                    record.has_existed = true;
+                    restored.push(text.clone());
                 }
             }
         }
         restored
     }
 
+    /// Returns the last edit of the entry `text` that is forgotten, unless a site would get a later one back.
+    pub(super) fn forgotten_edit(&self, text: &str) -> Option<u32> {
+        let listed = self.record.entries.get(text).map_or(0, |entry| entry.edit);
+        self.forgotten.get(text).copied().filter(|&edit| edit >= listed)
+    }
+
     /// Iterates over the entries that a site would get back from this copy.
     pub(super) fn obeyed(&self) -> impl Iterator<Item = &String> {
-        let is_obeyed = |text, edit| self.forgotten.get(text).is_none_or(|&until| until < edit);
-        self.record.entries.iter().filter(move |it| is_obeyed(it.0, it.1.edit)).map(|it| it.0)
+        self.record.entries.keys().filter(|text| self.forgotten_edit(text).is_none())
     }
 
     /// Returns those of the site's `decisions` to forget an entry that this copy has too.

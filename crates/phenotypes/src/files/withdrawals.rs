@@ -6,12 +6,14 @@
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use cofit_core::Digest;
 
 use super::entries::{ListEntry, SampleIndex, entries, is_remark};
+use super::settled_entries::{ChangeTime, Settlements};
 use super::withdrawal_record::{
     RememberedEntry, RememberedWithdrawals, WithdrawalDecisions, WithdrawalDoubt,
 };
@@ -35,6 +37,8 @@ pub struct WithdrawalList {
     /// Where the gateway tells the operator's command which decisions the ledger has published.
     receipt_path: PathBuf,
     copy_status: CopyStatus,
+    /// The decisions that this gateway shares with the site's other one, if there is one.
+    settlements: Option<Settlements>,
     state: Mutex<State>,
 }
 
@@ -48,6 +52,10 @@ pub(super) struct State {
     pub decisions: WithdrawalDecisions,
     /// The list's bytes when they were last read, and the number of each line that is not blank.
     pub last_read: Option<(Vec<u8>, BTreeMap<String, usize>)>,
+    /// The list's change time when it was last read.
+    pub changed_at: Option<ChangeTime>,
+    /// The last change time for which [`Settlements`] has noted the entries.
+    pub noted_change: Option<ChangeTime>,
     /// The samples that the record names, for the cohort with this digest.
     resolved: Option<(Digest, Arc<Withdrawn>)>,
 }
@@ -86,8 +94,16 @@ impl WithdrawalList {
                 .map(|dir| remembered::folder(dir).join("withdrawal-decisions")),
             receipt_path: remembered::folder(history_dir).join("published-decisions"),
             copy_status: CopyStatus::new(history_dir),
+            settlements: None,
             state: Mutex::default(),
         }
+    }
+
+    /// Has the list follow the operator's decisions at the site's other gateway, and describe its own for that
+    /// one. Both must give the same secret `key`.
+    pub fn shared(self, key: Digest) -> Self {
+        let memory_dir = cofit_core::durable::folder_of(&self.copies[0]);
+        Self { settlements: Some(Settlements::new(memory_dir, key)), ..self }
     }
 
     /// Returns what is known at the site about the ledger's copy of the list.
@@ -130,7 +146,16 @@ impl WithdrawalList {
         if state.record.as_ref() != Some(&record) {
             (state.record, state.resolved, state.saved) = (Some(record), None, [None; 2]);
         }
-        Ok(restored)
+        if let Some(settlements) = &self.settlements {
+            settlements.note_restored(&restored)?;
+            // It may change the state although it fails.
+            let has_changed = settlements.exchange(state, copy);
+            if has_changed != Ok(false) {
+                (state.resolved, state.saved) = (None, [None; 2]);
+            }
+            has_changed?;
+        }
+        Ok(restored.len())
     }
 
     /// Returns what `copy` lacks of the withdrawals as they were last read, if it lacks anything.
@@ -223,6 +248,22 @@ impl WithdrawalList {
             self.require_no_doubt(&withdrawn)?;
         }
         Ok(withdrawn)
+    }
+
+    /// Returns whether the list, as it was last read, names each of `samples`, and whether an entry is then in
+    /// doubt. The samples need not be the site's present ones, so it notes nothing.
+    pub fn names(&self, samples: &[String]) -> (Vec<bool>, bool) {
+        let state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        let (record, decisions) = (state.record.clone(), state.decisions.clone());
+        drop(state);
+        let cohort = GenotypedSamples { digest: Digest::default(), samples, families: &[] };
+        let named = Withdrawn::new(&mut State { record, decisions, ..State::default() }, cohort);
+        (named.flags, named.doubt.is_some())
+    }
+
+    /// Returns whether the list, as it was last read, has or has ever had an entry that is obeyed.
+    pub fn has_entries(&self) -> bool {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner).obeyed().next().is_some()
     }
 
     /// Counts the people of `cohort` whom a `former` site remembers as withdrawn, and whom this one
@@ -377,6 +418,7 @@ impl WithdrawalList {
         let unreadable = |error| self.unreadable(error);
         let decisions = self.load_decisions().with(&state.decisions);
         let bytes = text::read_bytes(&self.path).map_err(unreadable)?;
+        state.changed_at = self.path.metadata().ok().map(|it| (it.ctime(), it.ctime_nsec()));
         let is_same = state.last_read.as_ref().is_some_and(|(before, _)| *before == bytes);
         if is_same && decisions == state.decisions {
             return Ok(());
@@ -397,6 +439,7 @@ impl WithdrawalList {
     /// Writes each copy that is out of date or has gone. One is enough to go on, and the other is
     /// tried again at every call.
     fn save(&self, state: &mut State) -> Result<(), TableError> {
+        let noted = self.settlements.iter().try_for_each(|it| it.note_listing(state));
         let Some(record) = state.record.as_ref().filter(|record| record.has_existed) else {
             return Ok(());
         };
@@ -410,7 +453,7 @@ impl WithdrawalList {
             }
             Ok(())
         });
-        first.or(second)
+        first.or(second).and(noted)
     }
 
     /// Returns the union of the two copies. One may be unreadable if the other exists.

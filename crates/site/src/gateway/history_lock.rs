@@ -48,6 +48,11 @@ impl HistoryLock {
         Self { history: Mutex::new(history), holder: watch::Sender::default(), turns: Turns::new() }
     }
 
+    /// Takes this site's lock for work that is no job, unless a job has it.
+    pub(super) fn lock_if_idle(&self) -> Option<MutexGuard<'_, History>> {
+        self.history.try_lock().ok()
+    }
+
     /// Takes this site's lock if it is free. The job must release it unless its next round shows that
     /// all sites have theirs.
     pub(super) async fn try_lock(

@@ -9,17 +9,17 @@ use std::time::Duration;
 use cofit_core::defence::Defence;
 use cofit_core::{Analysis, Digest, SiteWarning};
 use cofit_phenotypes::{
-    GenotypedSamples, PhenotypeFiles, PhenotypeTable, ResolvedModel, TableError, WithdrawalCopy,
-    WithdrawalList, Withdrawn,
+    GenotypedSamples, PhenotypeFiles, PhenotypeTable, Reader, ResolvedModel, TableError,
+    WithdrawalCopy, WithdrawalList, Withdrawn,
 };
 use cofit_protocol::ScanId;
-use cofit_protocol::site::StoppedScans;
+use cofit_protocol::site::{GatewayRole, StoppedScans};
 
 use super::decline::DeclineReason;
 use super::ledger_withdrawals::OpenedCopy;
 use super::withdrawn_scans::Sweeper;
 use super::worker_pool::SiteManifest;
-use super::{Gateway, GatewayState};
+use super::{Gateway, GatewayState, standby_erasure};
 use crate::Consents;
 use crate::blocking::run_blocking;
 
@@ -29,8 +29,8 @@ pub(super) const WITHDRAWAL_POLL_PERIOD: Duration = Duration::from_secs(1);
 
 /// The files that the site's staff edit while the gateway runs.
 pub(super) struct InputFiles {
-    phenotypes: PhenotypeFiles,
-    withdrawals: WithdrawalList,
+    pub phenotypes: PhenotypeFiles,
+    pub withdrawals: WithdrawalList,
 }
 
 /// What those files held at one moment.
@@ -42,14 +42,17 @@ pub(super) struct Inputs {
 impl InputFiles {
     pub(super) fn new(settings: &Gateway) -> Self {
         let Gateway { phenotypes, withdrawn, history_dir, state_dir, .. } = settings;
+        let key = Digest::of("cofit decisions key", &settings.history_secret());
+        let reader = match settings.role {
+            None => Reader::Only,
+            Some(GatewayRole::Primary) => Reader::Primary,
+            Some(GatewayRole::Standby) => Reader::Standby,
+        };
+        let list = WithdrawalList::new(withdrawn.as_deref(), phenotypes, history_dir, state_dir);
         Self {
-            phenotypes: PhenotypeFiles::new(phenotypes, history_dir, state_dir),
-            withdrawals: WithdrawalList::new(
-                withdrawn.as_deref(),
-                phenotypes,
-                history_dir,
-                state_dir,
-            ),
+            phenotypes: PhenotypeFiles::new(phenotypes, history_dir, state_dir)
+                .read_by(reader, key),
+            withdrawals: if reader == Reader::Only { list } else { list.shared(key) },
         }
     }
 
@@ -112,7 +115,7 @@ impl GatewayState {
     /// `is_following` says whether the link that showed `copy` has had one taken in before.
     pub(super) fn compare_withdrawals(
         &self,
-        OpenedCopy { copy, unreadable }: &OpenedCopy,
+        OpenedCopy { copy, unreadable, .. }: &OpenedCopy,
         losses: &BTreeSet<Digest>,
         is_following: &AtomicBool,
     ) -> (Result<u32, DeclineReason>, Option<WithdrawalCopy>) {
@@ -273,6 +276,9 @@ pub(super) async fn watch_withdrawals(site: Arc<GatewayState>) {
         let sweep = move || {
             let entries = swept.input_files.withdrawals.last_digest();
             swept.pool.note_withdrawals(Digest::of("cofit list's state", &(entries, is_in_doubt)));
+            if standby_erasure::is_idle_standby(&swept) {
+                standby_erasure::erase_caches(&swept);
+            }
             sweeper.sweep(&swept);
             swept.input_files.phenotypes.free_idle_table();
             sweeper

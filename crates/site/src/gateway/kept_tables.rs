@@ -18,9 +18,10 @@ use cofit_phenotypes::{OffsetsCopy, PhenotypeTable, TableCopy};
 
 use super::GatewayState;
 use super::decline::DeclineReason;
-use super::kept_columns::{cannot_save, files, files_of, folder};
+use super::kept_columns::{cannot_save, delete, files, files_of, folder};
 
 const EXTENSION: &str = "table";
+const OFFSETS_SUFFIX: &str = "kept.predictions";
 
 fn suffix(bytes: &[u8]) -> String {
     format!("{:.32}.{EXTENSION}", Digest::of_bytes("cofit kept table", bytes))
@@ -33,7 +34,7 @@ fn ends_with(path: &Path, suffix: &str) -> bool {
 /// Returns where the offsets of `scan` are kept. The plan's pin shows any damage to them, and the site
 /// then reads its files.
 fn offsets_path(site: &GatewayState, scan: Digest) -> PathBuf {
-    folder(site).join(format!("{scan:.32}-kept.predictions"))
+    folder(site).join(format!("{scan:.32}-{OFFSETS_SUFFIX}"))
 }
 
 /// Saves `table` and the offsets of `samples` for `scan`, unless the scan has one already. This blocks the thread.
@@ -77,6 +78,11 @@ pub(super) fn discard(site: &GatewayState, scan: Digest) -> Result<(), DeclineRe
         }
     }
     Ok(())
+}
+
+/// Deletes the tables and offsets of all scans. A rerun then reads the site's present files.
+pub(super) fn discard_all(site: &GatewayState) {
+    delete(site, |path| ends_with(path, EXTENSION) || ends_with(path, OFFSETS_SUFFIX));
 }
 
 /// Gives the file at `same` a second name, and makes it count as new.

@@ -4,6 +4,8 @@
 //! once the site has taken in the ledger's copy, and that copy has every withdrawal that the job obeys.
 //! Once the ledger has recorded a loss, the copy may lack some, and only the site's operator can say.
 //! The coordinator learns when a site's withdrawals change, and not whose they are.
+//!
+//! At a site with two gateways, the same parts carry the files of `decisions`.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,6 +22,7 @@ use tokio::sync::{Mutex, watch};
 
 use super::GatewayState;
 use super::audit::AuditedSender;
+use super::decisions::DecisionVersions;
 use super::decline::DeclineReason;
 use super::inputs::WITHDRAWAL_POLL_PERIOD;
 use super::withdrawn_scans;
@@ -60,8 +63,25 @@ struct State {
 pub(super) struct OpenedCopy {
     /// The union of the parts that it can read.
     pub copy: WithdrawalCopy,
+    /// The decisions in those parts.
+    pub decisions: DecisionVersions,
     /// The digests of the others, such as those under a key that it has lost.
     pub unreadable: BTreeSet<Digest>,
+}
+
+/// What one part of the copy holds.
+#[derive(Default, PartialEq)]
+struct Part {
+    withdrawals: WithdrawalCopy,
+    decisions: DecisionVersions,
+}
+
+/// The result of comparing the site's files with the ledger's copy.
+struct Comparison {
+    /// The number of the list's last edit, once the copy has every withdrawal.
+    last_edit: Result<Option<u32>, DeclineReason>,
+    /// Whether the copy has every decision.
+    has_decisions: bool,
 }
 
 impl LedgerWithdrawals {
@@ -78,14 +98,36 @@ impl LedgerWithdrawals {
     /// Waits until the site and the ledger have the same withdrawals, and returns the number of the
     /// list's last edit. It declines while the list or the copy is unreadable, an entry is in doubt, the
     /// list has not been confirmed since a loss, or the ledger is away.
+    ///
+    /// It waits for the site's decisions too.
     pub(super) async fn agree(&self, sender: &AuditedSender) -> Result<u32, DeclineReason> {
+        self.compare_until(sender, |now| Ok(now.last_edit?.filter(|_| now.has_decisions))).await
+    }
+
+    /// Waits until the site and the ledger have the same decisions, whatever the state of the withdrawals.
+    pub(super) async fn agree_decisions(
+        &self,
+        sender: &AuditedSender,
+    ) -> Result<(), DeclineReason> {
+        if !sender.site.decisions.are_shared() {
+            return Ok(());
+        }
+        self.compare_until(sender, |now| Ok(now.has_decisions.then_some(()))).await
+    }
+
+    /// Compares the site's files with each copy that the coordinator shows, until that has an `outcome`.
+    async fn compare_until<T>(
+        &self,
+        sender: &AuditedSender,
+        outcome: impl Fn(Comparison) -> Result<Option<T>, DeclineReason>,
+    ) -> Result<T, DeclineReason> {
         let mut shown = self.shown.subscribe();
         loop {
             let parts = shown.borrow_and_update().clone();
             if parts.is_some()
-                && let Some(last_edit) = self.compare(sender).await?
+                && let Some(found) = outcome(self.compare(sender).await?)?
             {
-                return Ok(last_edit);
+                return Ok(found);
             }
             if tokio::time::timeout(MAX_WAIT, shown.changed()).await.is_err() {
                 return Err(
@@ -97,8 +139,8 @@ impl LedgerWithdrawals {
         }
     }
 
-    /// Takes in the ledger's copy, and sends what that lacks. Returns the last edit if it lacks nothing.
-    async fn compare(&self, sender: &AuditedSender) -> Result<Option<u32>, DeclineReason> {
+    /// Takes in the ledger's copy, and sends what that lacks.
+    async fn compare(&self, sender: &AuditedSender) -> Result<Comparison, DeclineReason> {
         let (site, mut state) = (sender.site.clone(), self.state.lock().await);
         let (parts, key) = (self.shown.borrow().clone().unwrap_or_default(), key(&site));
         if state.opened.take_if(|(opened, _)| !Arc::ptr_eq(opened, &parts)).is_some() {
@@ -108,13 +150,32 @@ impl LedgerWithdrawals {
         let copy = state.opened.get_or_insert_with(open).1.clone();
         drop(state);
         let (losses, is_following) = (self.losses.borrow().clone(), self.is_following.clone());
-        let (last_edit, lacking) =
-            run_blocking(move || site.compare_withdrawals(&copy, &losses, &is_following)).await;
-        let Some(part) = lacking.map(|part| seal(&key, &part)) else { return last_edit.map(Some) };
-        if self.state.lock().await.sent.replace(part.clone()).as_ref() != Some(&part) {
-            sender.send(&FromSite::Withdrawals(part));
+        let compare = move || {
+            // The withdrawals depend on the decisions, and comparing them can add to those.
+            let exchange = || {
+                site.decisions.exchange(&copy.decisions).map_err(|error| {
+                    format!("it cannot keep its decisions in its `history_dir`: {error}")
+                })
+            };
+            exchange()?;
+            // The next job that reads the phenotypes describes them too, and reports a failure.
+            site.input_files.phenotypes.describe_earlier_files().ok();
+            let withdrawals = site.compare_withdrawals(&copy, &losses, &is_following);
+            exchange().map(|decisions| (withdrawals, decisions))
+        };
+        let ((last_edit, lacking), decisions) = run_blocking(compare).await?;
+        let comparison = Comparison {
+            last_edit: last_edit.map(|edit| lacking.is_none().then_some(edit)),
+            has_decisions: decisions.is_empty(),
+        };
+        let part = Part { withdrawals: lacking.unwrap_or_default(), decisions };
+        if part != Part::default() {
+            let part = seal(&key, &part);
+            if self.state.lock().await.sent.replace(part.clone()).as_ref() != Some(&part) {
+                sender.send(&FromSite::Withdrawals(part));
+            }
         }
-        last_edit.map(|_| None)
+        Ok(comparison)
     }
 
     /// Keeps the ledger's copy up to date while no job runs, and reports the scans that a withdrawal
@@ -152,8 +213,13 @@ fn label(key: &Digest) -> Digest {
 
 /// Encrypts a part with XChaCha20-Poly1305. The nonce is a keyed hash of the message, so that it never
 /// repeats for another message after a disk is restored.
-fn seal(key: &Digest, part: &WithdrawalCopy) -> SealedWithdrawals {
-    let mut text = postcard::to_stdvec(&part.to_stored()).expect("bytes serialise");
+///
+/// Any decisions follow the withdrawals, where a part without them has its padding.
+fn seal(key: &Digest, part: &Part) -> SealedWithdrawals {
+    let mut text = postcard::to_stdvec(&part.withdrawals.to_stored()).expect("bytes serialise");
+    if !part.decisions.is_empty() {
+        text = postcard::to_io(&part.decisions.to_stored(), text).expect("bytes serialise");
+    }
     text.resize(text.len().next_power_of_two().max(MIN_PADDED_BYTES), 0);
     let nonce = Digest::of("cofit withdrawals nonce", &(key, &text));
     let nonce: [u8; NONCE_BYTES] = std::array::from_fn(|index| nonce.0[index]);
@@ -163,7 +229,7 @@ fn seal(key: &Digest, part: &WithdrawalCopy) -> SealedWithdrawals {
     SealedWithdrawals([&label(key).0[..], &nonce, &text, &tag].concat().into())
 }
 
-fn open(key: &Digest, sealed: &SealedWithdrawals) -> Option<WithdrawalCopy> {
+fn open(key: &Digest, sealed: &SealedWithdrawals) -> Option<Part> {
     let (&nonce, rest) =
         sealed.0.strip_prefix(&label(key).0)?.split_first_chunk::<NONCE_BYTES>()?;
     let (text, &tag) = rest.split_last_chunk::<TAG_BYTES>()?;
@@ -171,14 +237,20 @@ fn open(key: &Digest, sealed: &SealedWithdrawals) -> Option<WithdrawalCopy> {
     XChaCha20Poly1305::new(&key.0.into())
         .decrypt_inout_detached(&nonce.into(), &[], (&mut text[..]).into(), &tag.into())
         .ok()?;
-    WithdrawalCopy::from_stored(&postcard::from_bytes::<Vec<u8>>(&text).ok()?).ok()
+    let (withdrawals, rest) = postcard::take_from_bytes::<&[u8]>(&text).ok()?;
+    let decisions = match rest {
+        [] | [0, ..] => DecisionVersions::default(),
+        _ => DecisionVersions::from_stored(postcard::from_bytes(rest).ok()?).ok()?,
+    };
+    Some(Part { withdrawals: WithdrawalCopy::from_stored(withdrawals).ok()?, decisions })
 }
 
 fn open_all(key: &Digest, parts: &[SealedWithdrawals]) -> OpenedCopy {
     let mut opened = OpenedCopy::default();
     for sealed in parts {
         if let Some(part) = open(key, sealed) {
-            opened.copy.merge(part);
+            opened.copy.merge(part.withdrawals);
+            opened.decisions.merge(part.decisions);
         } else {
             opened.unreadable.insert(Digest::of("cofit sealed withdrawals", sealed));
         }
@@ -192,13 +264,16 @@ mod tests {
 
     use super::*;
 
-    fn part_with(entries: &str) -> WithdrawalCopy {
+    fn part_with(entries: &str) -> Part {
         let folder = tempfile::tempdir().unwrap();
         let path = |name| folder.path().join(name);
         std::fs::write(path("withdrawn.txt"), entries).unwrap();
         let list = WithdrawalList::new(None, &path("phenotypes.tsv"), &path("a"), &path("b"));
         list.refresh().unwrap();
-        list.lacking_in(&WithdrawalCopy::default()).unwrap()
+        Part {
+            withdrawals: list.lacking_in(&WithdrawalCopy::default()).unwrap(),
+            ..Part::default()
+        }
     }
 
     #[test]

@@ -13,6 +13,8 @@
 //!   scan's columns;
 //! - `ledger_withdrawals`, which keeps a copy of the withdrawals in the ledger, and `withdrawn_scans`,
 //!   which deletes the columns that a withdrawal affects;
+//! - `state_files`, which declares what each of its files is, `decisions`, which shares some of them with the
+//!   site's other gateway, and `standby_erasure`, which deletes others at a standby;
 //! - `scores`, which computes and keeps the registered polygenic scores;
 //! - `site_pcs`, which computes and keeps the site's own principal components;
 //! - `quality`, which keeps what the checks of the site's data need between jobs;
@@ -29,6 +31,7 @@ mod charter_exchange;
 mod computing;
 mod context_cache;
 mod copy_check;
+mod decisions;
 mod decline;
 mod failed_read;
 mod history_lock;
@@ -52,6 +55,8 @@ mod rounds;
 mod scores;
 mod session;
 mod site_pcs;
+mod standby_erasure;
+mod state_files;
 mod store_upkeep;
 mod withdrawn_scans;
 
@@ -158,6 +163,7 @@ struct GatewayState {
     unwritten_controls: std::sync::Mutex<accepted::UnwrittenControls>,
     history: HistoryLock,
     input_files: InputFiles,
+    decisions: decisions::DecisionFiles,
     saved_rounds: Arc<RoundStore>,
     /// The memory that all coordinators make it hold together.
     coordinators_memory: Arc<cofit_transport::MemoryPool>,
@@ -256,6 +262,7 @@ impl Gateway {
             unwritten_controls: Default::default(),
             history: HistoryLock::new(history),
             input_files: InputFiles::new(&self),
+            decisions: decisions::DecisionFiles::new(&self.history_dir, self.role.is_some()),
             confirmations: cofit_qc::Confirmations::new(&self.history_dir),
             sample_sexes: Default::default(),
             saved_rounds: RoundStore::new(&self.state_dir, self.peer_memory_bytes).into(),

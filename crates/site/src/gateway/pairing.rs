@@ -1,6 +1,6 @@
 //! Lets a site run two gateways with one key, of which one serves and the other stands by.
 //!
-//! The two never talk, and share no state. Each coordinator chooses between them, and the one that takes
+//! The two never talk, and share only what is in the ledger. Each coordinator chooses between them, and the one that takes
 //! over first catches up. Only the primary counts towards the ledger's quorums. `journal/standby-gateway.md` has
 //! the reasons.
 
@@ -40,6 +40,11 @@ impl Turns {
 pub(super) struct Turn<'a>(&'a Pairing, fn(&mut Turns) -> &mut usize);
 
 impl Pairing {
+    /// Returns whether a coordinator has told this gateway to stand by, and it serves no other.
+    pub(super) fn is_passive(&self) -> bool {
+        self.0.borrow().is_passive()
+    }
+
     fn begin(&self, count: fn(&mut Turns) -> &mut usize) -> Turn<'_> {
         self.0.send_modify(|turns| *count(turns) += 1);
         Turn(self, count)

@@ -113,6 +113,11 @@ impl RemoteSum {
         self.link.decline(reason);
     }
 
+    /// Waits until this gateway has the decisions of the site's other one, and the ledger has its own.
+    pub(super) async fn agree_decisions(&self) -> Result<(), DeclineReason> {
+        self.ledger_withdrawals.agree_decisions(&self.sender).await
+    }
+
     /// Waits until the ledger has every withdrawal that this site has read, and returns the last edit.
     pub(super) async fn agree_withdrawals(&self) -> Result<u32, DeclineReason> {
         self.ledger_withdrawals.agree(&self.sender).await

@@ -16,9 +16,10 @@ use cofit_protocol::site::StoppedScans;
 use serde::{Deserialize, Serialize};
 
 use super::decline::DeclineReason;
+use super::inputs::WithdrawnSamples;
 use super::kept_columns::KeptColumns;
 use super::worker_pool::SiteManifest;
-use super::{GatewayState, kept_columns};
+use super::{GatewayState, kept_columns, kept_tables, standby_erasure};
 
 /// What the name of a note has before the scan's id.
 pub(super) const NOTE_PREFIX: &str = "stopped-";
@@ -77,31 +78,70 @@ pub(super) fn stopped(site: &GatewayState) -> Option<StoppedScans> {
 /// Remembers which files have been compared with the present withdrawals, so that each is read once.
 #[derive(Default)]
 pub(super) struct Sweeper {
-    /// The manifest's digest, and the samples that have withdrawn.
-    withdrawn: (Digest, Vec<usize>),
+    /// A digest of the withdrawals with which they were compared.
+    withdrawals: Digest,
     compared: BTreeSet<PathBuf>,
 }
 
 impl Sweeper {
     /// Replaces the files of each scan that analyses somebody who has withdrawn by a note. This blocks
     /// the thread.
+    ///
+    /// A gateway without workers, such as a standby, does not know the site's present samples. It looks up
+    /// each file's own ids in the list.
     pub(super) fn sweep(&mut self, site: &GatewayState) {
-        let Some(manifest) = site.pool.known_manifest() else { return };
-        let Ok(withdrawn) = site.withdrawn_samples(&manifest) else { return };
-        site.site_pcs.delete_outdated(&manifest, &withdrawn.0);
+        let is_idle = standby_erasure::is_idle_standby(site);
+        let Some(manifest) = site.pool.known_manifest().filter(|_| !is_idle) else {
+            return self.sweep_by_list(site, is_idle);
+        };
+        let Ok(WithdrawnSamples(withdrawn)) = site.withdrawn_samples(&manifest) else { return };
+        site.site_pcs.delete_outdated(&manifest, &withdrawn);
         site.scores.delete_outdated(&manifest);
-        let now = (manifest.digest, withdrawn.0);
-        if self.withdrawn != now {
-            *self = Self { withdrawn: now, compared: BTreeSet::new() };
+        if !withdrawn.is_empty() {
+            // Rows are matched by id, because the workers may now have other people than the scan's freeze.
+            let ids = BTreeSet::from_iter(withdrawn.iter().map(|&at| &manifest.samples[at]));
+            let flags = |samples: &[String]| samples.iter().map(|id| ids.contains(id)).collect();
+            self.replace_files(site, Digest::of("cofit withdrawn ids", &ids), flags);
         }
-        if self.withdrawn.1.is_empty() {
+    }
+
+    /// A doubt stops this unless the gateway `is_idle` as a standby, where nobody would settle it.
+    fn sweep_by_list(&mut self, site: &GatewayState, is_idle: bool) {
+        let list = &site.input_files.withdrawals;
+        if !list.has_entries() {
             return;
+        }
+        // It hears of no scan's end, and a table also has the people whom its scan does not analyse.
+        if is_idle {
+            kept_tables::discard_all(site);
+        }
+        let mut last = (Vec::new(), Vec::new());
+        let withdrawals = Digest::of("cofit swept list", &(list.last_digest(), is_idle));
+        self.replace_files(site, withdrawals, |samples| {
+            if last.0 != samples {
+                let (flags, has_doubt) = list.names(samples);
+                last = (samples.to_vec(), if has_doubt && !is_idle { Vec::new() } else { flags });
+            }
+            last.1.clone()
+        });
+    }
+
+    /// Does the work of [`Self::sweep`]. `has_withdrawn` gives a flag for each id, by these `withdrawals`.
+    fn replace_files(
+        &mut self,
+        site: &GatewayState,
+        withdrawals: Digest,
+        mut has_withdrawn: impl FnMut(&[String]) -> Vec<bool>,
+    ) {
+        if self.withdrawals != withdrawals {
+            *self = Self { withdrawals, compared: BTreeSet::new() };
         }
         let (before, mut stopped) = (std::mem::take(&mut self.compared), BTreeSet::new());
         for path in kept_columns::files(site) {
             let kept = (!before.contains(&path)).then(|| kept_columns::read(&path)).flatten();
             if let Some((kept, scan)) = kept.zip(kept_columns::scan_of(&path)) {
-                let samples = withdrawn_rows(&kept, &manifest.samples, &self.withdrawn.1);
+                let flags = has_withdrawn(kept.samples.as_deref().unwrap_or_default());
+                let samples = withdrawn_rows(&kept, &flags);
                 if !samples.is_empty() {
                     write_note(&path, samples);
                     stopped.insert(scan);
@@ -114,16 +154,13 @@ impl Sweeper {
     }
 }
 
-/// Returns the analysed rows of `kept` that belong to the `withdrawn` ones among the `present` samples.
-///
-/// Rows are matched by id, because the workers may now have other people than the scan's freeze.
-fn withdrawn_rows(kept: &KeptColumns, present: &[String], withdrawn: &[usize]) -> Vec<usize> {
-    let analysed = &kept.columns.counted();
-    let samples = kept.samples.as_deref().unwrap_or_default();
-    let withdrawn = BTreeSet::from_iter(withdrawn.iter().map(|&sample| &present[sample]));
-    let rows = samples.iter().zip(analysed).enumerate();
-    let rows = rows.filter(|&(_, (id, &is_analysed))| is_analysed && withdrawn.contains(id));
-    rows.map(|(row, _)| row).collect()
+/// Returns the analysed rows of `kept` whose people have `withdrawn`.
+fn withdrawn_rows(kept: &KeptColumns, withdrawn: &[bool]) -> Vec<usize> {
+    let analysed = kept.columns.counted();
+    let rows = withdrawn.iter().zip(analysed.iter()).enumerate();
+    rows.filter(|&(_, (&has_withdrawn, &is_analysed))| has_withdrawn && is_analysed)
+        .map(|it| it.0)
+        .collect()
 }
 
 fn write_note(columns: &Path, samples: Vec<usize>) {

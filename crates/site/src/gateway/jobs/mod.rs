@@ -119,7 +119,11 @@ pub(super) fn resolve(
 /// Sends the last reply of a job that has one record.
 async fn finish<R: JobRecord>(sum: &RemoteSum, record: Result<R, DeclineReason>) {
     match record {
-        Ok(record) => sign(sum, &[record]),
+        // The job may have accepted new files or used up a consent, which the site's other gateway must know.
+        Ok(record) => match sum.agree_decisions().await {
+            Ok(()) => sign(sum, &[record]),
+            Err(waiting) => sum.decline(waiting),
+        },
         Err(reason) => match record_before_stopping(sum, &reason).await {
             Ok(()) => sum.decline(reason),
             Err(waiting) => sum.decline(waiting),
