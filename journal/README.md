@@ -150,6 +150,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [real-files-trial](real-files-trial.md) | Does the input contract hold on what real tools write? |
 | [misread-inputs](misread-inputs.md) | Which genotype files did earlier releases misread? |
 | **Results** | |
+| [absent-variants](absent-variants.md) | Where is a variant that a sequenced file lacks homozygous REF? |
 | [gene-tests](gene-tests.md) | How can rare variants be tested by gene, when most of them may not be published? |
 | [strata](strata.md) | How are interactions tested, and outside cohorts added, without a new kernel? |
 | [ledger-tables](ledger-tables.md) | How is a variant published only once, even by a paused writer? |

@@ -22,7 +22,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A dry run admits a scan that is then refused](dry-run-admits-refused-scan.md)
 - [An earlier release's ledger with a damaged entry is not served](earlier-ledger-with-damaged-entry.md)
 - [A sound Cox scan can be held](early-leavers-hold-cox-scan.md)
-- [An exome makes up calls outside its targets](exome-fills-whole-genome.md)
 - [Two scans can still differ in a few people at variants that others lack](few-people-with-calls.md)
 - [Four scans leave one person at the sites that carry a variant](four-scans-leave-one-carrier.md)
 - [Everyone less each privacy group can be one person](groups-leave-one-person.md)
@@ -102,6 +101,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Analysts did not keep later editions of the charter](analysts-forget-later-editions.md)
 - [An analyst's position has no effect once its signer's key is revoked](analysts-position-of-revoked-key.md)
 - [A list made without `--ref` can have every deletion as an insertion](anchor-keeps-reversed-deletions.md)
+- [Annotations that miss a site's records turn carriers into non-carriers](annotations-that-miss-give-zeros.md)
 - [Commands called true answers altered after a site's key rotation](answers-verified-with-old-charter.md)
 - [The approval of a look-up released the whole genome](approval-covers-other-variants.md)
 - [An approval of the pair check covered pairs that no hold had named](approval-covers-unlisted-pairs.md)
@@ -303,6 +303,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A new `exclude` was ignored once the genotype files were gone](exclude-ignored-without-files.md)
 - [A nameless variant in an `exclude` table cost the site all of X](exclude-table-drops-x.md)
 - [A sequenced site's missing variant shows a carrier](exclusion-shows-carrier.md)
+- [An exome makes up calls outside its targets](exome-fills-whole-genome.md)
 - [An export's files were replaced one by one](export-files-replaced-one-by-one.md)
 - [The first fix for exports missed links, and could hang](export-guard-gaps.md)
 - [A GWAS-SSF export's name of an MT variant matches nothing](export-name-of-mt-unknown.md)
@@ -372,6 +373,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [After a full disk, the audit log can lose its end unnoticed](full-disk-unprotects-audit-log.md)
 - [A coordinator on a full disk could show the sites a commit that was not durable](full-ledger-read-unsynchronised.md)
 - [A standby with a full disk took the lead and kept it](full-standby-keeps-lead.md)
+- [A lost stretch of a sequenced batch becomes REF](gap-filled-with-reference.md)
 - [A merge or an array hides a lost stretch](gap-hidden-by-merge-or-array.md)
 - [Garbage in the log's first sector loses every commit in the log](garbage-in-first-sector-of-log.md)
 - [Giving up a history of the ledger dropped its withdrawals](given-up-history-drops-withdrawal.md)
@@ -564,6 +566,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A scan could fail as "cannot be fitted accurately" if a site's only case has a code for missing values](only-case-has-a-code.md)
 - [The only copy of a removed genotype file is still replaced in four ways](only-store-still-replaced.md)
 - [With `--polygenic`, options such as `--info` moved `BETA`](options-moved-polygenic-offsets.md)
+- [A sequenced file of another build becomes REF](other-build-filled-with-reference.md)
 - [A person gets another family's line](other-familys-phenotype.md)
 - [A site with another label for women gives wrong rows](other-label-for-one-sex.md)
 - [After an outage, a sound site was accused of mismatched people](outage-accuses-sound-site.md)
@@ -599,6 +602,9 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A polygenic scan made no progress while sites kept restarting](polygenic-plan-starts-over.md)
 - [With `--polygenic`, a freeze that corrected one person showed their other genotypes](polygenic-repeat-after-correction.md)
 - [The mean of all sites, as a fill, gave false hits](pooled-fill-false-hits.md)
+- [Indels that join an anchored list with its pools pass for anchored](pools-lose-anchoring.md)
+- [`variants pools` takes frequencies of another build](pools-take-unrelated-frequencies.md)
+- [People who were never sequenced count as non-carriers in pools](pools-take-unsequenced-people.md)
 - [An analyst's position from another consortium marks a new ledger as rolled back](position-of-another-consortium.md)
 - [Genes and searches take positions from one genome build to another](positions-across-builds.md)
 - [A damaged PostgreSQL page defeats export, check, backup and repair](postgres-damaged-page.md)

@@ -145,7 +145,9 @@ def test_a_sequenced_site_lacks_no_variant_because_a_few_people_carry_it(
     if cause == "excluded":
         study.file("exclude.txt").write_text("\n".join(map(variant_id, [rare, common, absent])))
     else:
-        study.file("declarations.toml").write_text('absent = "ref"\naccept = ["ref"]\n')
+        study.file("declarations.toml").write_text(
+            'absent = "ref"\ntargets = "genome"\naccept = ["ref"]\n'
+        )
         other = str.maketrans("ACGT", "TGCA")
         for it in rare, common:
             records[it._replace(ref=it.ref.translate(other), alt=it.alt.translate(other))] = (

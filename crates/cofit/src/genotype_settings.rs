@@ -4,7 +4,8 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 
 use cofit_genotypes::{
-    Absent, Declarations, HaploidScale, ImportTest, RefAllele, SexSource, Strand, matches_pattern,
+    Absent, Declarations, HaploidScale, ImportTest, RefAllele, SexSource, Strand, Targets,
+    matches_pattern,
 };
 use serde::de::{self, value::MapAccessDeserializer};
 use serde::{Deserialize, Serialize};
@@ -42,8 +43,11 @@ pub struct GenotypesConfig {
     /// haploid call.
     haploid_ds: Option<HaploidScale>,
     /// `ref` if the files are from sequencing, so that everybody is homozygous REF at a listed
-    /// variant that they lack. The default is `missing`.
+    /// variant that they lack within their targets. The default is `missing`.
     absent: Option<Absent>,
+    /// Where the people of such files were sequenced: `genome`, `genes` for the list's genes, or a
+    /// BED file of regions. Without it, the import stops unless the files and the list show that.
+    targets: Option<Targets>,
     /// The classes of the site's own variants, in REGENIE's format, from which it fills the list's pools.
     annotations: Option<PathBuf>,
     /// REGENIE's list of sets, if annotations are to count only for the variants that it has.
@@ -86,6 +90,7 @@ impl GenotypesConfig {
             sex: self.sex,
             haploid_ds: self.haploid_ds,
             absent: self.absent,
+            targets: self.targets,
             annotations: self.annotations,
             sets: self.sets,
             accept: self.accept,
@@ -97,9 +102,18 @@ impl GenotypesConfig {
     pub(crate) fn declared_patterns(&self, folder: &Path) -> Vec<(PathBuf, Declarations)> {
         let Self { reference, strand, haploid_ds, absent, .. } = *self;
         let (annotations, sets) = (self.annotations.clone(), self.sets.clone());
-        let (sex, accept) = (self.sex.clone(), self.accept.clone());
-        let shared =
-            Declarations { reference, strand, sex, haploid_ds, absent, annotations, sets, accept };
+        let (sex, targets, accept) = (self.sex.clone(), self.targets.clone(), self.accept.clone());
+        let shared = Declarations {
+            reference,
+            strand,
+            sex,
+            haploid_ds,
+            absent,
+            targets,
+            annotations,
+            sets,
+            accept,
+        };
         let declared = |FilePattern { path, declarations }: FilePattern| {
             (folder.join(path), declarations.or(&shared).relative_to(folder))
         };

@@ -28,6 +28,9 @@ pub struct Declarations {
     /// What a listed variant is in a file that has no record of it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub absent: Option<Absent>,
+    /// Where the people of a sequenced file were sequenced.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub targets: Option<Targets>,
     /// The site's own file of annotations, which says which pool each of its unlisted variants is in.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub annotations: Option<PathBuf>,
@@ -47,6 +50,7 @@ impl Declarations {
         sex: None,
         haploid_ds: None,
         absent: None,
+        targets: None,
         annotations: None,
         sets: None,
         accept: Vec::new(),
@@ -63,6 +67,7 @@ impl Declarations {
             sex: self.sex.or_else(|| defaults.sex.clone()),
             haploid_ds: self.haploid_ds.or(defaults.haploid_ds),
             absent: self.absent.or(defaults.absent),
+            targets: self.targets.or_else(|| defaults.targets.clone()),
             annotations: self.annotations.or_else(|| defaults.annotations.clone()),
             sets: self.sets.or_else(|| defaults.sets.clone()),
             accept,
@@ -74,6 +79,9 @@ impl Declarations {
         if let Some(SexSource::File(path)) = &mut self.sex {
             *path = folder.join(&*path);
         }
+        if let Some(Targets::File(path)) = &mut self.targets {
+            *path = folder.join(&*path);
+        }
         self.annotations
             .iter_mut()
             .chain(&mut self.sets)
@@ -81,9 +89,15 @@ impl Declarations {
         self
     }
 
-    /// Returns the declared files of annotations and of sets.
+    /// Returns the declared files of annotations, of sets and of targets.
     pub fn gene_files(&self) -> impl Iterator<Item = &PathBuf> {
-        self.annotations.iter().chain(&self.sets)
+        let targets = if let Some(Targets::File(path)) = &self.targets { Some(path) } else { None };
+        self.annotations.iter().chain(&self.sets).chain(targets)
+    }
+
+    /// Returns whether the files are declared to lack the variants that nobody in them carries.
+    pub fn is_sequenced(&self) -> bool {
+        self.absent == Some(Absent::Ref)
     }
 
     /// Returns the file of sexes, if one is declared.
@@ -142,8 +156,21 @@ impl RefAllele {
 pub enum Absent {
     /// Its dosages are missing, as in a file from an array or from imputation.
     Missing,
-    /// Everybody is homozygous REF, as in a file from sequencing.
+    /// Everybody is homozygous REF where they were sequenced.
     Ref,
+}
+
+/// Where the people of a sequenced file were sequenced.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Targets {
+    /// All of each chromosome that the file has records of.
+    Genome,
+    /// The list's genes on those chromosomes.
+    Genes,
+    /// The regions in a BED file, as of a capture kit.
+    #[serde(untagged)]
+    File(PathBuf),
 }
 
 /// The strand that a file's alleles are on.
@@ -206,6 +233,10 @@ pub enum ImportTest {
     FilledCalls,
     /// No listed variant is missing because a sequenced file has a record of it with only a few carriers.
     Absent,
+    /// A sequenced file has the list's variants where its people are taken to have been sequenced.
+    Targets,
+    /// The annotations fit the list's genes and classes, and each sequenced file's records.
+    Annotations,
 }
 
 impl ImportTest {

@@ -47,7 +47,7 @@ mod variants;
 pub use alleles::{AlleleKind, AlleleMatch, AlleleMatcher, FileRecord, ListIndex, RefEvidence};
 pub use carriers::Carriers;
 pub use declarations::{
-    Absent, Declarations, HaploidScale, ImportTest, RefAllele, SexSource, Strand,
+    Absent, Declarations, HaploidScale, ImportTest, RefAllele, SexSource, Strand, Targets,
 };
 pub use dosages::{Dosages, MISSING};
 pub use error::{ImportError, InputError, StoreError};
@@ -58,8 +58,8 @@ pub use formats::{
 };
 pub use import::{
     ChunkRequest, DraftLine, Exclusions, FILLED_CALLS, FileEvidence, Import, ImportCheck,
-    ImportReport, MAX_GAP_PERCENT, TestFailure, confirm_by_headers, draft_declarations,
-    judged_for_gaps,
+    ImportReport, MAX_GAP_PERCENT, TestFailure, confirm_by_declarations, confirm_by_headers,
+    draft_declarations, judged_for_gaps,
 };
 pub use input::bgzf;
 pub use omission::Omission;

@@ -61,6 +61,8 @@ pub enum Omission {
     SwappedByLiftover,
     /// Its frequency is the opposite of that in a file of other people.
     OppositeInBatch,
+    /// Few people carry it, and its file is not known to have been sequenced there.
+    OutsideTargets,
 }
 
 impl Omission {
@@ -93,6 +95,7 @@ impl Omission {
             Self::DoubtfulPloidy => "left out on X, Y or MT by a test of ploidy or scale",
             Self::SwappedByLiftover => "left out as a liftover exchanged their alleles",
             Self::OppositeInBatch => "left out as their frequency is opposite in one batch",
+            Self::OutsideTargets => "left out as they are rare and outside the known targets",
         }
     }
 
@@ -189,6 +192,13 @@ impl Omission {
                  their dosages as they were; the site should lift its array over before it imputes, \
                  or use a tool that also changes dosages, such as `bcftools +liftover`, and import \
                  again",
+            ),
+            Self::OutsideTargets => (
+                "outside targets",
+                10,
+                "rare variants were left out where its people are not known to have been sequenced; \
+                 the site should declare `targets = \"genome\"`, or the BED file of all the regions \
+                 that it called as `targets = \"FILE\"`, and import again",
             ),
             Self::OppositeInBatch => (
                 "alleles of batches",

@@ -11,7 +11,8 @@ use std::time::Duration;
 use cofit_core::{Digest, SiteWarning};
 use cofit_genotypes::{
     Chunk, ChunkRequest, Declarations, Exclusions, Import, ImportCheck, ImportError, ImportReport,
-    Inventory, Shard, Store, StoreError, VariantList, confirm_by_headers, other_model_warning,
+    Inventory, Shard, Store, StoreError, VariantList, confirm_by_declarations, confirm_by_headers,
+    other_model_warning,
 };
 
 pub use self::scrub::last_unrepaired_chunk;
@@ -214,6 +215,15 @@ impl StoreImporter {
     /// The node runs even if that fails, since it also serves the ledger. The caller holds the lock.
     fn confirm(&self, inputs: &StoreInputs) -> bool {
         let is_unchecked = self.inventory().is_some_and(|held| held.is_unchecked());
+        if is_unchecked
+            && self.inventory().and_then(|held| self.settings.declarations_of(&held)).is_some_and(
+                |declared| {
+                    confirm_by_declarations(&self.settings.store, &declared).unwrap_or(false)
+                },
+            )
+        {
+            return true;
+        }
         self.awaits_files.store(is_unchecked && inputs.missing().is_some(), Relaxed);
         let confirm = || match inputs.describe_missing() {
             Some(cause) => Err(failed(cause)),

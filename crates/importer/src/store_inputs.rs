@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use cofit_core::Digest;
 use cofit_core::durable::is_disk_fault;
 use cofit_genotypes::{
-    Declarations, Exclusions, Inventory, Sex, SexTable, Shard, Strand, VariantList, expand_pattern,
-    with_sidecar_files,
+    Declarations, Exclusions, Inventory, Sex, SexTable, Shard, Strand, Targets, VariantList,
+    expand_pattern, with_sidecar_files,
 };
 
 pub use self::comparison::StoreState;
@@ -86,6 +86,14 @@ impl StoreSettings {
         Ok(Digest::of("cofit excluded variants", &Vec::from_iter(excluded)))
     }
 
+    /// Returns the patterns' declarations, unless the store with the inventory `held` was imported with others.
+    pub(crate) fn declarations_of(&self, held: &Inventory) -> Option<Vec<Declarations>> {
+        let source = StoreSource::read(&self.store, held);
+        let earlier = source.as_ref().and_then(StoreSource::inputs);
+        let are_same = earlier.is_none_or(|it| it.declarations == self.declaration_digests());
+        are_same.then(|| self.patterns.iter().map(|(_, declared)| declared.clone()).collect())
+    }
+
     fn declaration_digests(&self) -> BTreeSet<Digest> {
         let declared = self.patterns.iter().map(|(_, declared)| portable(declared));
         declared.map(|it| Digest::of("cofit declarations", &it)).collect()
@@ -100,10 +108,16 @@ fn portable(declared: &Declarations) -> impl serde::Serialize + use<> {
     struct Later {
         #[serde(skip_serializing_if = "Option::is_none")]
         genes: Option<(Option<cofit_genotypes::Absent>, [bool; 2])>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        targets: Option<Targets>,
     }
     let sex = declared.sex_file().is_none().then(|| declared.sex.clone());
     let genes = (declared.absent, [&declared.annotations, &declared.sets].map(Option::is_some));
-    let later = Later { genes: Some(genes).filter(|it| *it != (None, [false; 2])) };
+    let targets = declared.targets.clone().map(|targets| match targets {
+        Targets::File(_) => Targets::File(PathBuf::new()),
+        named => named,
+    });
+    let later = Later { genes: Some(genes).filter(|it| *it != (None, [false; 2])), targets };
     (declared.reference, declared.strand, sex, declared.haploid_ds, declared.accept.clone(), later)
 }
 
@@ -173,7 +187,7 @@ impl StoreInputs<'_> {
         self.declarations.iter().filter_map(Declarations::sex_file)
     }
 
-    /// Returns the declared files of annotations and of sets, each once.
+    /// Returns the declared files of annotations, of sets and of targets, each once.
     fn gene_files(&self) -> impl Iterator<Item = &PathBuf> {
         let all = Vec::from_iter(self.declarations.iter().flat_map(Declarations::gene_files));
         let is_first = |&place: &usize| !all[..place].contains(&all[place]);

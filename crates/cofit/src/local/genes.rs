@@ -17,14 +17,16 @@ fn gene_files(data: &Path) -> Option<GeneFiles> {
     Some(GeneFiles { annotations, sets, masks, frequencies })
 }
 
-/// Completes the `declared` settings of the site in `folder` with the consortium's annotations, unless it has its own.
+/// Completes the `declared` settings of a sequenced site in `folder` with the consortium's annotations, unless it has its own.
 pub(super) fn with_annotations(
     folder: &Path,
     declared: Option<Declarations>,
 ) -> Option<Declarations> {
     match folder.ancestors().nth(2).and_then(gene_files) {
         Some(GeneFiles { annotations, sets, .. })
-            if declared.iter().all(|it| it.annotations.is_none()) =>
+            if declared
+                .as_ref()
+                .is_some_and(|it| it.is_sequenced() && it.annotations.is_none()) =>
         {
             Some(Declarations {
                 annotations: Some(annotations),

@@ -20,7 +20,7 @@ impl<'a> ListIndex<'a> {
     pub fn new(list: &'a VariantList) -> Self {
         let trimmed = list.iter().map(|variant| variant.trimmed().position).zip(0..);
         let moved = trimmed.filter(|&(position, index)| position != list.position(index)).collect();
-        let max_shift = (0..list.len()).map_while(|index| list.shift(index)).max().unwrap_or(0);
+        let max_shift = (0..list.len()).filter_map(|index| list.shift(index)).max().unwrap_or(0);
         Self { list, chromosomes: list.chromosomes_by_key(), moved, max_shift }
     }
 

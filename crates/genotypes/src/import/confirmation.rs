@@ -11,11 +11,34 @@ use super::encoder::ChunkEncoder;
 use super::site_files::SiteFiles;
 use super::warnings::within;
 use crate::store::earlier;
-use crate::{EncodedChunk, GenotypeFile, ImportError, InputError, Inventory, Store};
+use crate::{Declarations, EncodedChunk, GenotypeFile, ImportError, InputError, Inventory, Store};
 
-/// The importer of this revision differs from the present one only in the steps that it saw in a header, and in
+/// The importer of this revision differs from the next one only in the steps that it saw in a header, and in
 /// comparing no batches' frequencies.
 const REVISION_WITH_FEWER_STEPS: u32 = 8;
+/// The importer of this revision differs from the present one only in sequenced files and pools.
+const REVISION_WITHOUT_TARGETS: u32 = 9;
+
+/// Marks the store in `folder` as checked if the `declarations` of its import show that its files would be read as
+/// before, and returns whether they do. It needs none of the files.
+///
+/// # Errors
+///
+/// Fails if the store cannot be opened, or if the index cannot be written.
+pub fn confirm_by_declarations(
+    folder: &Path,
+    declarations: &[Declarations],
+) -> Result<bool, ImportError> {
+    let store = Store::open(folder)?;
+    let fills = |declared: &Declarations| declared.is_sequenced() || declared.annotations.is_some();
+    if store.inventory().importer_version != REVISION_WITHOUT_TARGETS
+        || declarations.iter().any(fills)
+    {
+        return Ok(false);
+    }
+    earlier::revise(folder, |held| (held == store.inventory()).then(|| held.warnings.clone()))?;
+    Ok(true)
+}
 
 /// Marks the store in `folder` as checked if the headers of its `files` show that they would be read as
 /// before, and returns whether they do. That saves reading or imputing all the genotypes again.

@@ -9,7 +9,7 @@ use super::failures::RecordFaults;
 use super::matching::SourceRecord;
 use super::record_reader::RecordReader;
 use super::report::OmittedRecords;
-use super::sequenced::{file_that_shows_carriers, pool_dosages, with_reference};
+use super::sequenced::{file_that_shows_carriers, pool_dosages, shown_records, with_reference};
 use super::site_files::SiteFiles;
 use super::warnings::within;
 use crate::store::EncodedChunk;
@@ -80,12 +80,12 @@ impl<'a> ChunkEncoder<'a> {
                 encoded.push_absent();
                 continue;
             }
-            let (site, records) = (self.site, within(sources, &(variant..variant + 1)));
-            let (complete, merged) = (site.sequenced.files_without(site, variant), &mut None);
+            let (site, merged) = (self.site, &mut None);
+            let records = &*shown_records(site, &mut reader, variant, sources)?;
             let is_pool = self.list.genes().is_some() && self.list.get(variant).is_pool();
             let read = match records {
                 _ if is_pool => {
-                    *merged = pool_dosages(site, &mut reader, variant, &complete)?;
+                    *merged = pool_dosages(site, &mut reader, variant)?;
                     merged.as_ref().map(Ok)
                 }
                 [] => None,
@@ -93,11 +93,11 @@ impl<'a> ChunkEncoder<'a> {
                 _ => Some(reader.merge(records, |_, _, _| {})?.map(|it| &*merged.insert(it))),
             };
             let (dosages, lost) = (read.and_then(Result::ok), read.and_then(Result::err));
-            let filled = (!is_pool && !complete.is_empty())
-                .then(|| with_reference(site, variant, &complete, dosages));
+            let filled =
+                if is_pool { None } else { with_reference(site, variant, records, dosages) };
             match filled.as_ref().or(dosages) {
                 Some(dosages) => encoded.push(dosages).map_err(|why| {
-                    let pooled = within(&site.sequenced.pooled, &(variant..variant + 1));
+                    let pooled = site.sequenced.records_in(variant);
                     // Zeros alone are always stored.
                     let &SourceRecord { file, at, .. } =
                         records.iter().chain(pooled).next().expect("it has a record");

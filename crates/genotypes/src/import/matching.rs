@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hasher};
+use std::ops::RangeInclusive;
 
 use rayon::prelude::*;
 
@@ -85,11 +86,13 @@ pub(super) struct FileMatches {
     pub runs: Vec<Vec<RunRecord>>,
     /// The number of the file's records on each chromosome, with each ALT allele counted.
     pub records: BTreeMap<ChromosomeKey, u64>,
+    /// The positions of a sequenced file's records on each chromosome, in ascending order.
+    positions: BTreeMap<ChromosomeKey, Vec<u32>>,
     /// The chromosome and position of the file's last record.
     pub last: Option<(ChromosomeKey, u32)>,
     /// The first listed variant of each position at which a record's alleles clash with the list's.
     pub clashes: BTreeSet<u32>,
-    /// The indels of a list without `SHIFT` that the file seems to have further to the right.
+    /// The listed indels of unknown `SHIFT` that the file seems to have further to the right.
     pub shifted: BTreeSet<u32>,
     /// The lines of the exclusions that name one of the file's records.
     pub excluding_lines: BTreeSet<usize>,
@@ -191,6 +194,9 @@ fn list_file<'a>(
         let (_, key, chromosome) = &current;
         *matches.records.entry(key.clone()).or_default() += 1;
         matches.states_ref |= at.states_ref;
+        if declared.is_sequenced() {
+            matches.positions.entry(key.clone()).or_default().push(variant.position);
+        }
         let place = Some((key.clone(), variant.position));
         if std::mem::replace(&mut matches.last, place) != matches.last {
             matches.runs.extend((run.len() > 1).then(|| run.clone()));
@@ -216,10 +222,16 @@ fn list_file<'a>(
         let record =
             FileRecord { variant, states_ref: at.states_ref, is_multiallelic: at.alternates > 1 };
         if let Err(reason) = matcher.add(record, tag) {
+            // Lists that release 0.5.0 gave pools have a `SHIFT` of 0 where it is not known.
+            if list.is_anchored() && list.genes().is_some() {
+                let listed = left_aligned_form(variant, list, chromosome);
+                matches.shifted.extend(listed.filter(|&it| list.shift(it).unwrap_or(0) == 0));
+            }
             matches.left_out.add(reason, variant);
         }
     })?;
     matches.runs.extend((run.len() > 1).then_some(run));
+    matches.positions.values_mut().for_each(|positions| positions.sort_unstable());
     let is_unnamed = |key| ["", "NA", ".", "0"].map(chromosome_key).contains(key);
     if !matches.records.is_empty() && matches.records.keys().all(is_unnamed) {
         let problem = "its records have no chromosome; give them one, as with `plink2 --bgen FILE \
@@ -239,6 +251,18 @@ impl FileMatches {
     pub(super) fn records_of(&self, variant: u32) -> impl Iterator<Item = &NamedRecord> {
         let later = &self.named[self.named.partition_point(|it| it.variant < variant)..];
         later.iter().take_while(move |it| it.variant == variant)
+    }
+
+    /// Returns the positions of a sequenced file's records within a `span` of one chromosome.
+    pub(super) fn positions_in(&self, key: &ChromosomeKey, span: &RangeInclusive<u32>) -> &[u32] {
+        let all = self.positions.get(key).map_or(&[][..], Vec::as_slice);
+        &all[all.partition_point(|it| it < span.start())
+            ..all.partition_point(|it| it <= span.end())]
+    }
+
+    /// Returns whether a sequenced file has a record at the position of `variant`.
+    pub(super) fn has_position_of(&self, Variant { chromosome, position, .. }: Variant) -> bool {
+        !self.positions_in(&chromosome_key(chromosome), &(position..=position)).is_empty()
     }
 
     /// Puts each indel in doubt whose mirror the list has and the file lacks.

@@ -31,7 +31,7 @@ use std::path::{Path, PathBuf};
 use cofit_core::{CHUNK_VARIANTS, SiteWarning};
 use rayon::prelude::*;
 
-pub use confirmation::confirm_by_headers;
+pub use confirmation::{confirm_by_declarations, confirm_by_headers};
 pub use coverage::{MAX_GAP_PERCENT, judged_for_gaps};
 pub use draft::{DraftLine, FileEvidence, draft_declarations};
 use encoder::{ChunkEncoder, ChunkFindings};
@@ -215,7 +215,7 @@ impl<'a> Import<'a> {
 
     /// Returns whether any file is declared to lack only the variants that nobody in it carries.
     fn has_sequenced_files(&self) -> bool {
-        self.declarations.iter().any(|declared| declared.absent == Some(crate::Absent::Ref))
+        self.declarations.iter().any(Declarations::is_sequenced)
     }
 
     fn excludes(&self, variant: u32) -> bool {

@@ -169,12 +169,14 @@ impl<'a> RecordReader<'a> {
         Ok(outcome)
     }
 
-    /// Returns how many samples carry the ALT of a record that may have been set aside.
-    pub(super) fn count_carriers(
-        &mut self,
-        file: usize,
-        record: &NamedRecord,
-    ) -> Result<usize, InputError> {
+    /// Returns how many samples carry a listed variant in a file's records, even if those were set aside. It is
+    /// zero unless the site has sequenced files.
+    pub(super) fn carriers_in(&mut self, file: usize, variant: u32) -> Result<usize, InputError> {
+        let records = self.site.matches[file].records_of(variant);
+        records.map(|record| self.count_carriers(file, record)).sum()
+    }
+
+    fn count_carriers(&mut self, file: usize, record: &NamedRecord) -> Result<usize, InputError> {
         let (site, raw, mut values) = (self.site, &mut self.buffers.0, Vec::new());
         let reader = self.readers[file].get_or_insert_with(|| site.files[file].reader());
         if !matches!(reader.read(record.at, raw)?, Some(OddRecord::NoGenotypes)) {

@@ -100,8 +100,9 @@ impl<'a> SiteFiles<'a> {
         site.compare_strands(&mut warnings)?;
         site.failures.extend(filled_calls::check(&site)?);
         site.batch_differences = BatchDifferences::of(&site)?;
-        site.sequenced = Sequenced::find(&site, &index)?;
-        let Sequenced { pooled, left_out, .. } = &site.sequenced;
+        site.sequenced = Sequenced::find(&site, &index, &mut warnings)?;
+        let Sequenced { pooled, left_out, failures, .. } = &site.sequenced;
+        site.failures.extend_from_slice(failures);
         warnings.check_left_out(left_out.iter(), pooled.len() as u64, "of the pools' variants");
         site.report.note_left_out(left_out);
         site.report.pooled = pooled.len() as u64;

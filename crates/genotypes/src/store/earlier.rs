@@ -75,3 +75,35 @@ pub(crate) fn revise(
     index.inventory = Inventory { warnings, importer_version: IMPORTER_VERSION, ..index.inventory };
     index.write(&path)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Absent, Declarations, Import, Store, VariantList, confirm_by_declarations};
+
+    #[test]
+    fn a_store_of_release_0_5_0_is_unconfirmed_only_if_it_may_have_made_up_zeros() {
+        let folder = tempfile::tempdir().unwrap();
+        let (files, store) = ([folder.path().join("genotypes.vcf")], folder.path().join("store"));
+        let vcf = "#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT a b\n1 5 . A G . . . GT 0/1 0/0\n";
+        std::fs::write(&files[0], vcf.replace(' ', "\t")).unwrap();
+        Import::new(&files, &VariantList::of_files(&files).unwrap(), &store).run().unwrap();
+        std::fs::remove_file(&files[0]).unwrap();
+        let mut index = StoreIndex::read(&store.join(INDEX_FILE)).unwrap();
+        index.inventory.importer_version = 9;
+        index.write(&store.join(INDEX_FILE)).unwrap();
+
+        let sequenced = Declarations { absent: Some(Absent::Ref), ..Declarations::default() };
+        let annotated =
+            Declarations { annotations: Some("a.txt".into()), ..Declarations::default() };
+        for (declared, is_confirmed) in
+            [(sequenced, false), (annotated, false), (Declarations::default(), true)]
+        {
+            assert_eq!(confirm_by_declarations(&store, &[declared]).unwrap(), is_confirmed);
+            assert_eq!(
+                Store::open(&store).unwrap().inventory().unconfirmed().is_none(),
+                is_confirmed
+            );
+        }
+    }
+}

@@ -77,9 +77,9 @@ pub struct Inventory {
 }
 
 /// The revision of the rules by which files become dosages. Release 0.1.0 had revision 1,
-/// 0.2.0 had 2, 0.3.0 had 7, and 0.4.0 had 8. Raise it whenever some file is read differently, so that older stores are
-/// compared with their files before a scan reads them.
-pub const IMPORTER_VERSION: u32 = 9;
+/// 0.2.0 had 2, 0.3.0 had 7, 0.4.0 had 8, and 0.5.0 had 9. Raise it whenever some file is read differently, so that older
+/// stores are compared with their files before a scan reads them.
+pub const IMPORTER_VERSION: u32 = 10;
 
 impl Inventory {
     /// Describes a new store that has no chunks yet.

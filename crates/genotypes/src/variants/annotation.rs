@@ -19,6 +19,9 @@ pub struct Anchor {
     pub pseudoautosomal: Vec<RangeInclusive<u32>>,
 }
 
+/// The shift of an indel that joined a list after its anchoring.
+pub(super) const UNKNOWN_SHIFT: u32 = u32::MAX;
+
 /// The optional columns of one variant.
 #[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize)]
 pub(super) struct Annotation {
@@ -73,9 +76,11 @@ impl VariantList {
     }
 
     /// Returns by how many bases the indel at `index` can slide right and still give the same
-    /// sequence. It is 0 for other variants, and `None` if the list is not anchored.
+    /// sequence. It is 0 for other variants, and `None` if the list was not anchored with it.
     pub fn shift(&self, index: VariantIndex) -> Option<u32> {
-        self.is_anchored().then(|| self.annotations.get(index).shift)
+        self.is_anchored()
+            .then(|| self.annotations.get(index).shift)
+            .filter(|&it| it != UNKNOWN_SHIFT)
     }
 
     /// Returns the frequency of ALT in a reference panel, if the list has it for this variant.
@@ -90,7 +95,7 @@ impl VariantList {
 
     /// Returns whether both alleles of the variant at `index` fit the genome, so that with its
     /// alleles exchanged it is another possible variant. That holds for every deletion, and for an
-    /// insertion of the bases that follow it. It is `None` if the list is not anchored.
+    /// insertion of the bases that follow it. It is `None` if its shift is not known.
     pub fn fits_both_ways(&self, index: VariantIndex) -> Option<bool> {
         let (shift, variant) = (self.shift(index)? as usize, self.get(index));
         let is_deletion = variant.reference.len() > variant.alternate.len();

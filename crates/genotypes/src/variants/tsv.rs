@@ -9,7 +9,7 @@ use std::path::Path;
 
 use encoding_rs_io::DecodeReaderBytes;
 
-use super::annotation::{Anchor, Annotation};
+use super::annotation::{Anchor, Annotation, UNKNOWN_SHIFT};
 use super::genes::GeneLines;
 use super::symbolic::sized_by_info;
 use super::wire::MAX_DECODE_LIMIT_BYTES;
@@ -89,8 +89,10 @@ impl VariantList {
         for index in 0..self.len() {
             let Variant { chromosome, position, id, reference, alternate } = self.get(index);
             write!(text, "{chromosome}\t{position}\t{id}\t{reference}\t{alternate}")?;
-            if let Some(shift) = self.shift(index) {
-                write!(text, "\t{shift}")?;
+            match self.shift(index) {
+                Some(shift) => write!(text, "\t{shift}")?,
+                None if self.is_anchored() => write!(text, "\tNA")?,
+                None => {}
             }
             match self.alt_frequency(index) {
                 Some(frequency) => write!(text, "\t{frequency}")?,
@@ -155,7 +157,10 @@ impl Layout {
         let bad = |name| {
             format!("{name} is missing or wrong; remove the column, and anchor the list again")
         };
-        let shift = cell(self.shift).map_or(Ok(0), str::parse).map_err(|_| bad(SHIFT))?;
+        let shift = match cell(self.shift) {
+            Some("NA") => UNKNOWN_SHIFT,
+            text => text.map_or(Ok(0), str::parse).map_err(|_| bad(SHIFT))?,
+        };
         let alt_frequency = match cell(self.frequency) {
             None | Some("" | "." | "NA") => None,
             Some(text) => {

@@ -57,7 +57,7 @@ pub(crate) fn genotypes(
             writeln!(out, "ref = \"listed\"")?;
         }
         if site.consortium.genome.has_genes {
-            writeln!(out, "absent = \"ref\"")?;
+            writeln!(out, "absent = \"ref\"\ntargets = \"genome\"")?;
         }
         writeln!(out, "strand = \"forward\"")
     })?;

@@ -188,16 +188,17 @@ pub(super) fn for_each_annotation(
     })
 }
 
-/// Returns the [`key`] of each variant whose frequency is at least `min_frequency`.
-pub(super) fn read_frequent(path: &Path, min_frequency: f64) -> Result<HashSet<u64>, InputError> {
-    let mut frequent = HashSet::new();
+/// Calls `take` with each line's variant and frequency.
+pub(super) fn for_each_frequency(
+    path: &Path,
+    mut take: impl FnMut(Variant, f64),
+) -> Result<(), InputError> {
     for_each_line(path, &["a variant", "its frequency"], |words| {
         let (variant, text) = (variant(words[0])?, words[1]);
         let frequency = text.parse::<f64>().ok().filter(|it| (0.0..=1.0).contains(it));
         let frequency = frequency
             .ok_or_else(|| format!("{text:.60} is no frequency; write a number from 0 to 1"))?;
-        frequent.extend((frequency >= min_frequency).then(|| key(&variant)));
+        take(variant, frequency);
         Ok(())
-    })?;
-    Ok(frequent)
+    })
 }

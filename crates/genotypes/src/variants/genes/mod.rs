@@ -5,7 +5,9 @@
 //! units. The table of genes is part of the list's digest, so a freeze fixes it.
 
 mod files;
+mod frequencies;
 mod lines;
+mod members;
 mod pools;
 
 use std::collections::BTreeSet;
@@ -13,7 +15,7 @@ use std::collections::BTreeSet;
 use cofit_core::VariantIndex;
 pub use files::GeneFiles;
 pub(super) use lines::GeneLines;
-pub(crate) use pools::PoolMembers;
+pub(crate) use members::PoolMembers;
 pub use pools::PoolReport;
 use serde::{Deserialize, Serialize};
 

@@ -1,14 +1,16 @@
-//! Adds pools to a variant list, and decides at a site which pool each unlisted variant is in.
+//! Adds pools to a variant list.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
 use std::path::Path;
 
 use cofit_core::VariantIndex;
 use serde::Serialize;
 
-use super::files::{GeneFiles, Sets, for_each_annotation, key, read_frequent, read_masks};
+use super::files::{GeneFiles, Sets, for_each_annotation, key, read_masks};
+use super::frequencies::read_frequent;
 use super::{GeneTable, GeneUnits, POOL_TAG, Unit};
+use crate::variants::annotation::{Annotation, UNKNOWN_SHIFT};
 use crate::{
     AlleleKind, InputError, ListIndex, Variant, VariantList, VariantListBuilder, chromosome_key,
 };
@@ -40,7 +42,8 @@ impl VariantList {
     ///
     /// # Errors
     ///
-    /// Fails if a file is malformed, or if the files have no gene's variant in common.
+    /// Fails if a file is malformed, if the files have no gene's variant in common, or if the frequencies do not
+    /// fit the annotations.
     pub fn with_pools(
         &self,
         files: &GeneFiles,
@@ -49,7 +52,7 @@ impl VariantList {
         let (mut table, sets) = (read_masks(&files.masks)?, Sets::read(&files.sets)?);
         // The margin keeps a frequency that predicts exactly that many.
         let min_frequency = MIN_LISTED_ALLELES / (2 * people) as f64 * (1.0 - 1e-12);
-        let frequent = read_frequent(&files.frequencies, min_frequency)?;
+        let frequent = read_frequent(files, min_frequency)?;
         let earlier = self.without_genes(|_| true);
         let (index, mut builder) = (ListIndex::new(&earlier), VariantListBuilder::default());
         (0..earlier.len())
@@ -62,7 +65,11 @@ impl VariantList {
             let Some(gene) = sets.gene_of(key, gene) else { return report.outside_sets += 1 };
             let was_listed = listed(&index, &variant).is_some();
             if !was_listed && frequent.contains(&key) {
-                builder.push_record(variant);
+                // Only the genome shows how far an indel can slide.
+                let is_unknown =
+                    earlier.is_anchored() && variant.trimmed().kind() == AlleleKind::Indel;
+                let shift = if is_unknown { UNKNOWN_SHIFT } else { 0 };
+                builder.push_trimmed(variant, Annotation { shift, ..Annotation::default() });
             }
             let Some(class) = table.classes.iter().position(|it| it == class) else { return };
             used.insert(class);
@@ -154,7 +161,7 @@ impl VariantList {
 }
 
 /// Returns the listed variant that an annotation names. Only a SNP may have its alleles in either order.
-fn listed(index: &ListIndex, variant: &Variant) -> Option<VariantIndex> {
+pub(super) fn listed(index: &ListIndex, variant: &Variant) -> Option<VariantIndex> {
     let chromosome: Range<u32> = index.variants_on(&chromosome_key(variant.chromosome));
     let is_indel = variant.trimmed().kind() == AlleleKind::Indel;
     let is_it = |(_, listed): &(u32, Variant)| {
@@ -163,68 +170,4 @@ fn listed(index: &ListIndex, variant: &Variant) -> Option<VariantIndex> {
             .is_some_and(|it| !(it.is_other_strand || it.is_swapped && is_indel))
     };
     index.at_place_of(&chromosome, variant).find(is_it).map(|it| it.0)
-}
-
-/// The unlisted variants that a site has annotated, each with its one pool.
-pub(crate) struct PoolMembers {
-    /// The variants.
-    pub list: VariantList,
-    /// The index of each one's pool in the consortium's list.
-    pub pools: Vec<VariantIndex>,
-    /// The listed variants that the annotations name.
-    pub listed: BTreeSet<VariantIndex>,
-}
-
-impl PoolMembers {
-    /// Reads a site's files of annotations, each with the list of sets to which it is limited, if any.
-    ///
-    /// A variant is in the pool of its most severe class, and then of its first gene. If it were in two, the pools of
-    /// overlapping genes could differ in one person, and their rows would show that person's trait.
-    pub(crate) fn read(
-        (list, index): (&VariantList, &ListIndex),
-        table: &GeneTable,
-        files: &BTreeSet<(&Path, Option<&Path>)>,
-    ) -> Result<Self, InputError> {
-        let genes = HashMap::<_, _>::from_iter(table.genes.iter().map(|it| &*it.name).zip(0_u32..));
-        let (mut chosen, mut builder) =
-            (HashMap::<u64, (u8, u32)>::new(), VariantListBuilder::default());
-        let mut named = BTreeSet::new();
-        for (annotations, sets) in files {
-            let (sets, mut is_used) = (sets.map(Sets::read).transpose()?, false);
-            for_each_annotation(annotations, |variant, name, class| {
-                let (key, class) = (key(&variant), table.classes.iter().position(|it| it == class));
-                let listed = listed(index, &variant).inspect(|&it| _ = named.insert(it));
-                let Some((class, &gene)) = class.zip(genes.get(name)) else { return };
-                let place = list.get(table.genes[gene as usize].place());
-                let is_in_gene = chromosome_key(place.chromosome)
-                    == chromosome_key(variant.chromosome)
-                    && sets.as_ref().is_none_or(|sets| sets.gene_of(key, name).is_some());
-                is_used |= is_in_gene;
-                if is_in_gene && listed.is_none() {
-                    let pool = (class as u8, gene);
-                    chosen.entry(key).and_modify(|it| *it = pool.min(*it)).or_insert_with(|| {
-                        builder.push_record(Variant { id: ".", ..variant });
-                        pool
-                    });
-                }
-            })?;
-            if !is_used {
-                let problem = "none of its lines has a gene and a class of the variant list; spell them as its pools' IDs do";
-                return Err(InputError::new(annotations, problem));
-            }
-        }
-        let is_reference_aligned = list.is_reference_aligned;
-        let members = VariantList { is_reference_aligned, ..builder.finish().with_each_snp_once() };
-        let pool_of = |member: Variant| {
-            let (class, gene) = chosen[&key(&member)];
-            let is_pool = |unit: &&Unit| unit.is_pool && unit.class == class;
-            table.genes[gene as usize]
-                .units
-                .iter()
-                .find(is_pool)
-                .expect("a gene has a pool for each class")
-                .variant
-        };
-        Ok(Self { pools: members.iter().map(pool_of).collect(), list: members, listed: named })
-    }
 }

@@ -1,0 +1,136 @@
+//! A group of people who were sequenced alike, and the places at which that is known.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use cofit_core::VariantIndex;
+
+use super::regions::TargetRegions;
+use super::{MIN_EXPECTED, MIN_SHOWN_CARRIERS, Sequenced};
+use crate::import::site_files::SiteFiles;
+use crate::{ChromosomeKey, Dosages, Variant};
+
+/// The sequenced files that have the same people and declare the same targets, as a cohort's chromosomes do.
+pub(super) struct Batch {
+    /// The files, of which there is at least one.
+    pub files: Vec<u32>,
+    /// The number of people.
+    pub people: usize,
+    /// The listed chromosomes that the files have records of, in the list's order.
+    pub chromosomes: Vec<BatchChromosome>,
+    pub reach: Reach,
+    /// The disjoint stretches of the list that the files seem to lack, in ascending order.
+    pub gaps: Vec<Range<VariantIndex>>,
+    /// The genes that lie outside the targets, or that the files seem to lack.
+    pub lacking_genes: BTreeSet<u32>,
+    /// The genes in which the files have no record.
+    pub empty_genes: BTreeSet<u32>,
+}
+
+/// A chromosome that a batch has records of.
+pub(super) struct BatchChromosome {
+    pub key: ChromosomeKey,
+    /// The list's variants on it.
+    pub variants: Range<VariantIndex>,
+    /// The files that have those records.
+    pub files: Vec<u32>,
+}
+
+/// The places that a batch is declared or shown to have been sequenced at.
+#[derive(Default)]
+pub(super) enum Reach {
+    /// Nothing is known yet.
+    #[default]
+    Nowhere,
+    /// The genes' units.
+    Genes,
+    /// The listed variants in these regions, and the pools of the genes that they meet.
+    Regions(TargetRegions),
+    Genome,
+}
+
+impl Batch {
+    /// Returns a site's batches, which cover nothing yet, and the index of each file's batch.
+    pub(super) fn all_of(site: &SiteFiles) -> (Vec<Self>, Vec<Option<usize>>) {
+        let (mut numbers, mut groups) = (BTreeMap::new(), Vec::<Vec<u32>>::new());
+        let number_of = |file: usize| {
+            let declared = Some(site.import.declared(file)).filter(|it| it.is_sequenced())?;
+            let mut people = Vec::from_iter(site.samples.places_of(file));
+            people.sort_unstable();
+            let number = *numbers.entry((people, &declared.targets)).or_insert(groups.len());
+            groups.resize(groups.len().max(number + 1), Vec::new());
+            groups[number].push(file as u32);
+            Some(number)
+        };
+        let batch_of = Vec::from_iter((0..site.files.len()).map(number_of));
+        (Vec::from_iter(groups.into_iter().map(|files| Self::new(site, files))), batch_of)
+    }
+
+    fn new(site: &SiteFiles, files: Vec<u32>) -> Self {
+        let mut chromosomes = Vec::new();
+        for (key, variants) in site.import.list.chromosomes_by_key() {
+            let has_it = |&file: &u32| site.matches[file as usize].records.contains_key(&key);
+            let files = Vec::from_iter(files.iter().copied().filter(has_it));
+            chromosomes.extend((!files.is_empty()).then_some(BatchChromosome {
+                key,
+                variants,
+                files,
+            }));
+        }
+        let (reach, gaps, lacking_genes, empty_genes) = Default::default();
+        let people = site.files[files[0] as usize].sample_ids().len();
+        Self { files, people, chromosomes, reach, gaps, lacking_genes, empty_genes }
+    }
+
+    /// Returns the files that have records on the chromosome of `variant`.
+    pub(super) fn files_at(&self, variant: VariantIndex) -> &[u32] {
+        let later = self.chromosomes.partition_point(|it| it.variants.end <= variant);
+        let chromosome = self.chromosomes.get(later).filter(|it| it.variants.start <= variant);
+        chromosome.map_or(&[], |it| &it.files)
+    }
+
+    /// Returns whether some record may be this listed variant, even if it is set aside.
+    pub(super) fn has_record_of(&self, site: &SiteFiles, variant: VariantIndex) -> bool {
+        self.files_at(variant).iter().any(|&it| site.matches[it as usize].has_record_of(variant))
+    }
+
+    /// Returns whether the people are known to have been sequenced at `variant`, if they were on its chromosome.
+    pub(super) fn covers(&self, site: &SiteFiles, all: &Sequenced, variant: VariantIndex) -> bool {
+        let is_reached = match &self.reach {
+            Reach::Nowhere => false,
+            Reach::Genes => all.genes_of(variant).next().is_some(),
+            Reach::Regions(regions) => {
+                let listed @ Variant { chromosome, position, .. } = site.import.list.get(variant);
+                listed.is_pool() || regions.meet(chromosome, position..=position)
+            }
+            Reach::Genome => true,
+        };
+        let gap = self.gaps.get(self.gaps.partition_point(|it| it.end <= variant));
+        is_reached
+            && gap.is_none_or(|gap| gap.start > variant)
+            && all.genes_of(variant).all(|gene| !self.lacking_genes.contains(&gene))
+    }
+
+    /// Returns whether the list's frequency shows that these people must carry `variant`, or `None` if it has none.
+    pub(super) fn must_carry(&self, site: &SiteFiles, variant: VariantIndex) -> Option<bool> {
+        let frequency = f64::from(site.import.list.alt_frequency(variant)?);
+        Some(2.0 * self.people as f64 * frequency >= MIN_EXPECTED)
+    }
+
+    /// Returns whether these people must have carriers, given the share of carriers in the site's other files.
+    pub(super) fn must_have_carriers(&self, share: f64) -> bool {
+        self.people as f64 * share >= MIN_EXPECTED
+    }
+}
+
+/// Returns the share of carriers among the people who have `dosages`, or zero if few people show it.
+///
+/// Those come from this many `files`, each of which may have a record only because it has a carrier. So one carrier
+/// of each is left out, as in Weinberg's proband method.
+pub(super) fn share_of_carriers(dosages: &Dosages, files: usize) -> f64 {
+    let mut values = Vec::new();
+    dosages.to_f64(&mut values);
+    let called = values.iter().filter(|it| !it.is_nan()).count();
+    let carriers = values.iter().filter(|&&it| it >= 0.5).count().saturating_sub(files);
+    if carriers < MIN_SHOWN_CARRIERS { 0.0 } else { carriers as f64 / (called - files) as f64 }
+}
