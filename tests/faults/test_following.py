@@ -93,9 +93,10 @@ def leave_unpublished_rows(cluster):
         (cluster.state.parent / gateway).rename(cluster.copy_at(gateway))
     with tables(database(cluster, HUB)) as db:
         db.execute("UPDATE watermark SET witnessed = ?", [published])
-    cluster.launch(STANDBY, *GATEWAYS)
-    # This makes the histories differ, even if the same rows are computed again.
-    cluster.run("scan", "prioritise", scan, "3")
+    # The same rows are computed again, so the histories differ only if another entry precedes them.
+    with closed(cluster, "batch"):
+        cluster.launch(STANDBY, *GATEWAYS)
+        cluster.run("scan", "prioritise", scan, "3")
     return scan
 
 
