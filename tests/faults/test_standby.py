@@ -71,6 +71,28 @@ def test_with_a_full_disk_it_leaves_the_lead_to_the_other(cluster, tmp_path, is_
             cluster.kill(STANDBY)
 
 
+def test_a_backup_of_a_former_leader_fails_although_its_disk_is_full(cluster, tmp_path):
+    with mounted(tmp_path / "disk", "-t", "tmpfs", "-o", "size=16m", "tmpfs") as disk:
+        try:
+            cluster.stop(STANDBY, HUB)
+            shutil.copytree(cluster.state / "ledger", ledger := disk / "ledger")
+            amend(cluster.config(HUB), ledger=ledger)
+            cluster.start(HUB)
+            cluster.finish(*HEIGHT)
+            cluster.start(STANDBY)
+            with closing(sqlite3.connect(ledger / "ledger.sqlite", timeout=60)) as db:
+                db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+            with suppress(OSError):
+                (disk / "filler").write_bytes(bytes(16 << 20))
+            submit = lambda: cluster.run("scan", "submit", *DISEASE, check=False).stdout.strip()
+            cluster.wait(until(submit, "a coordinator with room"))
+            back_up = lambda: cluster.ledger("backup", tmp_path / "backup", at=ledger)
+            until(lambda: "a standby's database" in back_up().stderr, "the backup to fail")
+            assert "a standby's database" in cluster.ledger("check", at=ledger).stderr
+        finally:
+            cluster.kill(HUB)
+
+
 def test_the_doctor_fails_while_too_few_sites_count_to_confirm_an_answer(cluster):
     cluster.finish(*HEIGHT)
     cluster.stop(STANDBY, "site03-gateway", "site02-gateway")

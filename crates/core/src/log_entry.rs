@@ -55,9 +55,12 @@ pub enum LogEntry {
 }
 
 impl LogEntry {
+    /// The domain in which bodies are hashed.
+    pub const BODY_DOMAIN: &str = "cofit ledger body";
+
     /// Returns the digest by which the log names a body.
     pub fn body_digest(body: &[u8]) -> Digest {
-        Digest::of_bytes("cofit ledger body", body)
+        Digest::of_bytes(Self::BODY_DOMAIN, body)
     }
 
     /// Returns the digest of the entry's kind, name, variants, note and body.

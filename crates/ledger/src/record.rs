@@ -6,7 +6,7 @@ use cofit_core::{Digest, LedgerPosition, LogEntry};
 use serde::{Deserialize, Serialize};
 
 use crate::claims::damaged_claims;
-use crate::{LedgerError, MissingBody, Result, variants};
+use crate::{BodyState, LedgerError, MissingBody, Result, variants};
 
 /// An entry is one item to append to the ledger.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -325,6 +325,14 @@ impl LedgerRecord {
             digest,
             expected_bytes: expected_bytes(&self.content.variants),
         })
+    }
+
+    /// Returns what the database should note about this batch's body.
+    pub(crate) fn body_state(&self) -> Result<BodyState> {
+        let (position, digest) = self.batch_digest()?;
+        let (is_missing, stored_bytes) =
+            (self.content.lacks_body(), self.content.body.len() as u64);
+        Ok(BodyState { position, digest, is_missing, stored_bytes })
     }
 
     /// Returns the entry's body, or `None` if it is missing or damaged.

@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use cofit_core::{Digest, LedgerPosition};
 
 use super::marks::unfinished_restore;
-use super::set_aside::{SetAside, delete_replaced, set_aside_databases};
-use super::walk::{MAX_PAGE_ENTRIES, Walk};
+use super::set_aside::{SetAside, set_aside_databases};
+use super::walk::Walk;
 use super::{LedgerCopy, require_current};
 use crate::archive_step::LatestSteps;
 use crate::claims::damaged_claims;
 use crate::record::BATCH;
-use crate::{ArchiveStage, ArchiveStep, BodyState, Ledger, LedgerError, MissingBody, Result};
+use crate::{ArchiveStage, ArchiveStep, BodyState, LedgerError, MissingBody, Result};
 
 /// The most damaged entries that a message lists.
 const MAX_LISTED_ENTRIES: usize = 20;
@@ -27,10 +27,12 @@ pub struct CheckReport {
     pub(super) broken_entries: Vec<u64>,
     /// The batches that are sound but for their rows.
     pub(super) missing_bodies: Vec<MissingBody>,
+    /// The same for retired scans, whose rows may be absent.
+    pub(super) retired_bodies: Vec<MissingBody>,
     /// The first damage that was found to anything but the entries.
     structural_damage: Option<String>,
     /// The batches that lack their body, or for which an earlier release stored no digest.
-    bodies_to_note: Vec<BodyState>,
+    pub(super) bodies_to_note: Vec<BodyState>,
     /// A sentence for each sign that other copies have published entries which this one lacks.
     left_behind: Vec<String>,
 }
@@ -42,6 +44,11 @@ impl CheckReport {
         entries.extend(self.missing_bodies.iter().map(|body| body.sequence));
         entries.sort_unstable();
         entries
+    }
+
+    /// Returns every body that the database lacks, with those that it must have first.
+    pub(super) fn absent_bodies(&self) -> Vec<MissingBody> {
+        [&self.missing_bodies[..], &self.retired_bodies].concat()
     }
 
     /// Returns whether at most the rows of some batches are missing.
@@ -161,13 +168,7 @@ async fn check_entries(
         let Some(scan) = record.name().filter(|_| record.content.kind == BATCH) else { continue };
         let missing = record.missing_body();
         if missing.is_some() || record.content.body_digest.is_none() {
-            let (position, digest) = record.batch_digest()?;
-            report.bodies_to_note.push(BodyState {
-                position,
-                digest,
-                is_missing: missing.is_some(),
-                stored_bytes: record.content.body.len() as u64,
-            });
+            report.bodies_to_note.push(record.body_state()?);
         }
         report.missing_bodies.extend(missing);
         let count = counts.entry(scan.to_owned()).or_default();
@@ -198,39 +199,8 @@ async fn excuse_archived_rows(
         }
     }
     let excused = report.missing_bodies.extract_if(.., |body| steps.excuse(&body.scan));
-    let excused = Vec::from_iter(excused.map(|body| body.sequence));
+    report.retired_bodies = excused.collect();
+    let excused = Vec::from_iter(report.retired_bodies.iter().map(|body| body.sequence));
     report.bodies_to_note.retain(|body| excused.binary_search(&body.position.sequence).is_err());
     Ok(())
-}
-
-/// Checks the database of a ledger that is in use, and marks damaged bodies as missing. It
-/// also stores the digests that an earlier release left out, and deletes the databases that this one
-/// has replaced. It returns whether that deletion has to wait for missing rows.
-///
-/// # Errors
-///
-/// Returns [`LedgerError::Corrupt`] if anything but the rows of batches is damaged.
-pub async fn scrub(ledger: &dyn Ledger) -> Result<bool> {
-    let Some(location) = ledger.location() else { return Ok(false) };
-    let copy = LedgerCopy::open_at(location).await?;
-    let set_aside = copy.set_aside_names().await?;
-    let mut report = check_database(&copy).await?;
-    if !report.is_usable() {
-        // The database may have been set aside meanwhile, or a read may have failed only once.
-        report = check_database(&LedgerCopy::open_at(location).await?).await?;
-    }
-    if !report.is_usable() {
-        report.require_sound()?;
-    }
-    for bodies in report.bodies_to_note.chunks(MAX_PAGE_ENTRIES) {
-        ledger.note_bodies(bodies.to_vec()).await?;
-    }
-    if set_aside.len() < 2 {
-        return Ok(false);
-    }
-    let lacks_rows = !report.missing_bodies.is_empty();
-    if !lacks_rows && let Err(error) = delete_replaced(&copy, &set_aside).await {
-        tracing::warn!("cannot delete a database that was set aside: {error}");
-    }
-    Ok(lacks_rows)
 }

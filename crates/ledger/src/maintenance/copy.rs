@@ -8,22 +8,20 @@ use std::path::Path;
 use cofit_core::{LedgerPosition, LogEntry};
 
 use super::check::check_database;
+use super::fill::{Search, fill};
 use super::marks::{RestoreMark, mark_as_current, restored_length, unfinished_restore};
 use super::mend::mend;
 use super::read_back::ReadBack;
 use super::set_aside::{coverage, require_finished};
 use super::walk::{MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, Walk};
 use super::{
-    CheckReport, Coverage, LedgerCopy, check_complete, find_body, lacks_hash, require_current,
-    salvage, set_aside_databases,
+    CheckReport, Coverage, LedgerCopy, check_complete, lacks_hash, require_current,
+    set_aside_databases,
 };
 use crate::error::unless_damaged;
 use crate::record::BATCH;
 use crate::sqlite::{finish_replacement, forget_head, record_head};
-use crate::{Ledger, LedgerError, LedgerRecord, Location, MissingBody, Result};
-
-/// The most bodies that are filled in by one commit.
-const MAX_FILLED_BODIES: usize = 128;
+use crate::{ArchiveStep, Ledger, LedgerError, LedgerRecord, Location, Result};
 
 /// Copies a ledger into an embedded ledger in `directory`, reads the copy back, and returns its head.
 /// If the directory holds an earlier backup, only what that lacks is copied, and of a large one only a
@@ -45,12 +43,37 @@ pub async fn backup(source: &LedgerCopy, directory: &Path) -> Result<LedgerPosit
     let destination = Location::Directory(directory);
     require_another_place(source, destination)?;
     let target = destination.open().await?;
-    if has_dropped_tail(&*target, source).await? {
-        let place = target.set_aside(&[]).await?;
+    if let Some(shared) = end_before_dropped_tail(&*target, source).await? {
+        forget_head(directory)?;
+        record_head(directory, shared)?;
+        target.drop_tail(target.head().await?, shared.sequence).await?;
         tracing::warn!(
-            "the backup ended in entries that were never published, so it was set aside in {place}"
+            "the backup's entries after entry {} were never published, so they have moved to its table \
+             `dropped_entries`",
+            shared.sequence
         );
     }
+    let head = loop {
+        copy_news(source, &*target, directory).await?;
+        match read_back(source, &*target, directory).await {
+            // Rows that were deleted during the copy are explained by an entry that it did not reach.
+            Err(LedgerError::Corrupt(_)) if has_later_step(source, &*target).await? => {}
+            head => break head,
+        }
+    };
+    require_finished(source).await?;
+    let head = head?;
+    require_current(source).await?;
+    if head.sequence == 0 {
+        let reason = "the database is empty; back up that of the coordinator that leads";
+        return Err(LedgerError::Unsuitable(reason.into()));
+    }
+    Ok(head)
+}
+
+/// Adds the entries that a backup lacks, and records where it then ends.
+async fn copy_news(source: &LedgerCopy, target: &dyn Ledger, directory: &Path) -> Result<()> {
+    let destination = Location::Directory(directory);
     // A source that has lost only unpublished entries has nothing to add to the backup's log.
     let head = source.0.head().await?;
     let published = unless_damaged(source.0.witnessed().await)?.unwrap_or(0);
@@ -62,23 +85,26 @@ pub async fn backup(source: &LedgerCopy, directory: &Path) -> Result<LedgerPosit
         record_head(directory, published.filter(|it| it.sequence > head.sequence).unwrap_or(head))?;
     }
     if !lost_entries.contains(&head.sequence) || !target.contains(head).await? {
-        replay(source, &*target).await?;
+        replay(source, target).await?;
         // An end that only a watermark showed counts no longer than the source shows it.
         let recorded = LedgerCopy::open_at(destination).await?.recorded_end().await?;
         if lacks_hash(recorded) && source.lost_end().await?.is_none() {
             forget_head(directory)?;
         }
     }
-    record_head(directory, target.head().await?)?;
-    let head = read_back(source, &*target, directory).await;
-    require_finished(source).await?;
-    let head = head?;
-    require_current(source).await?;
-    if head.sequence == 0 {
-        let reason = "the database is empty; back up that of the coordinator that leads";
-        return Err(LedgerError::Unsuitable(reason.into()));
+    record_head(directory, target.head().await?)
+}
+
+/// Returns whether `source` has retired or recalled a scan since the last entry of `backup`.
+async fn has_later_step(source: &LedgerCopy, backup: &dyn Ledger) -> Result<bool> {
+    let upto = unless_damaged(source.0.head().await)?.unwrap_or_default().sequence;
+    let mut later = Chain::new(&[source], backup.head().await?, upto).await?;
+    while let Some(record) = later.next().await? {
+        if ArchiveStep::of(&record).is_some() {
+            return Ok(true);
+        }
     }
-    Ok(head)
+    Ok(false)
 }
 
 /// Copies a backup into the ledger at `url`, reads that back, and returns its head.
@@ -138,7 +164,7 @@ pub async fn replay(source: &LedgerCopy, target: &dyn Ledger) -> Result<LedgerPo
 /// Repairs the ledger at `url` from `source`. Returns how many entries were replaced, and a fresh
 /// check of the ledger.
 ///
-/// Missing rows are filled in. After any other damage, the database is set aside and written again,
+/// Missing rows are filled in, even those of retired scans. After any other damage, the database is set aside and written again,
 /// provided that the two copies together give the ledger's own chain. If that is interrupted, checks
 /// fail until another repair has finished it.
 ///
@@ -173,13 +199,15 @@ pub async fn repair(url: &str, source: &LedgerCopy) -> Result<(usize, CheckRepor
     }
     if found.is_usable() && !unfinished.is_empty() {
         finish_rebuild(&*location.open().await?, &unfinished, source).await?;
-    } else if found.is_usable() && !found.missing_bodies.is_empty() {
-        fill(&*location.open().await?, &found.missing_bodies, &[source]).await?;
+    } else if found.is_usable() && !found.absent_bodies().is_empty() {
+        let (target, absent) = (location.open().await?, found.absent_bodies());
+        fill(&*target, &absent, &[source, &damaged], Search::FlippedBits).await?;
     } else if !found.is_usable() && can_rebuild(&damaged, found.head, source).await? {
         rebuild(location, damaged, source).await?;
     }
     let report = check_complete(&LedgerCopy::open_at(location).await?).await?;
-    Ok((found.damaged_entries().len().saturating_sub(report.damaged_entries().len()), report))
+    let lacking = |it: &CheckReport| it.damaged_entries().len() + it.retired_bodies.len();
+    Ok((lacking(&found).saturating_sub(lacking(&report)), report))
 }
 
 /// Sets a damaged database aside, and writes a new one from it and from `source`.
@@ -220,7 +248,9 @@ async fn finish_rebuild(
     if Chain::for_repair(&sources, held).await?.copy_to(target).await? != held {
         mark_as_current(target).await?;
     }
-    fill(target, &target.missing_bodies(0, usize::MAX).await?, &sources).await
+    fill(target, &target.missing_bodies(0, usize::MAX).await?, &sources, Search::FlippedBits)
+        .await
+        .map(drop)
 }
 
 /// Returns whether the entries of both copies make a chain that reaches the damaged one's `head`, and
@@ -248,18 +278,31 @@ async fn can_rebuild(
     Ok((has_head || (head.sequence == 0 && is_end_known)) && chain.last.sequence >= end)
 }
 
-/// Returns whether `backup` ends in unpublished entries, and `source` has published others instead.
-async fn has_dropped_tail(backup: &dyn Ledger, source: &LedgerCopy) -> Result<bool> {
+/// Returns the last entry that both share, if `backup` ends in unpublished entries and `source` has published
+/// others instead.
+async fn end_before_dropped_tail(
+    backup: &dyn Ledger,
+    source: &LedgerCopy,
+) -> Result<Option<LedgerPosition>> {
     let (head, witnessed) = (backup.head().await?, backup.witnessed().await?);
     if witnessed == 0 || source.contains(head).await? {
-        return Ok(false);
+        return Ok(None);
     }
     let compared = head.sequence.min(source.0.witnessed().await?);
     let (published, own) =
         (backup.position_at(witnessed).await?, backup.position_at(compared).await?);
     let other = source.record(compared).await?.filter(LedgerRecord::is_sound_without_body);
-    let Some((published, other)) = published.zip(other) else { return Ok(false) };
-    Ok(own != Some(other.position) && source.contains(published).await?)
+    let Some((published, other)) = published.zip(other) else { return Ok(None) };
+    if own == Some(other.position) || !source.contains(published).await? {
+        return Ok(None);
+    }
+    let mut shared = published;
+    while let Some(next) = backup.position_at(shared.sequence + 1).await?
+        && source.contains(next).await?
+    {
+        shared = next;
+    }
+    Ok(Some(shared))
 }
 
 /// Does what [`fill_and_check`] does for a backup, but reads all of it only if there is cause.
@@ -291,29 +334,14 @@ async fn fill_and_check(
 ) -> Result<LedgerPosition> {
     target.checkpoint().await?;
     let mut report = check_database(&LedgerCopy::open_at(destination).await?).await?;
-    if !report.missing_bodies.is_empty() {
-        fill(target, &report.missing_bodies, &[source]).await?;
+    let absent = report.absent_bodies();
+    if !absent.is_empty() && fill(target, &absent, &[source], Search::Sound).await? > 0 {
         report = check_database(&LedgerCopy::open_at(destination).await?).await?;
     }
     source.require_its_end().await?;
     report.require_sound().map_err(|_| {
         LedgerError::Corrupt(format!("{name} is not sound: {}", report.problems().join("; ")))
     })
-}
-
-/// Gives `target` the bodies that `sources` have, or the databases that it has set aside.
-async fn fill(target: &dyn Ledger, missing: &[MissingBody], sources: &[&LedgerCopy]) -> Result<()> {
-    for page in missing.chunks(MAX_FILLED_BODIES) {
-        let mut bodies = Vec::new();
-        for (wanted, mut body) in page.iter().zip(salvage(target, page).await) {
-            if body.is_none() {
-                body = find_body(sources, wanted).await;
-            }
-            bodies.extend(body.map(|body| (wanted.sequence, body)));
-        }
-        target.fill(bodies).await?;
-    }
-    target.checkpoint().await
 }
 
 fn require_another_place(source: &LedgerCopy, destination: Location) -> Result<()> {

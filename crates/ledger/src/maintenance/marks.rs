@@ -5,6 +5,8 @@
 //! backup's length and published position, and stays until a coordinator leads with that position, or
 //! an approver gives it up. It also shows that the database's term does not date all of its entries.
 //! A trigger copies each restore's mark to a second table, so that no damaged page takes it.
+//!
+//! A lease needs room, so on a full disk a coordinator's mark is the name of an empty file.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -13,7 +15,8 @@ use cofit_core::LedgerPosition;
 
 use super::LedgerCopy;
 use crate::error::unless_damaged;
-use crate::{Ledger, LedgerError, Result};
+use crate::sqlite::{in_thread, set_file_mark};
+use crate::{Ledger, LedgerError, Location, Result};
 
 const RESTORE_PREFIX: &str = "restore/";
 const STANDBY_MARK: &str = "behind";
@@ -24,7 +27,13 @@ const STANDBY_MARK: &str = "behind";
 ///
 /// Fails if the database cannot be written.
 pub async fn mark_as_behind(ledger: &dyn Ledger) -> Result<()> {
-    ledger.lease(STANDBY_MARK, "standby", Duration::ZERO).await.map(drop)
+    match (ledger.lease(STANDBY_MARK, "standby", Duration::ZERO).await, ledger.location()) {
+        (Err(LedgerError::DiskFull(_)), Some(Location::Directory(directory))) => {
+            let directory = directory.to_owned();
+            in_thread(move || set_file_mark(&directory, true)).await
+        }
+        (marked, _) => marked.map(drop),
+    }
 }
 
 /// Undoes [`mark_as_behind`].
@@ -33,10 +42,16 @@ pub async fn mark_as_behind(ledger: &dyn Ledger) -> Result<()> {
 ///
 /// Fails if the database cannot be written.
 pub async fn mark_as_current(ledger: &dyn Ledger) -> Result<()> {
-    remove_mark(ledger, STANDBY_MARK).await
+    remove_mark(ledger, STANDBY_MARK).await.and(match ledger.location() {
+        Some(Location::Directory(directory)) => {
+            let directory = directory.to_owned();
+            in_thread(move || set_file_mark(&directory, false)).await
+        }
+        _ => Ok(()),
+    })
 }
 
-async fn remove_mark(ledger: &dyn Ledger, name: &str) -> Result<()> {
+pub(super) async fn remove_mark(ledger: &dyn Ledger, name: &str) -> Result<()> {
     // Under its usual holder, a backup would find the mark until it is released.
     match ledger.lease(name, "leader", Duration::ZERO).await? {
         Some(mark) => ledger.release(&mark).await,
@@ -50,7 +65,8 @@ async fn remove_mark(ledger: &dyn Ledger, name: &str) -> Result<()> {
 ///
 /// Returns [`LedgerError::Unsuitable`] if one has.
 pub async fn require_current(copy: &LedgerCopy) -> Result<()> {
-    if copy.0.lease_names("standby").await?.iter().any(|name| name == STANDBY_MARK) {
+    let names = copy.0.lease_names("standby").await?;
+    if names.iter().any(|name| name == STANDBY_MARK) || copy.has_file_mark()? {
         let reason = "this is a standby's database or was rolled back, and lacked published entries when \
                       a coordinator last used it; use the database of the coordinator that leads and \
                       serves";

@@ -6,9 +6,11 @@
 mod check;
 mod copy;
 mod end;
+mod fill;
 mod marks;
 mod mend;
 mod read_back;
+mod scrub;
 mod set_aside;
 mod successor;
 mod walk;
@@ -16,23 +18,24 @@ mod walk;
 use std::path::Path;
 
 use async_trait::async_trait;
-use cofit_core::{LedgerPosition, LogEntry};
+use cofit_core::LedgerPosition;
 
-pub use check::{CheckReport, check, check_complete, scrub};
+pub use check::{CheckReport, check, check_complete};
 pub use copy::{backup, repair, replay, restore};
 pub use end::{lacks_hash, missing_end};
 pub use marks::{
     RestoreMark, forget_restores, mark_as_behind, mark_as_current, require_current,
     restored_positions,
 };
+pub use scrub::scrub;
 pub use set_aside::{Coverage, SetAside, salvage, set_aside_databases, unfinished_replacement};
 pub use successor::{marks_beyond, marks_for_successor, newest_sound_position};
 
 use crate::claims::StoredClaims;
 use crate::error::unless_damaged;
 use crate::postgres::PostgresCopy;
-use crate::sqlite::{SqliteCopy, in_thread};
-use crate::{LedgerRecord, Location, MissingBody, Result};
+use crate::sqlite::{SqliteCopy, in_thread, is_marked_behind};
+use crate::{LedgerRecord, Location, Result};
 
 /// A ledger that was opened only for reading.
 pub struct LedgerCopy(Box<dyn CopyReader>);
@@ -100,6 +103,11 @@ impl LedgerCopy {
         self.0.hangs().await
     }
 
+    /// Returns whether a coordinator with a full disk has marked the copy as lacking published entries.
+    fn has_file_mark(&self) -> Result<bool> {
+        self.0.directory().map_or(Ok(false), is_marked_behind)
+    }
+
     /// Returns an entry without verifying it, or `None` if it cannot be read.
     async fn record(&self, sequence: u64) -> Result<Option<LedgerRecord>> {
         let page = unless_damaged(self.0.page(sequence.saturating_sub(1), sequence, 0).await)?;
@@ -112,17 +120,6 @@ impl LedgerCopy {
     }
 }
 
-async fn find_body(copies: &[&LedgerCopy], wanted: &MissingBody) -> Option<Vec<u8>> {
-    for copy in copies {
-        if let Ok(Some(record)) = copy.record(wanted.sequence).await
-            && LogEntry::body_digest(&record.content.body) == wanted.digest
-        {
-            return Some(record.content.body);
-        }
-    }
-    None
-}
-
 /// The reads that a back end provides for a [`LedgerCopy`].
 #[async_trait]
 pub(crate) trait CopyReader: Send + Sync {
@@ -132,6 +129,11 @@ pub(crate) trait CopyReader: Send + Sync {
 
     /// Returns the newest sequence number that an index or another table lists, or zero.
     async fn last_listed(&self) -> Result<u64>;
+
+    /// Returns the directory of an embedded ledger.
+    fn directory(&self) -> Option<&Path> {
+        None
+    }
 
     /// Returns whether `location` is known to name this very copy.
     fn is_at(&self, location: Location) -> bool;

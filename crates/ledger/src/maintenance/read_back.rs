@@ -16,9 +16,11 @@ use crate::error::unless_damaged;
 use crate::sqlite::{READ_BACK_FILE, database_bytes};
 use crate::{ArchiveStage, ArchiveStep, Ledger, Result};
 
-/// How much of its older part a backup reads again. A smaller one is checked whole. The value is a choice:
+/// The least of its older part that a backup reads again. A smaller one is checked whole. The value is a choice:
 /// it takes about a second.
-const MAX_REREAD_BYTES: u64 = 256 << 20;
+const MIN_REREAD_BYTES: u64 = 256 << 20;
+/// The most backups in which the whole of a larger one is read again. The value is a choice: a month of nights.
+const MAX_RUNS_PER_PASS: u64 = 30;
 /// What an entry is taken to weigh besides its body, since small ones cost more than their bytes.
 const ENTRY_BYTES: u64 = 2 << 10;
 
@@ -42,7 +44,7 @@ impl ReadBack {
     pub(super) async fn advance(backup: &dyn Ledger, directory: &Path) -> Result<Option<Self>> {
         let stored = fs::read(directory.join(READ_BACK_FILE)).unwrap_or_default();
         let Ok(earlier) = postcard::from_bytes::<Self>(&stored) else { return Ok(None) };
-        if database_bytes(directory)? <= MAX_REREAD_BYTES {
+        if database_bytes(directory)? <= MIN_REREAD_BYTES {
             return Ok(None);
         }
         Ok(unless_damaged(earlier.read_on(backup, directory).await)?.flatten())
@@ -60,7 +62,8 @@ impl ReadBack {
             return Ok(None);
         }
         let start = if self.reread_upto < older { self.reread_upto } else { 0 };
-        let reread = verify(copy, (start, older), MAX_REREAD_BYTES, &mut found).await?;
+        let share = (database_bytes(directory)? + ENTRY_BYTES * older).div_ceil(MAX_RUNS_PER_PASS);
+        let reread = verify(copy, (start, older), share.max(MIN_REREAD_BYTES), &mut found).await?;
         if !lacks_only_retired_rows(backup, &found.lacking).await? {
             return Ok(None);
         }

@@ -5,8 +5,9 @@
 
 use cofit_core::LedgerPosition;
 
+use super::LedgerCopy;
+use super::fill::find_body;
 use super::marks::unfinished_restore;
-use super::{LedgerCopy, find_body};
 use crate::error::unless_damaged;
 use crate::{Ledger, LedgerError, LedgerRecord, MissingBody, Result};
 
@@ -65,7 +66,7 @@ pub async fn set_aside_databases(ledger: &LedgerCopy) -> Result<Vec<SetAside>> {
     Ok(databases)
 }
 
-async fn open_all(ledger: &LedgerCopy) -> Result<Vec<(String, Option<LedgerCopy>)>> {
+pub(super) async fn open_all(ledger: &LedgerCopy) -> Result<Vec<(String, Option<LedgerCopy>)>> {
     let mut copies = Vec::new();
     for name in ledger.set_aside_names().await? {
         let copy = ledger.0.open_set_aside(&name).await.ok();

@@ -25,6 +25,9 @@ pub(super) const LOG_INDEX_FILE: &str = "ledger.sqlite-shm";
 const HEAD_FILE: &str = "backup-head";
 /// How far a backup has been read back. It is deleted before another database takes the place.
 pub(crate) const READ_BACK_FILE: &str = "backup-read-back";
+/// The two names of an empty file. With the first, it shows that the database lacks published entries.
+const BEHIND_FILE: &str = "ledger.sqlite-behind";
+const CURRENT_FILE: &str = "ledger.sqlite-current";
 /// The folder in which each database that was set aside has a folder of its own.
 const SET_ASIDE_FOLDER: &str = "set-aside";
 /// The database that is about to take the place of the one in such a folder.
@@ -143,6 +146,21 @@ pub(super) fn recorded_head(directory: &Path) -> Result<LedgerPosition> {
     super::decode(&bytes).map_err(|_| LedgerError::damaged(format!("{HEAD_FILE} cannot be read")))
 }
 
+/// Records whether the database is `behind`. Once the file exists, that only renames it, which needs no room.
+pub(crate) fn set_file_mark(directory: &Path, behind: bool) -> Result<()> {
+    let (from, to) = if behind { (CURRENT_FILE, BEHIND_FILE) } else { (BEHIND_FILE, CURRENT_FILE) };
+    unless_absent(fs::rename(directory.join(from), directory.join(to)))?;
+    if !directory.join(to).try_exists()? {
+        File::create_new(directory.join(to))?;
+    }
+    Ok(File::open(directory)?.sync_all()?)
+}
+
+/// Returns what [`set_file_mark`] has recorded.
+pub(crate) fn is_marked_behind(directory: &Path) -> Result<bool> {
+    Ok(directory.join(BEHIND_FILE).try_exists()?)
+}
+
 /// Returns the size of the database, without its write-ahead log.
 pub(crate) fn database_bytes(directory: &Path) -> Result<u64> {
     Ok(fs::metadata(directory.join(DATABASE_FILE))?.len())
@@ -183,7 +201,7 @@ fn write_draft(directory: &Path, marks: Vec<String>) -> Result<PathBuf> {
 }
 
 fn install(draft: &Path, directory: &Path) -> Result<()> {
-    for file in [LOG_INDEX_FILE, READ_BACK_FILE] {
+    for file in [LOG_INDEX_FILE, READ_BACK_FILE, BEHIND_FILE] {
         unless_absent(fs::remove_file(directory.join(file)))?;
     }
     fs::rename(draft, directory.join(DATABASE_FILE))?;

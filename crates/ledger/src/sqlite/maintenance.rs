@@ -117,6 +117,10 @@ impl CopyReader for SqliteCopy {
         self.read(|db| Ok(db.query_row(sql, [], |row| row.get(0))?)).await
     }
 
+    fn directory(&self) -> Option<&Path> {
+        Some(&self.directory)
+    }
+
     fn is_at(&self, location: Location) -> bool {
         let identity = |directory: &Path| {
             directory.join(DATABASE_FILE).metadata().ok().map(|file| (file.dev(), file.ino()))

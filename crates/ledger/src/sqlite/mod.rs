@@ -28,7 +28,8 @@ use crate::{
     MissingBody, PublishedCount, RecordFilter, Result,
 };
 pub(crate) use files::{
-    READ_BACK_FILE, database_bytes, finish_replacement, forget_head, record_head,
+    READ_BACK_FILE, database_bytes, finish_replacement, forget_head, is_marked_behind, record_head,
+    set_file_mark,
 };
 use helper::RequestQueue;
 pub use helper::run_helper_if_asked;

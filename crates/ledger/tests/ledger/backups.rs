@@ -154,12 +154,10 @@ async fn a_backup_gives_up_entries_only_if_they_were_never_witnessed_and_others_
         }
         let gives_way = (former_witnessed, present_witnessed) == (1, 3);
         assert_eq!(outcomes, [true, gives_way]);
-        let names =
-            LedgerCopy::open_directory(spare.path()).unwrap().set_aside_names().await.unwrap();
-        assert_eq!(names.len(), usize::from(gives_way));
-        let holder =
-            SqliteLedger::open(names.first().map_or(spare.path(), Path::new)).await.unwrap();
-        let kept = holder.batch_body(2).await.unwrap().unwrap();
+        let database = rusqlite::Connection::open(spare.path().join("ledger.sqlite")).unwrap();
+        let table = if gives_way { "dropped_entries" } else { "entries" };
+        let query = format!("SELECT body FROM {table} WHERE sequence = 2");
+        let kept: Vec<u8> = database.query_row(&query, [], |row| row.get(0)).unwrap();
         assert_eq!(kept, b"never acknowledged");
     }
 }

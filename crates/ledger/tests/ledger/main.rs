@@ -3,6 +3,7 @@
 #[macro_use]
 mod conformance;
 mod backups;
+mod last_copies;
 mod marks;
 mod postgres;
 mod random_damage;
