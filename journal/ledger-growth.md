@@ -81,4 +81,4 @@ A large backup's old part is read again only after one backup for each 256 MB, a
 ## What remains
 
 1. **An empty database that serves at once.** The leader would sign a summary of each segment of the log, with its events and each scan's count. A refill would check the summaries, serve, and fetch the batches' entries as it now fetches rows.
-2. **Background checks that go on where they stopped,** so that a node which restarts daily still reaches the end of a large copy.
+2. **Background checks that go on where they stopped,** so that a node which restarts daily still reaches the end of a large copy. They [have since been built](bugs/checks-restart-from-the-beginning.md).

@@ -46,7 +46,7 @@ A coordinator could also show the signature again after a recall, when the files
 | A keeper looks for a later recall in its log | It stops only the replay, and a coordinator can keep that entry from a site. |
 | **A keeper deletes a body only just after reading it from a folder that its own operator has named** | Chosen. It needs no state and no trust, and a replay only moves the rows again. |
 
-The cost is five more files, about 1 GB for a genome-wide scan, on whatever cheap disks the sites have. An operator who trusts the approver's archives can delete the site's file, which is the third design without a command.
+The cost is five more files, about 1 GB for a genome-wide scan, on whatever cheap disks the sites have.
 
 **The retirement is published only after five keepers have written their files.** Keepers that merely refused to delete would keep the rows, but nothing would replace a lost copy any more, since the repair skips retired scans.
 So by default, with no `archive_dir`, a retirement is refused and changes nothing. `cofit local` sets one, since all of its sites have one owner.
@@ -55,6 +55,26 @@ So by default, with no `archive_dir`, a retirement is refused and changes nothin
 They can still sign a part of the list, which changes the root in the file's name. So readers open every file that is named for the scan.
 
 **A file is replaced only by one that has all of it.** A keeper of one of several site sets has only a part of the scan, and may have deleted what the old file has.
+
+## Who watches the archives?
+
+Seven files that nobody reads are lost one by one. An outside test also showed that a backup's rows were deleted again on the strength of an old entry, and that a failed recall could not be undone. None of these options was measured.
+
+| design | verdict |
+|---|---|
+| `doctor` fails if `retire` has not been repeated lately | It asks a person for a monthly command, and says nothing about the keepers' files. |
+| Each site walks its own folder | It needs a list of what should be there, which is lost with the site's disk. Nobody counts the copies. |
+| The coordinator has every file read whenever it asks | A thousand scans are 200 GB at each keeper, and a restart begins again. |
+| **The coordinator asks from the log's list, and a site reads a file only if it has changed or a week has passed** | Chosen. A note beside each file has the time, so restarts neither repeat nor postpone a reading. A damaged file gets no note. |
+
+The same answer is what lets a database delete its rows, so rows that a backup has put back stay unless the archives really have them. A standby asks for itself.
+
+**A lost file is mended by a recall and a new retirement,** which `retire` runs by itself. Copying from archive to archive would need no room in the ledger, but also a second way to choose keepers and to move rows.
+It needs the approver's command, since every retirement needs a fresh signature.
+
+**Scans that 0.5.0 retired have no keeper's file,** and no event says so. They are told by the answers: no site has any body, and some site has no archive. `retire` then only warns, since a recall would fill the disks and could not be followed by a retirement.
+
+**An unfinished recall is undone by its own last event and the next retirement, in one commit.** A fourth kind of step would have changed the meaning of the stored numbers.
 
 ## What the tests found
 
@@ -74,11 +94,10 @@ One run had 70 faults, 311 scans, 29 retirements and 27 recalls, of which 12 wer
 - An archive in memory was accepted without a word. It now gets a warning.
 
 Somebody else then attacked the keepers' archives, and found no way to lose a row. But an `archive_dir` that hung stopped that site from keeping new rows, and so stopped every scan at three sites. Requests for the archive now have a queue of their own.
-A deletion can so end after a recall, as could one from a replaced leader. The site then reports, and the leader gives it the rows again.
+A deletion could so [end after a recall](bugs/hung-archive-deletes-after-recall.md), which now voids it.
 
 ## What remains
 
 - No genome-wide scan has been retired. With 500,000 variants at three sites, a site's copy fell from 17.2 to 9.7 MB, by the 7.5 MB of the file. Retiring took 0.7 s, and recalling 1.4.
-- A backup that runs during a retirement may fail once.
-- Nothing verifies a keeper's file after the deletion. An operator can, by exporting the scan from it.
+- Nothing watches the approver's archives, which only `retire` reads. Keepers whose archives share one disk count as several.
 - The log still grows by 0.2 MB a scan.

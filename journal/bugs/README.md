@@ -27,7 +27,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Everyone less each privacy group can be one person](groups-leave-one-person.md)
 - [People of another ancestry hide nobody](hidden-by-other-ancestry.md)
 - [The history keeps every covariate again for each set of people](history-repeats-covariates.md)
-- [A deletion that hangs on a site's archive can end after a recall](hung-archive-deletes-after-recall.md)
 - [An import and an online verification need memory for every variant](import-and-verify-memory.md)
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
 - [LDSC finds no rows in a quantitative trait's TSV](ldsc-drops-quantitative-rows.md)
@@ -113,6 +112,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [An approver's reason could change what the approval lifted](approval-reason-changes-scope.md)
 - [An approval released scans of other people](approval-releases-other-people.md)
 - [Lists of approved variants filled the history](approved-variants-flood-history.md)
+- [An archive that refuses `chmod` cannot be used](archive-needs-chmod.md)
 - [Typed calls at a marker without ALT are replaced](array-no-alt-calls-lost.md)
 - [An array that was replaced during imputation gave a mixed store](array-replaced-while-imputing.md)
 - [A warning in one file's header costs the other files their X](array-warning-costs-other-files-x.md)
@@ -123,8 +123,11 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [`audit check` can reject a true log after a full disk](audit-check-after-full-disk.md)
 - [`audit check` passes a log that has lost its newest lines](audit-check-misses-cut.md)
 - [A power cut can lose the last second of the audit log](audit-log-lost-in-power-cut.md)
+- [A backup has a retired scan's rows, and does not give them back](backup-cannot-give-back-retired-rows.md)
+- [After a failover, a backup lacks its retired rows](backup-drops-retired-rows.md)
 - [Backups drop the note of a rollback](backup-drops-rollback-note.md)
 - [A backup can fail for a while after a failover](backup-fails-after-failover.md)
+- [A backup fails during a retirement](backup-fails-during-retirement.md)
 - [A sector that failed during one backup left that backup damaged](backup-keeps-failed-read.md)
 - [A backup calls a starting leader's database a standby's](backup-meets-passing-mark.md)
 - [A backup fails if root has filled the ledger's disk](backup-on-disk-filled-by-root.md)
@@ -157,6 +160,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [`ledger check` passed a damaged index of PostgreSQL](check-passes-damaged-index.md)
 - [`ledger check` passed some ledgers that lack their end](check-passes-older-ledger.md)
 - [`ledger check` passes on a rolled-back PostgreSQL whose disk is full](check-passes-on-full-postgres.md)
+- [Background checks may never reach a large copy's end](checks-restart-from-the-beginning.md)
 - [Python could not connect while most sites were away](clients-mishandled-unconfirmed-states.md)
 - [A clock that went back hid the notes of the charter](clock-hides-charter-note.md)
 - [A code among the true values of a second file fills a missing value](code-among-values-in-second-file.md)
@@ -317,6 +321,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [The remains of failed commits were recovered as a damaged entry](failed-commits-recovered.md)
 - [A passing read error was called damage to the ledger](failed-read-called-damage.md)
 - [A passing read error on offsets failed a scan for good](failed-read-of-offsets-ends-scan.md)
+- [A recall that finds no archive has begun all the same](failed-recall-cannot-be-undone.md)
 - [One failed step blocks `--stepwise` for every locus](failed-step-blocks-stepwise.md)
 - [Shuffled phase, or an unphased X, is used for imputation](false-phase-unnoticed.md)
 - [A file with a false REF gives an indel's dosages to its mirror](false-ref-exchanges-mirrors.md)
@@ -352,6 +357,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [One disk fault silently undid a confirmed `withdrawals forget`](forget-lost-with-one-file.md)
 - [A forgotten `skip_witnesses` ended the unfinished scans at a restart](forgotten-skip-ends-scans.md)
 - [A scan on a former group is not recognised under another trait's name](former-group-under-another-name.md)
+- [The test of a former leader's unpublished end has a race](former-leader-test-race.md)
 - [A coordinator beside a replaced primary gave stale answers](former-primary-answers.md)
 - [A coordinator that was cut off with a former primary denied published scans](former-primary-denies-scans.md)
 - [After a site leaves, a repeated scan gives its own sums](former-site-exposed.md)
@@ -401,6 +407,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Two holds gave advice that did not apply](holds-with-wrong-advice.md)
 - [The largest `--site-timeout` crashes the coordinator](huge-timeout-crashes-coordinator.md)
 - [A site's weight beyond the integers' range could be worked out](huge-weight-shows-itself.md)
+- [A deletion that hangs on a site's archive can end after a recall](hung-archive-deletes-after-recall.md)
 - [A hung gateway was not charged, or another site was lost in its place](hung-gateway-outlasts-restarts.md)
 - [A coordinator whose ledger reads hang keeps its scans for two minutes](hung-reader-keeps-lease.md)
 - [An id that R wrote as `1e+05` drops its person](id-in-scientific-notation.md)
@@ -537,6 +544,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Haploid people without ALT are taken for diploid](noncarrier-taken-for-diploid.md)
 - [The note of a rollback is ignored while the clock is set back](note-ignored-after-clock-set-back.md)
 - [The note of a forked charter stopped a coordinator that could have followed the sites](note-of-fork-stops-coordinator.md)
+- [Nobody learns that an archive is gone](nothing-watches-archives.md)
 - [A notice gives one person's value](notice-gives-value.md)
 - [An offset that varies at one or two sites shows their own sums](offset-varies-at-one-site.md)
 - [`--offsets` leaves out people whose ids are spelled otherwise](offsets-drop-people.md)
@@ -672,6 +680,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Renamed sites forget their history of scans](renamed-sites-forget-history.md)
 - [Renewing a study's report emptied its signals](renewed-report-loses-signals.md)
 - [A repair damaged a sound entry for good](repair-breaks-repeated-key.md)
+- [`repair` does not mend one flipped bit in rows](repair-leaves-flipped-bit-in-rows.md)
 - [The check and repair of a site's copy missed three kinds of damage](repair-of-copy-misses-damage.md)
 - [A site's repair put replaced entries in the place of sound ones](repair-revives-replaced-entries.md)
 - [A repair undoes a `withdrawals forget` from the time of the damage](repair-undoes-forget.md)
@@ -824,6 +833,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [GWAS-SSF metadata misstated the model](ssf-metadata-omits-model.md)
 - [A GWAS-SSF export does not say that some rows are penalised](ssf-omits-penalty.md)
 - [Acceptances on different days did not add up](staggered-acceptances.md)
+- [The backup of a full former leader succeeds without the newer results](stale-backup-of-full-leader.md)
 - [A coordinator on an invalid ledger lets emptied sites vouch for an old one](stale-coordinator-vouches.md)
 - [Dosages that bcftools left behind are used](stale-dosages-after-bcftools.md)
 - [Dosages that bcftools left behind are used if the file does not show it](stale-dosages-without-sign.md)
@@ -898,6 +908,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [`cofit traits` always fails for a site with a wide phenotype file](traits-of-wide-file.md)
 - [A true label that both files have is dropped as a code](true-label-dropped-as-code.md)
 - [After `--trust-earlier`, corrected ids are ignored](trusted-store-ignores-corrections.md)
+- [Two archives can be one disk, or one file](two-archives-are-one.md)
 - [Two Cox scans whose times rank a few people differently show one person's genotypes](two-cox-times-show-one-person.md)
 - [Two diseases of the same people could differ in one person outside a batch](two-diseases-outside-a-batch.md)
 - [Two tests of input files checked too little](two-input-tests-too-weak.md)

@@ -1,6 +1,6 @@
 # A deletion that hangs on a site's archive can end after a recall
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of [the keepers' archives](../retirement.md#whose-word-deletes-a-row).
 
@@ -9,12 +9,7 @@ The status named no archive, and an export failed. No row was lost, since `ledge
 
 **Cause.** Requests for the archive have a queue of their own, and a keeper does not ask again whether the retirement still stands.
 
-**Fix.** None was built, since it was found too late to be attacked. A keeper should delete nothing if over ten seconds have passed since the request arrived, so that the coordinator must ask again.
+**Fix.** A keeper forgets its marks for the scan when the request arrives, and deletes only while it has none. A recall cannot end without making new ones, so it voids every deletion that waits.
+A time limit on the request was the first idea, but a recall can end within any limit that a slow archive can meet. If rows are lost all the same, as when an old signature is replayed, a coordinator fetches them from the keepers' archives without a command.
 
-## Known issue: The ledger, rank 65
-
-**A keeper whose `archive_dir` hangs during a retirement can move its rows there after the scan has been recalled.** If all five do, and the coordinator has lost its database, the scan cannot be exported.
-
-**Meanwhile.** Run `cofit ledger recall` with a keeper's folder under `archives`.
-
-**Shown by.** `test_no_keeper_deletes_the_rows_of_a_recalled_scan`
+**Test.** `test_no_keeper_deletes_the_rows_of_a_recalled_scan` and `test_rows_come_from_the_keepers_archives_if_a_recall_has_lost_them`.

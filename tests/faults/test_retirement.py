@@ -99,6 +99,15 @@ def destroy_archives(cluster):
             file.unlink()
 
 
+def own_file(cluster, site):
+    return next((cluster.state / "retired" / site).glob("*.rows"))
+
+
+def destroy_own_archives(cluster, sites):
+    for site in sites:
+        own_file(cluster, site).unlink()
+
+
 @pytest.mark.parametrize("kind", ["embedded", "postgres"])
 def test_a_scan_goes_to_its_archives_and_comes_back(start, tmp_path, kind):
     with ExitStack() as undo:
@@ -172,9 +181,114 @@ def test_the_sites_archives_outlast_an_approver_who_destroys_both_of_its_own(sta
     for site in SITES:
         amend(cluster.profile, archives=[cluster.state / "retired" / site])
         require_same_rows(cluster)
-    amend(cluster.state / "approver.toml", archives=[cluster.state / "retired" / SITES[0]])
+    amend(cluster.profile, archives=cluster.archives)
+    assert json.loads(move(cluster, "retire").stdout)["files_written"] == 2
+    require_same_rows(cluster)
+    wait_until_deleted(cluster)
+
+    destroy_archives(cluster)
+    destroy_own_archives(cluster, SITES[:2])
     move(cluster, "recall")
     shutil.rmtree(cluster.state / "retired")
+    require_same_rows(cluster)
+
+
+def test_a_lost_or_damaged_archive_of_a_keeper_is_reported_and_written_again(start):
+    cluster = start()
+    move(cluster, "retire")
+    wait_until_deleted(cluster)
+    assert "archives have every retired scan" in cluster.run("doctor").stdout
+    files = [own_file(cluster, site) for site in SITES]
+    sound = files[0].read_bytes()
+    for file in files[:2]:
+        file.unlink()
+    files[1].write_bytes(sound[:-1] + bytes([sound[-1] ^ 1]))
+    examine = lambda: cluster.run("doctor", check=False)
+    found = until(lambda: "missing or damaged: 1" in (it := examine()).stdout and it, "the finding")
+    assert found.returncode == 1 and "too few keepers have" in cluster.log(COORDINATOR)
+
+    move(cluster, "retire")
+    assert [file.read_bytes() for file in files] == [sound] * 3
+    assert "archives have every retired scan" in cluster.run("doctor").stdout
+    wait_until_deleted(cluster)
+
+
+def test_a_recall_begins_only_with_some_rows_and_a_retirement_undoes_it(start, tmp_path):
+    cluster = start()
+    move(cluster, "retire")
+    wait_until_deleted(cluster)
+    files = [next(it.iterdir()) for it in cluster.archives] + [own_file(cluster, it) for it in SITES]
+    away = [shutil.move(file, tmp_path / f"away{index}") for index, file in enumerate(files)]
+    entries = ledger(cluster.state / "ledger", "check").stdout
+    assert "nor any archive" in move(cluster, "recall", check=False).stderr
+    assert ledger(cluster.state / "ledger", "check").stdout == entries
+    for place, file in zip(away, files):
+        shutil.move(place, file)
+
+    words = ["ledger", "recall", cluster.scan, "--profile", cluster.state / "approver.toml"]
+    with closed(cluster, "recalled") as wait, subprocess.Popen([COFIT, *words]) as recall:
+        wait()
+        recall.kill()
+        cluster.kill(COORDINATOR)
+    cluster.start(COORDINATOR)
+    destroy_archives(cluster)
+    assert json.loads(move(cluster, "retire").stdout)["files_written"] == 2
+    wait_until_deleted(cluster)
+    require_same_rows(cluster)
+    wait_until_sound(cluster.state / "ledger")
+
+
+@pytest.mark.parametrize("command", ["restore", "repair"])
+def test_a_backup_gives_back_a_scan_that_no_archive_has(start, tmp_path, command):
+    cluster = start()
+    ledger(url := cluster.state / "ledger", "backup", tmp_path / "backup")
+    move(cluster, "retire")
+    wait_until_deleted(cluster)
+    ledger(url, "backup", tmp_path / "backup")
+    destroy_archives(cluster)
+    destroy_own_archives(cluster, SITES)
+    cluster.kill(COORDINATOR)
+    if command == "restore":
+        shutil.rmtree(url)
+    ledger(url, command, tmp_path / "backup")
+    cluster.start(COORDINATOR)
+    until(lambda: "too few keepers have" in cluster.log(COORDINATOR), "the archives' check")
+    move(cluster, "recall")
+    require_same_rows(cluster)
+
+
+def test_no_keeper_deletes_the_rows_of_a_recalled_scan(start, tmp_path):
+    cluster, disk = start(), FailingDisk(tmp_path)
+    for site in SITES:
+        disk.restart(cluster, f"{site}-gateway")
+    with ExitStack() as hang:
+        hang.enter_context(closed(cluster, "watch-archives"))
+        with closed(cluster, "delete-retired") as wait:
+            move(cluster, "retire")
+            wait()
+            hang.enter_context(disk.fault("stall", ".rows"))
+        until(lambda: disk.calls() >= len(SITES), "the archives to hang")
+        move(cluster, "recall")
+        cluster.kill(COORDINATOR)
+        shutil.rmtree(cluster.state / "ledger")
+    for site in SITES:
+        until(lambda: "needs them again" in cluster.log(f"{site}-gateway"), "the late deletion")
+    shutil.rmtree(cluster.state / "retired")
+    cluster.start(COORDINATOR)
+    require_same_rows(cluster)
+
+
+def test_rows_come_from_the_keepers_archives_if_a_recall_has_lost_them(start):
+    cluster = start()
+    move(cluster, "retire")
+    move(cluster, "recall")
+    cluster.down()
+    destroy_archives(cluster)
+    shutil.rmtree(cluster.state / "ledger")
+    for site in SITES:
+        for file in copy_of(cluster, site).glob("rows.sqlite*"):
+            file.unlink()
+    cluster.up()
     require_same_rows(cluster)
 
 
@@ -240,12 +354,15 @@ def test_an_interrupted_recall_goes_on_and_ends_with_every_keeper(start, point):
     move(cluster, "retire")
     wait_until_deleted(cluster)
     words = ["ledger", "recall", cluster.scan, "--profile", cluster.state / "approver.toml"]
-    with closed(cluster, point) as wait, subprocess.Popen([COFIT, *words]) as recall:
+    with (
+        closed(cluster, "refill"),  # It would fetch the rows from the keepers' archives.
+        closed(cluster, point) as wait,
+        subprocess.Popen([COFIT, *words]) as recall,
+    ):
         wait()
         recall.kill()
         lose_coordinators_disk(cluster)
     require_same_rows(cluster)
-    assert "is unfinished" in move(cluster, "retire", check=False).stderr
     move(cluster, "recall")
     cluster.down()
     destroy_archives(cluster)

@@ -17,16 +17,21 @@
 //! # Ok::<(), std::io::Error>(())
 //! ```
 
+mod disks;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use cofit_core::{Digest, LogEntry, durable, format};
 use cofit_protocol::ScanId;
 use cofit_protocol::retirement::{BodyList, Retirement};
 use tempfile::NamedTempFile;
+
+pub use self::disks::{has_two_disks, is_in_memory};
 
 const FORMAT: u8 = 1;
 const HEADER_BYTES: u64 = 3;
@@ -93,6 +98,34 @@ impl ArchivedScan {
     /// Returns whether the file at `path` has exactly the scan's bodies, as read from its disk.
     pub fn is_whole(&self, path: &Path) -> bool {
         self.has_exactly(path, &self.bodies)
+    }
+
+    /// Returns the digests of the bodies that the file in `archive` lacks, or has damaged.
+    ///
+    /// It reads the bodies from the disk, unless a note beside the file says that they were sound within
+    /// `max_age`, and the file has not changed since. So a restart neither repeats nor postpones that work.
+    pub fn lacking_in(&self, archive: &Path, max_age: Duration) -> Vec<Digest> {
+        let path = self.path(archive);
+        let note = path.with_extension("verified");
+        let stamp = path.symlink_metadata().map_or_else(
+            |_| String::new(),
+            |it| format!("{} {} {}.{}", it.ino(), it.len(), it.mtime(), it.mtime_nsec()),
+        );
+        let age = note.metadata().ok().and_then(|it| it.modified().ok()?.elapsed().ok());
+        let is_verified = age.is_some_and(|age| age < max_age)
+            && std::fs::read_to_string(&note).is_ok_and(|noted| noted == stamp);
+        let open = if is_verified { ArchiveFile::open } else { ArchiveFile::open_on_disk };
+        let mut sound = BTreeSet::<(u64, Digest)>::new();
+        if let Ok(file) = open(&path, &self.bodies) {
+            sound.extend(file.places.keys().filter(|&&it| is_verified || file.body(it).is_some()));
+            // Without the note, the file is only read more often.
+            if sound.len() < file.places.len() {
+                std::fs::remove_file(&note).ok();
+            } else if !is_verified {
+                std::fs::write(&note, stamp).ok();
+            }
+        }
+        self.bodies.iter().filter(|it| !sound.contains(*it)).map(|it| it.1).collect()
     }
 
     fn has_exactly(&self, path: &Path, bodies: &[(u64, Digest)]) -> bool {
@@ -264,7 +297,8 @@ impl NewFile {
     ///
     /// Fails unless the disk gives back every body.
     pub fn finish(self, scan: &ArchivedScan) -> io::Result<()> {
-        self.file.as_file().set_permissions(Permissions::from_mode(MODE))?;
+        // FAT and some shares have no modes. The file then stays as private as it was created.
+        self.file.as_file().set_permissions(Permissions::from_mode(MODE)).ok();
         self.file.as_file().sync_all()?;
         if !scan.has_exactly(self.file.path(), &self.bodies) {
             return Err(io::Error::other("its disk does not give back what was written"));
@@ -323,6 +357,26 @@ mod tests {
         std::fs::remove_file(&path).unwrap();
         std::os::unix::fs::symlink(scan.path(&archives[1]), &path).unwrap();
         assert!(!scan.is_whole(&path));
+    }
+
+    #[test]
+    fn silent_damage_is_found_once_the_last_reading_is_old_and_is_not_forgotten() {
+        let folder = tempfile::tempdir().unwrap();
+        let (archive, scan, week) = (folder.path(), scan_in(&[]), Duration::from_secs(7 << 17));
+        let source = |digest| BODIES.into_iter().find(|it| LogEntry::body_digest(it) == digest);
+        assert_eq!(scan.lacking_in(archive, week).len(), 2);
+        scan.fill(archive, &scan.bodies, |digest| source(digest).map(Vec::from)).unwrap();
+        assert_eq!(scan.lacking_in(archive, week), []);
+
+        std::fs::set_permissions(scan.path(archive), Permissions::from_mode(0o600)).unwrap();
+        let file = File::options().write(true).open(scan.path(archive)).unwrap();
+        let before = file.metadata().unwrap();
+        file.write_all_at(b"?", before.len() - 1).unwrap();
+        file.set_modified(before.modified().unwrap()).unwrap();
+        assert_eq!(scan.lacking_in(archive, week), []);
+        for max_age in [Duration::ZERO, week] {
+            assert_eq!(scan.lacking_in(archive, max_age), [scan.bodies[1].1]);
+        }
     }
 
     #[test]

@@ -57,6 +57,7 @@ pub use reader::{
     CheckedBatch, CoordinatorApi, FrozenVariants, ScanReader, freeze, frozen, snapshot,
 };
 pub use results::read_results;
+pub use retirement::Retired;
 pub use spool::BatchSpool;
 pub use study::require_whole_study;
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use cofit_archive::{ArchivedScan, NewFile};
-use cofit_core::LogEntry;
+use cofit_core::{Digest, LogEntry};
 use cofit_protocol::analyst::{Reply, Request};
 use cofit_protocol::retirement::{ArchiveReply, ArchiveRequest, MIN_ARCHIVES, Retirement};
 use cofit_protocol::{CharterChain, ScanId, Signed, bundle};
@@ -31,16 +31,30 @@ fn at(path: &Path, problem: impl Display) -> Error {
     Error::Archive(format!("{}: {problem}", path.display()))
 }
 
+fn nowhere(scan: &ScanId, sequence: u64) -> Error {
+    Error::Archive(format!(
+        "neither the ledger nor any archive has entry {sequence} of scan {scan}; add an archive that has it to \
+         `archives`, or run `cofit ledger repair` with a backup from before its retirement"
+    ))
+}
+
 fn mismatch() -> Error {
     untrusted("the reply does not match the request")
 }
 
+/// What [`Analyst::retire`] has done.
+#[derive(Clone, Copy, Debug)]
+pub struct Retired {
+    /// How many files it has written to the approver's archives.
+    pub files_written: usize,
+    /// Whether the keepers have the scan in their archives too. Release 0.5.0 retired scans without those.
+    pub has_keepers_archives: bool,
+}
+
 impl Analyst {
     /// Gives each of [`Self::archives`] the file of a complete scan, verifies all of its rows there, and then lets
-    /// the keepers move them to their own. For a scan that is retired, it mends any damaged file and signs afresh.
-    /// While it waits for keepers, it calls `report` with their number.
-    ///
-    /// Returns how many files it has written.
+    /// the keepers move them to their own. For a scan that is retired, it mends any damaged file, even a keeper's,
+    /// and signs afresh. It undoes an unfinished recall. While it waits for keepers, it calls `report` with their number.
     ///
     /// # Errors
     ///
@@ -50,7 +64,31 @@ impl Analyst {
         &mut self,
         id: &ScanId,
         mut report: impl FnMut(usize),
-    ) -> Result<usize, Error> {
+    ) -> Result<Retired, Error> {
+        let mut files_written = 0;
+        for _ in 0..2 {
+            let (written, reply) = self.retire_once(id, &mut report).await?;
+            files_written += written;
+            let has_keepers_archives = match reply {
+                ArchiveReply::Done => true,
+                ArchiveReply::NoKeepersArchives => false,
+                ArchiveReply::TooFewArchives => {
+                    self.recall(id, &mut report).await?;
+                    continue;
+                }
+                _ => break,
+            };
+            return Ok(Retired { files_written, has_keepers_archives });
+        }
+        Err(mismatch())
+    }
+
+    /// Writes and verifies the approver's files, and signs for them. Returns the number of new ones, and the reply.
+    async fn retire_once(
+        &mut self,
+        id: &ScanId,
+        report: &mut impl FnMut(usize),
+    ) -> Result<(usize, ArchiveReply), Error> {
         let archives = self.archives.clone();
         if archives.len() < MIN_ARCHIVES {
             return Err(Error::Archive(
@@ -58,11 +96,6 @@ impl Analyst {
             ));
         }
         let (scan, step) = self.open_archives(id).await?;
-        let step = step.ok_or_else(|| {
-            Error::Rejected(format!(
-                "the recall of scan {id} is unfinished; run `cofit ledger recall` first"
-            ))
-        })?;
         let lacking =
             archives.iter().map(|archive| scan.path(archive)).filter(|it| !scan.is_whole(it));
         let files =
@@ -84,9 +117,8 @@ impl Analyst {
             Signed::expiring(retirement, &self.identity, SystemTime::now() + RETIREMENT_LIFETIME);
         loop {
             match self.ask_archive(id, ArchiveRequest::Retire(Box::new(signed.clone()))).await? {
-                ArchiveReply::Done => return Ok(written),
                 ArchiveReply::Copying(keepers) => report(keepers),
-                _ => return Err(mismatch()),
+                reply => return Ok((written, reply)),
             }
             tokio::time::sleep(KEEPER_POLL_INTERVAL).await;
         }
@@ -97,13 +129,19 @@ impl Analyst {
     ///
     /// # Errors
     ///
-    /// Returns [`Error::Archive`] if none of [`Self::archives`] has one of those rows.
+    /// Returns [`Error::Archive`] if no archive has one of those rows. If none has any, the recall does not begin.
     pub async fn recall(
         &mut self,
         id: &ScanId,
         mut report: impl FnMut(usize),
     ) -> Result<(), Error> {
         let (scan, _) = self.open_archives(id).await?;
+        if let Some(&(first, _)) = scan.bodies.first()
+            && scan.bodies.iter().all(|&listed| scan.body(listed).is_none())
+            && self.bodies_from(id, first).await?.is_empty()
+        {
+            return Err(nowhere(id, first));
+        }
         loop {
             let wanted = match self.ask_archive(id, ArchiveRequest::Recall).await? {
                 ArchiveReply::Done => return Ok(()),
@@ -115,14 +153,57 @@ impl Analyst {
                 }
                 _ => return Err(mismatch()),
             };
-            let mut wanted =
-                scan.bodies.iter().filter(|it| wanted.binary_search(&it.0).is_ok()).peekable();
-            wanted.peek().ok_or_else(|| untrusted("it asks for rows that are not the scan's"))?;
-            while wanted.peek().is_some() {
-                let page =
-                    page_of(&scan, &mut wanted)?.into_iter().map(|(at, body)| (at, body.into()));
-                self.ask_archive(id, ArchiveRequest::Upload(page.collect())).await?;
+            let wanted =
+                Vec::from_iter(scan.bodies.iter().filter(|it| wanted.binary_search(&it.0).is_ok()));
+            let last = *wanted
+                .last()
+                .ok_or_else(|| untrusted("it asks for rows that are not the scan's"))?;
+            let (mut fetched, mut page, mut bytes, mut lost) =
+                (BTreeMap::new(), Vec::new(), 0, None);
+            for listed in wanted {
+                match self.find_body(&scan, *listed, &mut fetched).await? {
+                    Some(body) => {
+                        bytes += body.len();
+                        page.push((listed.0, body.into()));
+                    }
+                    None => lost = lost.or(Some(listed.0)),
+                }
+                if bytes >= MAX_PAGE_BYTES || listed == last {
+                    bytes = 0;
+                    self.ask_archive(id, ArchiveRequest::Upload(std::mem::take(&mut page))).await?;
+                }
             }
+            lost.map_or(Ok(()), |sequence| Err(nowhere(id, sequence)))?;
+        }
+    }
+
+    /// Returns a body from the scan's files, or else from the ledger, which also looks in the keepers' archives.
+    /// `fetched` keeps the rest of the ledger's last page.
+    async fn find_body(
+        &mut self,
+        scan: &ArchivedScan,
+        listed @ (sequence, digest): (u64, Digest),
+        fetched: &mut BTreeMap<u64, Vec<u8>>,
+    ) -> Result<Option<Vec<u8>>, Error> {
+        if let Some(body) = scan.body(listed) {
+            return Ok(Some(body));
+        }
+        if fetched.last_key_value().is_none_or(|(&last, _)| last < sequence) {
+            *fetched = self.bodies_from(&scan.scan, sequence).await?;
+        }
+        Ok(fetched.remove(&sequence).filter(|body| LogEntry::body_digest(body) == digest))
+    }
+
+    async fn bodies_from(
+        &mut self,
+        id: &ScanId,
+        sequence: u64,
+    ) -> Result<BTreeMap<u64, Vec<u8>>, Error> {
+        match self.ask_archive(id, ArchiveRequest::Bodies(sequence.saturating_sub(1))).await? {
+            ArchiveReply::Bodies(page) => {
+                Ok(page.into_iter().map(|(at, it)| (at, it.into_vec())).collect())
+            }
+            _ => Err(mismatch()),
         }
     }
 
@@ -158,7 +239,7 @@ impl Analyst {
     }
 
     /// Opens a scan's files, and returns the step with which it can be retired.
-    async fn open_archives(&mut self, id: &ScanId) -> Result<(ArchivedScan, Option<u64>), Error> {
+    async fn open_archives(&mut self, id: &ScanId) -> Result<(ArchivedScan, u64), Error> {
         match self.ask_archive(id, ArchiveRequest::List).await? {
             ArchiveReply::List(bodies, step) if bodies.is_sorted_by(|a, b| a.0 < b.0) => {
                 Ok((ArchivedScan::open(id.clone(), bodies, &self.archives), step))
@@ -174,20 +255,9 @@ impl Analyst {
         mut files: Vec<NewFile>,
     ) -> Result<(), Error> {
         let mut fetched = BTreeMap::new();
-        for &listed @ (sequence, digest) in if files.is_empty() { &[][..] } else { &scan.bodies } {
-            let mut body = scan.body(listed).or_else(|| fetched.remove(&sequence));
-            if body.is_none() {
-                let request = ArchiveRequest::Bodies(sequence.saturating_sub(1));
-                let ArchiveReply::Bodies(page) = self.ask_archive(&scan.scan, request).await?
-                else {
-                    return Err(mismatch());
-                };
-                fetched = page.into_iter().map(|(at, body)| (at, body.into_vec())).collect();
-                body = fetched.remove(&sequence);
-            }
-            let body = body.filter(|body| LogEntry::body_digest(body) == digest).ok_or_else(|| {
-                Error::Archive(format!("neither the ledger nor any archive has entry {sequence} of scan {}; add an archive that has it to `archives`", scan.scan))
-            })?;
+        for &listed in if files.is_empty() { &[][..] } else { &scan.bodies } {
+            let body = self.find_body(scan, listed, &mut fetched).await?;
+            let body = body.ok_or_else(|| nowhere(&scan.scan, listed.0))?;
             for file in &mut files {
                 file.push(listed, &body).map_err(|error| at(&file.path, error))?;
             }
@@ -228,7 +298,7 @@ impl Analyst {
 /// Reads the next of the `listed` bodies, as many as one message should have.
 fn page_of<'a>(
     scan: &ArchivedScan,
-    listed: impl Iterator<Item = &'a (u64, cofit_core::Digest)>,
+    listed: impl Iterator<Item = &'a (u64, Digest)>,
 ) -> Result<Vec<(u64, Vec<u8>)>, Error> {
     let (mut page, mut bytes) = (Vec::new(), 0);
     for &listed in listed {

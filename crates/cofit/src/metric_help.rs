@@ -24,6 +24,10 @@ const METRICS: &[(&str, &[(&str, &str)])] = &[
             ("cofit_ledger_entries", "The ledger's entries"),
             ("cofit_ledger_witnessed_entries", "The entries that half of the sites have stored"),
             ("cofit_scans_lacking_copies", "The scans with too few copies at the sites"),
+            (
+                "cofit_scans_lacking_archives",
+                "The retired scans that too few keepers' archives are known to have",
+            ),
             ("cofit_copied_batches_total", "The batches sent to keepers in the background"),
         ],
     ),

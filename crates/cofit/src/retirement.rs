@@ -1,19 +1,15 @@
 //! `cofit ledger retire` and `cofit ledger recall`, which move complete scans to archives and back.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use cofit_archive::{has_two_disks, is_in_memory};
 use cofit_client::Analyst;
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
-use cofit_protocol::retirement::MIN_ARCHIVES;
 use serde_json::json;
 
 use crate::output::Printer;
-
-/// The number by which Linux names a file system in memory.
-const TMPFS: rustix::fs::FsWord = 0x0102_1994;
 
 const WAITING_FOR_KEEPERS: &str =
     "the rows are being copied to their keepers, which must be connected and have room";
@@ -56,10 +52,14 @@ pub(crate) async fn retire(
     let mut print = crate::waiting::print_once();
     for id in &ids {
         let report = |_| print(WAITING_FOR_KEEPERS);
-        written += approver
-            .retire(id, report)
-            .await
-            .with_context(|| format!("cannot retire scan {id}"))?;
+        let retired = approver.retire(id, report).await;
+        let retired = retired.with_context(|| format!("cannot retire scan {id}"))?;
+        written += retired.files_written;
+        if !retired.has_keepers_archives {
+            eprintln!(
+                "warning: only this profile's archives have scan {id}; have every site set `archive_dir`, and run this command again"
+            );
+        }
     }
     let text = format!(
         "scans that are retired: {}; files written: {written}. Every archive's files were verified",
@@ -87,13 +87,14 @@ pub(crate) async fn recall(
 
 /// Returns the whole paths of `archives`, if they are folders and one failure cannot take them all.
 fn separate_archives(archives: &[PathBuf]) -> Result<Vec<PathBuf>> {
-    let (mut paths, mut devices) = (Vec::new(), std::collections::BTreeSet::new());
+    let mut paths = Vec::new();
     for archive in archives {
-        let unusable =
-            || format!("the archive {} is no folder; mount or create it", archive.display());
-        let folder = archive.metadata().ok().filter(|it| it.is_dir()).with_context(unusable)?;
-        devices.insert(folder.dev());
-        if rustix::fs::statfs(archive).is_ok_and(|it| it.f_type == TMPFS) {
+        ensure!(
+            archive.is_dir(),
+            "the archive {} is no folder; mount or create it",
+            archive.display()
+        );
+        if is_in_memory(archive) {
             eprintln!(
                 "warning: the archive {} is in memory, and a restart empties it",
                 archive.display()
@@ -102,8 +103,8 @@ fn separate_archives(archives: &[PathBuf]) -> Result<Vec<PathBuf>> {
         paths.push(archive.canonicalize()?);
     }
     ensure!(
-        devices.len() >= MIN_ARCHIVES,
-        "retiring needs two folders on different file systems; name them under `archives` in the profile"
+        has_two_disks(&paths).context("cannot compare the archives")?,
+        "retiring needs two folders on different file systems, which share no disk; name them under `archives` in the profile"
     );
     Ok(paths)
 }

@@ -72,6 +72,7 @@ impl Coordinator {
                 .and_then(|it| Some(self.site_records.present_report(it)?.genotypes)),
             editions: charter.editions().iter().map(|edition| edition.digest).collect(),
             scans_lacking_copies: self.keepers.short_scans(),
+            archives: self.archive_health(),
             published_editions: crate::lock(&self.view.recorded_charter).editions_upto(watermark),
             sites_without_log: shown.clone().filter(|s| catching_up.contains(s)).cloned().collect(),
             unreleased_sites,
@@ -116,6 +117,9 @@ impl Coordinator {
         if let Some(scans) = self.keepers.short_scans() {
             gauge!("cofit_scans_lacking_copies").set(scans as f64);
         }
+        let archives = self.archive_health().unwrap_or_default();
+        gauge!("cofit_scans_lacking_archives")
+            .set((archives.too_few + archives.only_approvers + archives.unverified) as f64);
         for state in STATES {
             let published = self.view.published();
             let scans = published.registry.scans.values().filter(|scan| scan.state() == state);

@@ -236,6 +236,7 @@ impl Coordinator {
         tasks.spawn(returning_sites::resume_studies(self.clone()));
         tasks.spawn(keepers::run(self.clone()));
         tasks.spawn(keepers::delete_retired(self.clone()));
+        tasks.spawn(keepers::watch_archives(self.clone()));
         tasks.spawn(retirement::settle_regularly(self.clone()));
         tasks.spawn(refill::run(self.clone()));
         tasks.spawn(refill::scrub_regularly(self.clone()));

@@ -1,4 +1,4 @@
-//! Fetches the rows that the database lacks, or holds damaged, from the sites that keep them.
+//! Fetches the rows that the database lacks, or holds damaged, from the sites that keep or archive them.
 //!
 //! A background task refills them all. A read does not wait for it, and fetches its own rows first.
 //! Another task searches the whole database for damage that no read has met.
@@ -111,7 +111,9 @@ impl Coordinator {
             self.view.catch_up().await?;
         }
         // The rows are served even if the disk has no room for them.
-        self.store_bodies(bodies.clone()).await.ok();
+        if self.store_bodies(bodies.clone()).await.is_ok() {
+            self.settle_retired(&missing).await.ok();
+        }
         let mut batches = Vec::new();
         for record in page {
             let sequence = record.position.sequence;
@@ -154,7 +156,16 @@ impl Coordinator {
             }
         }
         let digests: Vec<_> = wanted.iter().map(|body| body.digest).collect();
-        let (fetched, absent) = self.fetch_kept(&first.scan, &digests).await;
+        let (mut fetched, mut absent) = self.fetch_kept(&first.scan, &digests).await;
+        let id = ScanId(first.scan.clone());
+        let was_retired = self.view.registry.borrow().archived.contains_key(&id);
+        if fetched.contains(&None)
+            && let Some(scan) = self.view.scan(&id).filter(|_| was_retired)
+            && let Ok(listed) = self.body_list(&scan).await
+        {
+            let silent = self.keepers.fetch_archived((&id, &listed), &digests, &mut fetched).await;
+            absent = absent.union(&silent).filter(|_| fetched.contains(&None)).cloned().collect();
+        }
         let is_awaited = |site: &&SiteName| {
             self.charter().site(site).is_some() || !self.keepers.has_stopped_waiting()
         };
@@ -180,11 +191,8 @@ impl Coordinator {
     /// Fetches and stores bodies of any scans, and returns how many were not found.
     async fn refill(&self, mut missing: Vec<MissingBody>) -> Result<usize, LedgerError> {
         // An import marks the bodies of retired scans too.
-        let retired = self.view.retired_scans();
-        let unwanted = missing.extract_if(.., |body| retired.contains(&body.scan));
-        for scan in BTreeSet::from_iter(unwanted.map(|body| ScanId(body.scan))) {
-            self.view.settle_bodies(&scan).await?;
-        }
+        let retired = self.settle_retired(&missing).await?;
+        missing.retain(|body| !retired.contains(&body.scan));
         missing.sort_by(|a, b| a.scan.cmp(&b.scan));
         let by_scan = missing.chunk_by(|a, b| a.scan == b.scan);
         let pages = by_scan.flat_map(|bodies| {
@@ -197,7 +205,21 @@ impl Coordinator {
         while let Some(fetched) = fetches.next().await {
             left -= self.store_bodies(fetched.bodies).await?;
         }
-        Ok(left)
+        // A scan may have been retired while its bodies were on their way.
+        self.settle_retired(&missing).await.map(|_| left)
+    }
+
+    /// Makes the database follow the retirement of any scan of these `bodies`, and returns those scans.
+    async fn settle_retired(
+        &self,
+        bodies: &[MissingBody],
+    ) -> Result<BTreeSet<String>, LedgerError> {
+        let mut scans = BTreeSet::from_iter(bodies.iter().map(|body| body.scan.clone()));
+        scans.retain(|scan| self.view.retirement(&ScanId(scan.clone())).is_some());
+        for scan in &scans {
+            self.settle_bodies(&ScanId(scan.clone())).await?;
+        }
+        Ok(scans)
     }
 
     /// Refills every body that is marked as missing, and returns how many were not found.

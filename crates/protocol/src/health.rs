@@ -39,6 +39,8 @@ pub struct HealthReport {
     pub is_ledger_invalid: bool,
     /// How many scans have fewer copies at the sites than they should, once that is known.
     pub scans_lacking_copies: Option<u64>,
+    /// The state of the keepers' archives, if any scan is retired.
+    pub archives: Option<crate::retirement::ArchiveHealth>,
     /// The fingerprint of each edition of the charter that the coordinator uses, oldest first.
     pub editions: Vec<Digest>,
     /// How many of those editions half of the sites have stored, so that no lost disk undoes them.

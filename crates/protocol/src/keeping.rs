@@ -1,5 +1,7 @@
 //! Defines what a coordinator and the sites that keep published rows tell each other.
 
+use std::time::Duration;
+
 use cofit_core::{Digest, LedgerPosition, SiteSet};
 use cofit_masking::{Identity, PublicKey, Signature};
 use serde::{Deserialize, Serialize};
@@ -58,6 +60,11 @@ pub enum KeeperRequest {
     Retire(Box<Signed<Retirement>>, BodyList),
     /// Asks the site to write its bodies of a scan that is to be retired to its archive, and to delete none.
     Archive(Box<Signed<Retirement>>, BodyList),
+    /// Asks which of a scan's bodies, whose whole list is given, the site's archive lacks. If the file is
+    /// unchanged and was read within the given time, the site does not read it again.
+    VerifyArchive(ScanId, BodyList, Duration),
+    /// Asks for those of such a list's bodies that have these digests, from the site's archive.
+    FetchArchived(ScanId, BodyList, Vec<Digest>),
 }
 
 /// A site's signed word that it had some bodies on its disk, after another site had made a challenge.
@@ -152,7 +159,7 @@ pub enum KeeperReply {
     Receipt(Receipt),
     /// The site has deleted the bodies, or has reported.
     Done,
-    /// The site lacks a body that it was to vouch for, the proof for a deletion, or an archive that it can write.
+    /// The site lacks a body that it was to vouch for, the proof for a deletion, or an archive that it can use.
     Refused,
     /// The site has deleted some of a retired scan's bodies, and has more.
     Unfinished,

@@ -72,7 +72,7 @@ pub enum ArchiveRequest {
     List,
     /// Asks for the next bodies after the entry with this sequence number, as the ledger stores them.
     Bodies(u64),
-    /// Retires the scan, or renews the retirement of one that is retired.
+    /// Retires the scan, renews its retirement, or undoes its unfinished recall.
     Retire(Box<Signed<Retirement>>),
     /// Begins a recall, or takes it as far as it can go now.
     Recall,
@@ -85,12 +85,27 @@ pub enum ArchiveRequest {
 pub enum ArchiveReply {
     /// The request is carried out, and published if it is an event.
     Done,
-    /// The scan's bodies, and the step with which it can be retired, unless a recall is unfinished.
-    List(BodyList, Option<u64>),
+    /// The scan's bodies, and the step with which it can be retired.
+    List(BodyList, u64),
     /// Some bodies, with their sequence numbers.
     Bodies(Vec<(u64, ByteBuf)>),
     /// The sequence numbers of some bodies that a recall needs.
     Lacks(Vec<u64>),
     /// A retirement or a recall waits for its keepers, of which this many lack rows.
     Copying(usize),
+    /// Too few keepers still have the scan in their archives. A recall and a new retirement write them again.
+    TooFewArchives,
+    /// The scan is retired, but is in no keeper's archive, and some sites have none.
+    NoKeepersArchives,
+}
+
+/// How many retired scans are not known to be in enough of their keepers' archives.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveHealth {
+    /// Those of which archives are missing or damaged.
+    pub too_few: u64,
+    /// Those that only an approver's archives have, as after a retirement by release 0.5.0.
+    pub only_approvers: u64,
+    /// Those for which too few sites have answered.
+    pub unverified: u64,
 }

@@ -2,6 +2,7 @@
 
 use cofit_protocol::HealthReport;
 use cofit_protocol::keeping::Space;
+use cofit_protocol::retirement::ArchiveHealth;
 use indicatif::DecimalBytes;
 
 use super::findings::Findings;
@@ -27,6 +28,9 @@ pub(super) fn copies(report: &HealthReport, is_site: bool, findings: &mut Findin
             warn_if_filling(site.name.as_str(), space, findings);
         }
     }
+    if let Some(health) = report.archives {
+        archives(health, is_site, findings);
+    }
     match report.scans_lacking_copies {
         _ if !report.unreleased_sites.is_empty() && !report.is_standby => findings.warn(
             "keepers",
@@ -42,6 +46,40 @@ pub(super) fn copies(report: &HealthReport, is_site: bool, findings: &mut Findin
             format!("the upload is not complete; scans with too few copies at the sites: {scans}"),
             "keep your backups until it is. It goes on while the gateways are connected and have room",
         ),
+    }
+}
+
+/// Says whether the keepers' archives have every retired scan. A site cannot mend that, and only gets a warning.
+fn archives(health: ArchiveHealth, is_site: bool, findings: &mut Findings) {
+    const SUBJECT: &str = "archives";
+    const RETIRE: &str = "have an approver run `cofit ledger retire` for them again";
+    let ArchiveHealth { too_few, only_approvers, unverified } = health;
+    if too_few > 0 {
+        let finding =
+            format!("retired scans of which keepers' archives are missing or damaged: {too_few}");
+        let record = if is_site { Findings::warn } else { Findings::fail };
+        record(findings, SUBJECT, finding, format!("the coordinator's log names them; {RETIRE}"));
+    }
+    if only_approvers > 0 {
+        let finding =
+            format!("retired scans that only an approver's archives have: {only_approvers}");
+        findings.warn(
+            SUBJECT,
+            finding,
+            format!("have every site set `archive_dir`, and then {RETIRE}"),
+        );
+    }
+    if unverified > 0 {
+        let finding =
+            format!("retired scans for which too few keepers have answered: {unverified}");
+        findings.warn(
+            SUBJECT,
+            finding,
+            "their gateways must be connected, and their `archive_dir` must not hang",
+        );
+    }
+    if health == ArchiveHealth::default() {
+        findings.ok(SUBJECT, "the keepers' archives have every retired scan");
     }
 }
 

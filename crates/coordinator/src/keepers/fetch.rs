@@ -46,7 +46,7 @@ impl Keepers {
             asked.push(link.site.clone());
             tokio::select! {
                 biased;
-                has_answered = fetch_from(&link, digests, &mut bodies) => {
+                has_answered = fetch_from(|it| link.ask(KeeperRequest::Fetch(it)), digests, &mut bodies) => {
                     answered.extend(has_answered.then(|| link.site.clone()));
                 }
                 () = link.wait_until_unreachable() => {}
@@ -72,11 +72,14 @@ impl Keepers {
 }
 
 /// Fills in the missing `bodies` that one site has, and returns whether it answered for them all.
-async fn fetch_from(link: &KeeperLink, digests: &[Digest], bodies: &mut [Option<Vec<u8>>]) -> bool {
+pub(super) async fn fetch_from<Reply: Future<Output = Option<KeeperReply>>>(
+    ask: impl Fn(Vec<Digest>) -> Reply,
+    digests: &[Digest],
+    bodies: &mut [Option<Vec<u8>>],
+) -> bool {
     let mut wanted: Vec<_> = (0..digests.len()).filter(|&index| bodies[index].is_none()).collect();
     while !wanted.is_empty() {
-        let request = KeeperRequest::Fetch(wanted.iter().map(|&index| digests[index]).collect());
-        let page = match link.ask(request).await {
+        let page = match ask(wanted.iter().map(|&index| digests[index]).collect()).await {
             Some(KeeperReply::Bodies(page)) if (1..=wanted.len()).contains(&page.len()) => page,
             _ => return false,
         };

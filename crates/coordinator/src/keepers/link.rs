@@ -11,6 +11,7 @@ use cofit_transport::{HEARTBEAT_INTERVAL, Sender};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
+use super::store::MAX_REPLY_TIME;
 use crate::lock;
 use crate::sites::MAX_SILENCE;
 
@@ -29,6 +30,8 @@ struct LinkState {
     last_number: u64,
     unanswered: BTreeMap<u64, oneshot::Sender<KeeperReply>>,
     was_slow: Option<Instant>,
+    /// The number of the last request for the site's archive that was given up.
+    overdue: Option<u64>,
 }
 
 impl KeeperLink {
@@ -41,6 +44,11 @@ impl KeeperLink {
         &self,
         request: KeeperRequest,
     ) -> impl Future<Output = Option<KeeperReply>> + use<> {
+        let (_, reply) = self.send(request);
+        async { reply.await.ok() }
+    }
+
+    fn send(&self, request: KeeperRequest) -> (u64, oneshot::Receiver<KeeperReply>) {
         let (mut state, (to_caller, reply)) = (lock(&self.state), oneshot::channel());
         if self.is_open() {
             state.last_number += 1;
@@ -48,7 +56,26 @@ impl KeeperLink {
             state.unanswered.insert(number, to_caller);
             self.sender.send(&ToSite::Keep(number, request));
         }
-        async { reply.await.ok() }
+        (state.last_number, reply)
+    }
+
+    /// Returns the reply to a request for the site's archive, unless it is late. No further one is sent until a
+    /// late one is answered, since they would pile up behind an archive that hangs.
+    pub(super) async fn ask_archive(&self, request: KeeperRequest) -> Option<KeeperReply> {
+        let is_stuck =
+            |state: &LinkState| state.overdue.is_some_and(|it| state.unanswered.contains_key(&it));
+        if is_stuck(&lock(&self.state)) || !self.is_reachable() {
+            return None;
+        }
+        let (number, reply) = self.send(request);
+        tokio::select! {
+            biased;
+            reply = reply => return reply.ok(),
+            () = self.wait_until_unreachable() => {}
+            () = sleep(MAX_REPLY_TIME) => {}
+        }
+        lock(&self.state).overdue = Some(number);
+        None
     }
 
     pub(super) fn deliver(&self, number: u64, reply: KeeperReply) {

@@ -4,10 +4,11 @@
 //! chooses them, and `store` gives them a new batch before it is appended to the ledger. `fetch`
 //! gets batches back for a database that lacks them. `reconcile` finds row sets with too few
 //! copies, whatever the cause, and `transfer` copies those. `surplus` deletes further copies,
-//! and `retired` those of scans that are in archives.
+//! and `retired` those of scans that are in archives, which `archives` watches.
 //!
 //! Nothing here is durable. The sites report what they keep whenever they connect, and after a takeover.
 
+mod archives;
 mod fetch;
 mod link;
 mod placement;
@@ -25,12 +26,14 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use cofit_core::{LedgerPosition, SiteName, SiteSet};
-use cofit_protocol::CharterChain;
+use cofit_ledger::ArchiveStep;
 use cofit_protocol::keeping::{FromKeeper, KEEPERS, RowSet, Space};
+use cofit_protocol::{CharterChain, ScanId};
 use cofit_transport::{Live, Reservation, Sender};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+pub(crate) use self::archives::{ArchiveCopies, MAX_READING_AGE, watch_archives};
 use self::link::KeeperLink;
 pub(crate) use self::reconcile::run;
 pub(crate) use self::retired::delete_retired;
@@ -49,6 +52,8 @@ fn fewest_safe_copies(members: usize) -> usize {
 pub(crate) struct Keepers {
     charter: Live<CharterChain>,
     sites: Mutex<BTreeMap<SiteName, Keeper>>,
+    /// What their archives last had of each scan, with the step by which it was retired.
+    archives: Mutex<BTreeMap<ScanId, (ArchiveStep, ArchiveCopies)>>,
     /// Is notified when a site connects, reports or disconnects.
     changes: watch::Sender<()>,
     progress: watch::Sender<Option<Progress>>,
@@ -140,6 +145,7 @@ impl Keepers {
         Self {
             charter,
             sites: Mutex::default(),
+            archives: Mutex::default(),
             changes,
             progress,
             lacks_rows,

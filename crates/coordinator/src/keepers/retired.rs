@@ -7,14 +7,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cofit_core::{SiteName, SiteSet};
+use cofit_ledger::ArchiveStep;
 use cofit_protocol::keeping::{KEEPERS, KeeperReply, KeeperRequest, RowSet};
 use cofit_protocol::retirement::{BodyList, Retirement};
 use cofit_protocol::{ScanId, Signed};
 use futures::future::join_all;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
+use super::archives::ArchiveCopies;
 use super::link::KeeperLink;
-use super::store::MAX_REPLY_TIME;
 use super::{Holding, Keepers};
 use crate::ledger_view::{LedgerStatus, RegisteredScan};
 use crate::{Coordinator, lock};
@@ -86,9 +87,9 @@ impl Coordinator {
                 true
             });
             let request = KeeperRequest::Retire(Box::new((*retirement).clone()), bodies.clone());
-            match timeout(MAX_REPLY_TIME, link.ask(request)).await {
-                Ok(Some(KeeperReply::Unfinished)) => {}
-                Ok(Some(KeeperReply::Done)) => break,
+            match link.ask_archive(request).await {
+                Some(KeeperReply::Unfinished) => {}
+                Some(KeeperReply::Done) => break,
                 _ => return false,
             }
         }
@@ -118,21 +119,17 @@ impl Keepers {
             self.holders(&[scan.id.0.clone()].into()).remove(&scan.id).unwrap_or_default();
         links.retain(|link| members.contains(&link.site));
         let request = KeeperRequest::Archive(Box::new(retirement.clone()), bodies.clone());
-        let replies = links.iter().map(|link| timeout(MAX_REPLY_TIME, link.ask(request.clone())));
-        let (mut lacking, mut unable) = (Vec::new(), Vec::new());
-        for (link, reply) in links.iter().zip(join_all(replies).await) {
-            match reply {
-                Ok(Some(KeeperReply::Archived(it))) => lacking.push(BTreeSet::from_iter(it)),
-                Ok(Some(KeeperReply::Refused)) => unable.push(link.site.clone()),
-                _ => {}
-            }
+        let count = self.count_archived(&links, request, bodies).await;
+        match count.short {
+            0 => self.note_archives(
+                &scan.id,
+                ArchiveStep(retirement.body.step),
+                ArchiveCopies::Enough,
+            ),
+            _ if !count.refused.is_empty() => return Err(count.refused),
+            _ => {}
         }
-        let copies = |(_, digest): &_| lacking.iter().filter(|it| !it.contains(digest)).count();
-        let fewest = bodies.iter().map(copies).min().unwrap_or(KEEPERS);
-        match members.len().min(KEEPERS).saturating_sub(fewest) {
-            1.. if !unable.is_empty() => Err(unable.into_iter().collect()),
-            short => Ok(short),
-        }
+        Ok(count.short)
     }
 
     /// Returns the available sites that have any rows of each of these `scans`.

@@ -2,6 +2,7 @@
 //!
 //! The approver writes and verifies the archives, and then signs their root. That is published once five
 //! keepers have written the rows to archives of their own, and nothing is deleted before.
+//! A database deletes its rows only while it knows that those archives still have them.
 //! A recall is published too before any row comes back, so that nothing deletes it again, and
 //! ends only when the keepers have every row. `journal/retirement.md` has the reasons.
 //!
@@ -19,6 +20,7 @@ use cofit_protocol::{CharterChain, ScanId, Signed};
 use serde::{Deserialize, Serialize};
 
 use crate::Coordinator;
+use crate::keepers::ArchiveCopies;
 use crate::ledger_view::{LedgerView, ScanRegistry};
 
 /// How often the database is compared with the steps that are published.
@@ -92,6 +94,11 @@ impl ScanRegistry {
         };
         [step, step.next()].into_iter().find(|step| step.stage() == ArchiveStage::Retired)
     }
+
+    /// Does the same, but lets a retirement follow an unfinished recall, which it first ends.
+    fn offered_step(&self, scan: &ScanId) -> ArchiveStep {
+        self.retiring_step(scan).unwrap_or_else(|| self.archived[scan].step.next().next())
+    }
 }
 
 impl LedgerView {
@@ -104,12 +111,14 @@ impl LedgerView {
 
     /// Returns all scans that have such a retirement.
     pub(crate) fn retired_scans(&self) -> BTreeSet<String> {
+        self.retired_steps().into_keys().map(|scan| scan.0).collect()
+    }
+
+    /// Returns the same scans, each with the step of that retirement.
+    pub(crate) fn retired_steps(&self) -> BTreeMap<ScanId, ArchiveStep> {
         let scans = Vec::from_iter(self.registry.borrow().archived.keys().cloned());
-        scans
-            .into_iter()
-            .filter(|scan| self.retirement(scan).is_some())
-            .map(|scan| scan.0)
-            .collect()
+        let step_of = |scan: &_| self.retirement(scan).map(|it| ArchiveStep(it.body.step));
+        scans.into_iter().filter_map(|scan| step_of(&scan).map(|step| (scan, step))).collect()
     }
 
     /// Says where a scan's rows are, if the database may lack them.
@@ -131,16 +140,23 @@ impl LedgerView {
             )
         }))
     }
+}
 
+impl Coordinator {
     /// Makes the database's bodies of `scan` follow its latest step, which must be published.
     pub(crate) async fn settle_bodies(&self, scan: &ScanId) -> Result<(), LedgerError> {
-        let step = self.published().registry.archived.get(scan).map(|state| state.step);
+        let step = self.view.published().registry.archived.get(scan).map(|state| state.step);
         let Some(step) = step else { return Ok(()) };
-        let settle = || self.ledger.settle_bodies(&scan.0, step, true);
-        while !settle().await.map_err(|error| self.invalidate_if_corrupt(error))? {
+        let settle = || self.view.ledger.settle_bodies(&scan.0, step, self.is_archived(scan, step));
+        while !settle().await.map_err(|error| self.view.invalidate_if_corrupt(error))? {
             crate::pause::point("deleted-bodies", scan).await;
         }
         Ok(())
+    }
+
+    /// Returns whether the database's rows of `scan` may go. Those from a backup may be the last copy.
+    fn is_archived(&self, scan: &ScanId, step: ArchiveStep) -> bool {
+        self.keepers.archive_copies(scan, step) == ArchiveCopies::Enough
     }
 }
 
@@ -152,13 +168,17 @@ pub(crate) async fn settle_regularly(coordinator: Arc<Coordinator>) {
         view.wait_for_sites_history().await;
         let resets = view.resets();
         let steps: Vec<_> = (view.published().registry.archived.iter())
-            .filter(|(scan, state)| settled.get(*scan) != Some(&(resets, state.step)))
-            .map(|(scan, state)| (scan.clone(), state.step))
+            .map(|(scan, it)| (scan, (resets, it.step, coordinator.is_archived(scan, it.step))))
+            .filter(|(scan, state)| settled.get(*scan) != Some(state))
+            .map(|(scan, state)| (scan.clone(), state))
             .collect();
-        for (scan, step) in steps {
+        for (scan, state) in steps {
             crate::pause::point("settle", &scan).await;
-            if view.settle_bodies(&scan).await.is_ok() {
-                settled.insert(scan, (resets, step));
+            // The archives' state must not have changed meanwhile.
+            if coordinator.settle_bodies(&scan).await.is_ok()
+                && coordinator.is_archived(&scan, state.1) == state.2
+            {
+                settled.insert(scan, state);
             }
         }
         tokio::time::sleep(POLL_INTERVAL).await;

@@ -1,6 +1,7 @@
 //! Answers the requests by which an approver retires and recalls a scan. Each may be repeated.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cofit_ledger::{ArchiveStage, ArchiveStep, LedgerError, RecordFilter};
 use cofit_protocol::analyst::{RequestError, ScanState};
@@ -10,6 +11,7 @@ use cofit_protocol::{ScanId, Signed};
 use super::ArchiveEvent;
 use crate::Coordinator;
 use crate::api::{rejected, request_error};
+use crate::keepers::{ArchiveCopies, MAX_READING_AGE};
 use crate::ledger_view::{LedgerEvent, RegisteredScan};
 
 /// The most bytes of bodies in one reply, unless a single one is larger.
@@ -35,8 +37,7 @@ impl Coordinator {
         match request {
             ArchiveRequest::List => {
                 let bodies = self.body_list(&scan).await.map_err(request_error)?;
-                let step = self.view.registry.borrow().retiring_step(id);
-                Ok(ArchiveReply::List(bodies, step.map(|step| step.0)))
+                Ok(ArchiveReply::List(bodies, self.view.registry.borrow().offered_step(id).0))
             }
             _ if !self.charter().is_approver(analyst) => {
                 Err(rejected("only an approver may retire or recall a scan"))
@@ -44,7 +45,7 @@ impl Coordinator {
             ArchiveRequest::Bodies(after) => {
                 self.whole_bodies(&scan, after).await.map_err(request_error)
             }
-            ArchiveRequest::Retire(retirement) => self.retire(&scan, *retirement).await,
+            ArchiveRequest::Retire(retirement) => self.retire(&scan, analyst, *retirement).await,
             ArchiveRequest::Recall => self.recall(&scan, analyst).await,
             ArchiveRequest::Upload(_) if self.view.retirement(id).is_some() => {
                 Err(rejected(format!("scan {id} has been retired again meanwhile")))
@@ -85,7 +86,12 @@ impl Coordinator {
         Ok(ArchiveReply::Bodies(bodies.into_iter().map(|(at, body)| (at, body.into())).collect()))
     }
 
-    async fn retire(&self, scan: &RegisteredScan, retirement: Signed<Retirement>) -> Answer {
+    async fn retire(
+        &self,
+        scan: &RegisteredScan,
+        approver: &str,
+        retirement: Signed<Retirement>,
+    ) -> Answer {
         let (id, step) = (&scan.id, ArchiveStep(retirement.body.step));
         retirement.check(&self.charter()).map_err(rejected)?;
         let bodies = self.body_list(scan).await.map_err(request_error)?;
@@ -97,10 +103,20 @@ impl Coordinator {
         let moved =
             || rejected(format!("scan {id} has been recalled meanwhile; run the command again"));
         let state = self.view.registry.borrow().archived.get(id).cloned();
-        if self.view.registry.borrow().retiring_step(id) != Some(step) {
+        if self.view.registry.borrow().offered_step(id) != step {
             return Err(moved());
         }
-        if state.as_ref().is_none_or(|state| state.step != step) {
+        let (mut entries, mut reply) = (Vec::new(), ArchiveReply::Done);
+        if let Some(state) = state.as_ref().filter(|it| it.step.stage() != ArchiveStage::Recalled) {
+            reply = self.verify_archives(id, step, &bodies).await;
+            if state.step.stage() == ArchiveStage::Recalling {
+                if !matches!(reply, ArchiveReply::Done | ArchiveReply::NoKeepersArchives) {
+                    return Ok(reply);
+                }
+                let ended = ArchiveEvent::Recall(id.clone(), state.step.next(), approver.into());
+                entries.push(LedgerEvent::Archive(ended).entry(Some(state.step.next().key(&id.0))));
+            }
+        } else {
             match self.keepers.archive(scan, &retirement, &bodies).await {
                 Ok(0) => {}
                 Ok(short) => return Ok(ArchiveReply::Copying(short)),
@@ -116,10 +132,29 @@ impl Coordinator {
             let key = state.is_none_or(|state| state.step != step).then(|| step.key(&id.0));
             let event = LedgerEvent::Archive(ArchiveEvent::Retired(Arc::new(retirement)));
             self.record_charter().await.map_err(request_error)?;
-            self.record_request(vec![event.entry(key)]).await?;
+            entries.push(event.entry(key));
+            self.record_request(entries).await?;
         }
         self.confirm_request().await?;
-        self.view.retirement(id).map(|_| ArchiveReply::Done).ok_or_else(moved)
+        self.view.retirement(id).map(|_| reply).ok_or_else(moved)
+    }
+
+    /// Has the keepers read their files of a scan that was retired before, once enough of them are there.
+    async fn verify_archives(
+        &self,
+        scan: &ScanId,
+        step: ArchiveStep,
+        bodies: &BodyList,
+    ) -> ArchiveReply {
+        for max_age in [MAX_READING_AGE, Duration::ZERO] {
+            match self.keepers.verify_archives(scan, step, bodies, max_age).await {
+                ArchiveCopies::Enough => {}
+                ArchiveCopies::TooFew => return ArchiveReply::TooFewArchives,
+                ArchiveCopies::OnlyApprovers => return ArchiveReply::NoKeepersArchives,
+                ArchiveCopies::Unverified => return ArchiveReply::Copying(1),
+            }
+        }
+        ArchiveReply::Done
     }
 
     /// Takes a recall as far as it can go now. For a scan that is not retired, it only asks for lost rows.
@@ -147,7 +182,7 @@ impl Coordinator {
         if view.retirement(id).is_some() {
             return Err(rejected(format!("scan {id} has been retired again meanwhile")));
         }
-        view.settle_bodies(id).await.map_err(request_error)?;
+        self.settle_bodies(id).await.map_err(request_error)?;
         let bodies = self.body_list(scan).await.map_err(request_error)?;
         let lacking = self.lacking(id, &bodies).await.map_err(request_error)?;
         if !lacking.is_empty() {

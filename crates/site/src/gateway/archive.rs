@@ -1,22 +1,25 @@
-//! Moves a retired scan's rows from the site's copy of the ledger to the site's own archive.
+//! Moves a retired scan's rows from the site's copy of the ledger to the site's own archive, and reads them there.
 //!
 //! The site cannot see the archives that an approver names, and a coordinator can show it an old signature.
 //! So neither's word deletes anything: the site deletes a body only just after it has read that body from
 //! a folder that its own operator has named. `journal/retirement.md` has the other designs.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{DirBuilder, File};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
-use cofit_archive::ArchivedScan;
+use cofit_archive::{ArchivedScan, is_in_memory};
 use cofit_core::{Digest, LogEntry};
-use cofit_protocol::Signed;
 use cofit_protocol::keeping::KeeperReply;
 use cofit_protocol::retirement::{BodyList, Retirement};
+use cofit_protocol::{ScanId, Signed};
 use parking_lot::Mutex;
 
 use super::GatewayState;
+use super::keeper::MAX_REPLY_BYTES;
 use crate::ledger_copy::CopyError;
 
 /// Held while an archive's file is read and replaced, since two coordinators may ask at once.
@@ -51,9 +54,18 @@ pub(super) fn take(
         });
     }
     let _moving = MOVING.lock();
+    let delete = |digests: &[Digest]| {
+        let is_deleted = rows.delete_retired(&scan.0, digests)?;
+        if !is_deleted {
+            tracing::info!(%scan, "keeps a retired scan's rows, since a coordinator needs them again");
+        }
+        Ok::<_, CopyError>(is_deleted)
+    };
     let next = rows.next_to_delete(bodies.iter().map(|&(_, digest)| digest))?;
     if step == Step::Delete && next.is_empty() {
-        rows.delete_retired(&scan.0, &[])?;
+        if !delete(&[])? {
+            return Ok(KeeperReply::Unfinished);
+        }
         tracing::info!(%scan, approver = %retirement.signer, "keeps a retired scan only in its archive");
         return Ok(KeeperReply::Done);
     }
@@ -67,11 +79,63 @@ pub(super) fn take(
             Ok(KeeperReply::Refused)
         }
         Ok(lacking) if step == Step::Write => Ok(KeeperReply::Archived(lacking)),
-        Ok(lacking) if lacking.is_empty() => {
-            rows.delete_retired(&scan.0, &next).map(|()| KeeperReply::Unfinished)
-        }
+        Ok(lacking) if lacking.is_empty() => delete(&next).map(|_| KeeperReply::Unfinished),
         Ok(_) => Ok(KeeperReply::Refused),
     }
+}
+
+/// Says which of a scan's `bodies` the site's archive lacks. A file that was read within `max_age` is trusted.
+pub(super) fn verify(
+    site: &GatewayState,
+    scan: ScanId,
+    bodies: BodyList,
+    max_age: Duration,
+) -> Result<KeeperReply, CopyError> {
+    let Some(folders) = folders_to_read(site, &scan, &bodies)? else {
+        return Ok(KeeperReply::Refused);
+    };
+    let archived = ArchivedScan::open(scan, bodies, &[]);
+    let lacking = folders.iter().map(|folder| archived.lacking_in(folder, max_age));
+    Ok(lacking.min_by_key(Vec::len).map_or(KeeperReply::Refused, KeeperReply::Archived))
+}
+
+/// Returns the first of the `wanted` among a scan's `bodies`, from the site's archive.
+pub(super) fn fetch(
+    site: &GatewayState,
+    scan: ScanId,
+    bodies: BodyList,
+    wanted: &[Digest],
+) -> Result<KeeperReply, CopyError> {
+    let folders = folders_to_read(site, &scan, &bodies)?.unwrap_or_default();
+    let sequences = BTreeMap::from_iter(bodies.iter().map(|&(at, digest)| (digest, at)));
+    let (archived, mut page, mut bytes) =
+        (ArchivedScan::open(scan, bodies, &folders), Vec::new(), 0);
+    for digest in wanted {
+        let body = sequences.get(digest).and_then(|&at| archived.body((at, *digest)));
+        bytes += body.as_ref().map_or(0, Vec::len);
+        page.push(body.map(Into::into));
+        if bytes >= MAX_REPLY_BYTES {
+            break;
+        }
+    }
+    Ok(KeeperReply::Bodies(page))
+}
+
+/// Returns the site's folder under each name that it has had, unless it has no archive.
+///
+/// The scan's id becomes a part of a path, so the log must have it.
+fn folders_to_read(
+    site: &GatewayState,
+    scan: &ScanId,
+    bodies: &BodyList,
+) -> Result<Option<Vec<PathBuf>>, CopyError> {
+    let Some(archive) = &site.settings.archive_dir else { return Ok(None) };
+    if !is_in_log(site, &scan.0, &bodies[..bodies.len().min(1)])? {
+        return Err(CopyError::Unavailable("its log lacks the scan".into()));
+    }
+    let names = site.charter().names_of(&site.name);
+    let names = BTreeSet::from_iter(names.iter().map(|(_, name)| name).chain([&site.name]));
+    Ok(Some(names.iter().map(|name| archive.join(name.to_string())).collect()))
 }
 
 /// Returns whether these are entries of `scan`, in order. A file with another scan's name or other
@@ -91,6 +155,9 @@ fn is_in_log(site: &GatewayState, scan: &str, bodies: &[(u64, Digest)]) -> Resul
 fn own_folder(site: &GatewayState) -> io::Result<PathBuf> {
     let archive = site.settings.archive_dir.as_ref();
     let archive = archive.ok_or_else(|| io::Error::other("the setting is missing"))?;
+    if is_in_memory(archive) && !is_in_memory(&site.settings.history_dir) {
+        return Err(io::Error::other("it is in memory, and a restart would empty it"));
+    }
     let name = site.charter().site_using(&site.identity().public());
     let folder = archive.join(name.ok_or_else(|| io::Error::other("it has left"))?.to_string());
     match DirBuilder::new().mode(0o750).create(&folder) {

@@ -24,7 +24,7 @@ use crate::blocking::run_blocking;
 use crate::ledger_copy::{CopyError, RowStore};
 
 /// A reply takes no further body once it has this size, so that it does not delay the rounds.
-const MAX_REPLY_BYTES: usize = 1 << 20;
+pub(super) const MAX_REPLY_BYTES: usize = 1 << 20;
 /// The most requests that share one sync of the disk.
 const MAX_REQUESTS_PER_SYNC: usize = 16;
 /// The memory for records that the site has just signed. Derived: a pass of 256 scans gathers 90 MB of them
@@ -123,11 +123,13 @@ async fn report_and_answer(
             biased;
             _ = health.changed() => Vec::from_iter(run_blocking(move || report(&site)).await),
             1.. = requests.recv_many(&mut waiting, MAX_REQUESTS_PER_SYNC) => {
-                let uses_archive = |(_, request, _): &mut NumberedRequest| {
-                    matches!(request, KeeperRequest::Archive(..) | KeeperRequest::Retire(..))
-                };
-                waiting.extract_if(.., uses_archive).for_each(|it| drop(to_archive.send(it)));
-                run_blocking(move || answer(&site, waiting)).await
+                let to_archive = to_archive.clone();
+                run_blocking(move || {
+                    let for_archive = waiting.extract_if(.., |it| prepare_for_archive(&site, &it.1));
+                    for_archive.for_each(|it| drop(to_archive.send(it)));
+                    answer(&site, waiting)
+                })
+                .await
             }
             _ = room_checks.tick() => {
                 Vec::from_iter(run_blocking(move || report_if_changed(&site, is_full)).await)
@@ -138,6 +140,17 @@ async fn report_and_answer(
             sender.send(&FromSite::Keep(message));
         }
     }
+}
+
+/// Returns whether a request goes to the archive's queue. A deletion may wait there until after a recall, so
+/// the marks that would stop it are forgotten now, and any that a later request makes still does.
+fn prepare_for_archive(site: &GatewayState, request: &KeeperRequest) -> bool {
+    use KeeperRequest::{Archive, FetchArchived, Retire, VerifyArchive};
+    if let Retire(retirement, _) = request {
+        // The deletion fails too if this does.
+        site.settings.ledger_copy.rows.forget_marks(&retirement.body.scan.0).ok();
+    }
+    matches!(request, Archive(..) | Retire(..) | VerifyArchive(..) | FetchArchived(..))
 }
 
 fn space_of(message: &FromKeeper) -> Space {
@@ -210,6 +223,12 @@ fn answer(site: &GatewayState, requests: Vec<NumberedRequest>) -> Vec<FromKeeper
             KeeperRequest::Archive(retirement, bodies) => {
                 archive::take(Step::Write, site, &retirement, bodies)
             }
+            KeeperRequest::VerifyArchive(scan, bodies, max_age) => {
+                archive::verify(site, scan, bodies, max_age)
+            }
+            KeeperRequest::FetchArchived(scan, bodies, wanted) => {
+                archive::fetch(site, scan, bodies, &wanted)
+            }
             KeeperRequest::Discard(discard) => {
                 let own = site.identity().public();
                 let is_proven = |challenge| discard.is_proven(challenge, &own, site.charter());
@@ -272,7 +291,7 @@ pub(super) fn describe(message: &FromKeeper) -> String {
                 format!("that its archive lacks {} batches of a scan", lacking.len())
             }
             KeeperReply::Refused => {
-                "that it will not vouch for some rows, archive them or delete them".into()
+                "that it will not vouch for some rows, archive them or delete them, or has no archive".into()
             }
         },
     };

@@ -7,6 +7,7 @@ use cofit_protocol::log::{MAX_PIECE_BYTES, Piece};
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
+use super::check_position::CheckPosition;
 use super::database::{Database, Schema, require_integrity};
 use super::salvage::Table;
 use super::{CopyError, Health, MAX_CHECKED_BYTES};
@@ -89,6 +90,7 @@ struct Known {
     surveyed: Option<u64>,
     /// The entry after which the next check begins.
     checked_upto: u64,
+    position: CheckPosition,
     has_chosen_file: bool,
 }
 
@@ -230,6 +232,8 @@ impl LogStore {
     /// completed a pass over all of them.
     pub fn verify(&self) -> Result<bool, CopyError> {
         let mut known = self.known.lock();
+        known.checked_upto =
+            known.position.resume(self.path.as_deref()).unwrap_or(known.checked_upto);
         self.database.check(known.checked_upto == 0, |connection| {
             self.survey(&mut known, connection)?;
             let upto = known.gap.map_or(known.head().sequence, |gap| gap.sound_upto);
@@ -250,7 +254,8 @@ impl LogStore {
             }
             self.survey(&mut known, connection)?;
             set_whole(connection, known.gap.is_none())?;
-            Ok(known.checked_upto == 0)
+            let next = known.checked_upto;
+            Ok(known.position.advance(self.path.as_deref(), next))
         })
     }
 

@@ -12,6 +12,7 @@
 //! 2. A store counts only while its [`Health`] has no fault. Any error is a fault, and only a check
 //!    that writes, syncs and verifies clears it.
 
+mod check_position;
 mod database;
 mod error;
 mod files;

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, Row, params};
 use tokio::time::Instant;
 
+use super::check_position::CheckPosition;
 use super::database::{Database, Schema, require_integrity};
 use super::error::unless_damaged;
 use super::files::PAGE_BYTES;
@@ -62,6 +63,8 @@ pub struct RowStore {
     /// It is locked before `pass`, and that before the database.
     challenge: Mutex<Option<(Digest, Instant)>>,
     pass: Mutex<Pass>,
+    /// It is locked only while `pass` is.
+    position: Mutex<CheckPosition>,
 }
 
 /// How far the periodic checks have come on their way through the bodies.
@@ -74,8 +77,8 @@ struct Pass {
 impl RowStore {
     pub(super) fn new(path: Option<PathBuf>, quota_bytes: u64) -> Self {
         let database = Database::new(path.clone(), &SCHEMA);
-        let (reusable_bytes, challenge, pass) = Default::default();
-        Self { path, database, quota_bytes, reusable_bytes, challenge, pass }
+        let (reusable_bytes, challenge, pass, position) = Default::default();
+        Self { path, database, quota_bytes, reusable_bytes, challenge, pass, position }
     }
 
     pub(super) fn snapshot(&self) -> Result<Self, CopyError> {
@@ -225,7 +228,7 @@ impl RowStore {
         if !digests.is_empty() && !fresh.is_some_and(|(challenge, _)| is_proven(challenge)) {
             return Ok(false);
         }
-        self.delete(&set.scan, Some(set.signers), digests).map(|()| true)
+        self.delete(&set.scan, Some(set.signers), digests)
     }
 
     /// Returns the first of these bodies that the store has, as many as one transaction should delete.
@@ -249,19 +252,31 @@ impl RowStore {
         })
     }
 
+    /// Forgets how much of `scan` the store has, which a deletion of its bodies needs first.
+    pub fn forget_marks(&self, scan: &str) -> Result<(), CopyError> {
+        let forget = format!("{FORGET_MARKS} WHERE sequence <> 0 AND scan = ?1");
+        if self.database.write(|connection| Ok(connection.execute(&forget, [scan])?))? > 0 {
+            self.health().record_loss();
+        }
+        Ok(())
+    }
+
     /// Deletes bodies of a retired scan, which the site's archive must have. Without any, it forgets the scan.
-    pub fn delete_retired(&self, scan: &str, digests: &[Digest]) -> Result<(), CopyError> {
+    ///
+    /// It does nothing, and returns false, if the scan has a mark. A coordinator has then counted on these
+    /// bodies since [`Self::forget_marks`], as a recall does.
+    pub fn delete_retired(&self, scan: &str, digests: &[Digest]) -> Result<bool, CopyError> {
         self.delete(scan, None, digests)
     }
 
-    /// Deletes bodies, and forgets the marks of their scan's row sets, or of the one with these `signers`.
-    /// Without any bodies, it forgets those row sets.
+    /// Deletes bodies, and forgets the mark of their scan's row set with these `signers`. Without signers, it
+    /// deletes only if none of the scan's row sets has a mark. Without any bodies, it forgets those row sets.
     fn delete(
         &self,
         scan: &str,
         signers: Option<Digest>,
         digests: &[Digest],
-    ) -> Result<(), CopyError> {
+    ) -> Result<bool, CopyError> {
         let mut pass = self.pass.lock();
         let forget = match digests.is_empty() {
             true => "DELETE FROM row_sets WHERE".into(),
@@ -271,6 +286,10 @@ impl RowStore {
             // A rebuild reads free pages too, where a deleted body could take a later one's id.
             connection.execute_batch("PRAGMA secure_delete = ON")?;
             let transaction = connection.transaction()?;
+            let marked = "SELECT 1 FROM row_sets WHERE scan = ?1 AND sequence <> 0";
+            if signers.is_none() && transaction.prepare_cached(marked)?.exists([scan])? {
+                return Ok(false);
+            }
             let forget = format!("{forget} scan = ?1 AND signers = coalesce(?2, signers)");
             let has_news = transaction.execute(&forget, params![scan, signers.map(|it| it.0)])? > 0;
             for digest in digests {
@@ -288,23 +307,32 @@ impl RowStore {
                 // Every coordinator then gets a report.
                 self.health().record_loss();
             }
-            self.count_free_pages(connection)
+            self.count_free_pages(connection).map(|()| true)
         })
     }
 
     /// Makes one periodic check, which verifies the next few bodies. It returns whether that has
     /// completed a pass over all of them.
     pub fn verify(&self) -> Result<bool, CopyError> {
-        let mut pass = self.pass.lock();
-        let next = self.database.check(pass.bodies == 0, |it| self.verify_after(it, *pass));
+        let (mut pass, mut position) = (self.pass.lock(), self.position.lock());
+        pass.last_id = position.resume(self.path.as_deref()).map_or(pass.last_id, u64::cast_signed);
+        let is_whole = !position.is_resumed();
+        let next =
+            self.database.check(pass.bodies == 0, |it| self.verify_after(it, *pass, is_whole));
         // A repair may follow damage, so the pass then starts again.
         if !matches!(next, Err(CopyError::Unavailable(_))) {
             *pass = next.clone().ok().flatten().unwrap_or_default();
         }
-        Ok(next?.is_none())
+        let has_ended = position.advance(self.path.as_deref(), pass.last_id.cast_unsigned());
+        next.map(|_| has_ended)
     }
 
-    fn verify_after(&self, from: &Connection, mut pass: Pass) -> Result<Option<Pass>, CopyError> {
+    fn verify_after(
+        &self,
+        from: &Connection,
+        mut pass: Pass,
+        is_whole: bool,
+    ) -> Result<Option<Pass>, CopyError> {
         // Damage here can keep the marks from being forgotten.
         require_integrity(from, Some("row_sets"))?;
         let mut next =
@@ -323,7 +351,7 @@ impl RowStore {
         }
         // SQLite counts in the index, which still names any body that the table has silently lost.
         let count: i64 = from.query_row("SELECT count(*) FROM bodies", [], |row| row.get(0))?;
-        if count <= pass.bodies { Ok(None) } else { Err(wrong_index()) }
+        if count <= pass.bodies || !is_whole { Ok(None) } else { Err(wrong_index()) }
     }
 
     /// Reads a body. If it fails its hash, it is forgotten, and so is how much of each row set the

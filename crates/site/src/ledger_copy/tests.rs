@@ -164,7 +164,7 @@ fn long_log() -> (tempfile::TempDir, Vec<String>) {
     let (folder, entries) = (tempfile::tempdir().unwrap(), chain(&texts));
     let copy = open(&folder);
     write(&copy.log, None, &entries, entries[entries.len() - 1].0).unwrap();
-    heal(&copy);
+    while !copy.log.verify().unwrap() {}
     (folder, texts)
 }
 
@@ -489,6 +489,33 @@ fn rows_that_go_back_under_the_store_are_reported_as_lost() {
         fs::copy(from, to).unwrap();
     }
     assert_eq!(count_held(&open(&killed), &["early", "later"])[1], 2);
+}
+
+#[test]
+fn checks_reach_the_end_of_a_copy_that_is_restarted_after_each() {
+    let folder = tempfile::tempdir().unwrap();
+    let large = ["a", "b"].map(|it| it.repeat(MAX_CHECKED_BYTES));
+    let texts = [&large[0], &large[1], "the last of all"];
+    fill(&open(&folder), &texts);
+    damage(&folder.path().join(FILE_NAMES[1]), texts[2]);
+    let mut losses = 0;
+    for _ in 0..3 {
+        let copy = open(&folder);
+        assert_eq!(copy.rows.verify(), Ok(false));
+        losses += copy.rows.health().incidents();
+    }
+    assert_eq!(losses, 1);
+}
+
+#[test]
+fn a_retired_scans_rows_stay_once_a_coordinator_has_counted_on_them_again() {
+    let (rows, digest) = (LedgerCopy::in_memory().rows, LogEntry::body_digest(b"rows"));
+    keep_and_mark(&rows, "rows");
+    assert_eq!(rows.delete_retired("scan", &[digest]), Ok(false));
+    assert!(rows.bodies(&[digest], 0).unwrap()[0].is_some());
+    rows.forget_marks("scan").unwrap();
+    assert_eq!(rows.delete_retired("scan", &[digest]), Ok(true));
+    assert_eq!(rows.bodies(&[digest], 0), Ok(vec![None]));
 }
 
 #[test]

@@ -123,6 +123,7 @@ async fn attempt_among_faults(
     if cluster.bug == Some(InjectedBug::DeletedBeforeArchived) {
         let digests = Vec::from_iter(Inventory::published(cluster).await.bodies);
         for copy in cluster.member_sites().into_iter().map(|site| cluster.ledger_copy(site)) {
+            copy.rows.forget_marks(&id.0).expect("memory is writable");
             copy.rows.delete_retired(&id.0, &digests).expect("memory is writable");
         }
         sleep(2 * COUNT_INTERVAL).await;
