@@ -495,6 +495,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A gateway's log can quote a participant's value](log-quotes-value.md)
 - [A look-up waits for its analyst's long scans](look-up-waits.md)
 - [A look-up leaves out the scans in which a variant has another ID](lookup-drops-renamed-variant.md)
+- [`lookup` trusted the positions of another build](lookup-trusts-other-build.md)
 - [A cancel that the ledger has lost strands its scan](lost-cancel-strands-scan.md)
 - [A damaged event or an unfinished scan's damaged batch holds up scans](lost-event-stops-scans.md)
 - [After a lost history, a sound conditioned scan is held](lost-history-holds-conditioned-scan.md)
@@ -516,6 +517,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A site that was lost for declining never rejoined](mended-site-never-rejoins.md)
 - [A merged batch that has only HDS in some records was missing there](merged-batch-loses-hds.md)
 - [Males of a merged batch without calls were halved on X](merged-batch-without-calls-halved.md)
+- [`meta` lost two refusals beside a scan of a region](meta-of-region-skips-checks.md)
 - [-9 in a categorical covariate drops people with no warning](minus-nine-level-unreported.md)
 - [A later history passed for older than an accepted loss](misdated-histories.md)
 - [Stores that an earlier release got wrong stayed in use](misread-stores-stay-in-use.md)
@@ -584,6 +586,9 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A command could replace its own input](output-replaces-input.md)
 - [After an accepted loss, an export or a report replaced the last copy](output-replaces-last-copy.md)
 - [A mistyped `--out` replaces a site's data](output-replaces-own-input.md)
+- [`meta` and `lookup` passed over the column of effect alleles](outside-effect-allele-passed-over.md)
+- [`meta` and scores kept A/T SNPs of the other strand](outside-palindromes-flipped.md)
+- [`meta` and `lookup` ignored a stated REF](outside-ref-ignored.md)
 - [Overlapping chunks are blamed on people's ids](overlapping-chunks-blame-ids.md)
 - [Padding inside quotes makes another label](padded-quoted-labels.md)
 - [The web page hides alleles, covers a lead, and makes scans look alike](page-details.md)
@@ -769,6 +774,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A scan moves between two coordinators for ever](scan-moves-for-ever.md)
 - [Scans go on with an earlier freeze after the strand has failed](scans-after-failed-freeze.md)
 - [A small `peer_memory_mb` or a saturated link restarts scans for ever](scans-restart-for-ever.md)
+- [A public score with a repeated variant could not be registered](score-with-repeated-variant.md)
 - [The web page's search found the mirrored indel](search-finds-mirrored-indel.md)
 - [The search for signals gives up at strong loci, and after a withdrawal](search-gives-up.md)
 - [The page's search of all scans passes off partial and reduced scans as whole](search-hides-gaps.md)

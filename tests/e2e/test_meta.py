@@ -124,7 +124,10 @@ def test_each_tools_file_is_aligned_in_either_order_and_on_either_strand(
     written = tools.on_other_strand(written, is_plain_snp & (cohort.index % 5 == 0))
     unlisted = cohort[:7].assign(POS=cohort.POS + 1, ID="elsewhere")
     table, notices = meta(cluster, tmp_path, tool(pd.concat([written, unlisted])))
-    check(table, [*cluster.exports, cohort])
+    # With mixed strands, an A/T or C/G SNP needs a frequency that shows which allele is the rarer.
+    scanned = cluster.exports[0].ALT_FREQ.fillna(cluster.exports[1].ALT_FREQ)[cohort.index]
+    is_telling = ((scanned - 0.5).abs() > 0.1) & ((scanned < 0.5) == (cohort.FREQ < 0.5))
+    check(table, [*cluster.exports, cohort[is_telling | ~tools.is_palindromic(cohort)]])
     assert "were complemented" in notices and "seem" not in notices
     assert {0, 1, 2, 3} == set(table.N_STUDIES)
 
@@ -217,7 +220,44 @@ def test_a_mixed_strand_without_frequencies_loses_only_its_ambiguous_snps(
     assert "no frequency shows their strand" in notices
 
 
+def by_hand(rows, **alleles):
+    columns = {"CHR": rows.CHROM, "BP": rows.POS} | alleles
+    return pd.DataFrame(columns | {"BETA": rows.BETA, "SE": rows.SE, "N": rows.N}).to_csv(index=False)
+
+
+@pytest.mark.parametrize("names", ["A1 A2 EFFECT_ALLELE", "REF ALT RISK_ALLELE"])
+def test_a_third_column_names_the_effect_allele(cluster, cohort, tmp_path, names):
+    risks = tools.turned(cohort, cohort.BETA < 0)
+    alleles = dict(zip(names.split(), [cohort.REF, cohort.ALT, risks.ALT]))
+    check(meta(cluster, tmp_path, by_hand(risks, **alleles))[0], [*cluster.exports, cohort])
+
+
+def test_an_indel_whose_name_states_the_other_ref_is_left_out(cluster, cohort, tmp_path):
+    is_indel = cohort.REF.str.len() != cohort.ALT.str.len()
+    stated = tools.turned(cohort, is_indel)
+    names = stated[["CHROM", "POS", "REF", "ALT"]].astype(str).agg(":".join, axis=1)
+    written = tools.turned(stated, cohort.index % 2 == 0)
+    text = by_hand(written, ID=names, EA=written.ALT, OA=written.REF)
+    check(meta(cluster, tmp_path, text)[0], [*cluster.exports, cohort[~is_indel]])
+
+
+def test_a_scan_of_a_few_variants_does_not_count_twice(cluster, tmp_path):
+    rows = cluster.exports[0].query("CHROM == 1")
+    region = f"1:{rows.POS.iloc[0]}-{rows.POS.iloc[20]}"
+    cluster.wait(scan := cluster.submit("--pheno", "disease", "--region", region))
+    with pytest.raises(Failed, match="would count twice"):
+        meta(cluster, tmp_path, cluster.results(scan).read_text(), scans=[scan])
+
+
 REFUSALS = {
+    "A1 is nearly always REF": lambda it: by_hand(it, A1=it.REF, A2=it.ALT),
+    "of the other allele at": lambda it: by_hand(it, A1=it.REF, A2=it.ALT, FRQ=it.FREQ),
+    "ALT and Up both hold alleles": lambda it: by_hand(
+        it, REF=it.REF, ALT=it.ALT, Up=it.ALT.where(it.BETA > 0, it.REF)
+    ),
+    "risk allele lowers the risk": lambda it: by_hand(
+        it, REF=it.REF, ALT=it.ALT, RISK_ALLELE=it.ALT.where(it.BETA > 0, it.REF)
+    ),
     "contradict the forward strand": lambda it: tools.regenie(
         tools.on_other_strand(it, tools.is_palindromic(it) & (it.index % 2 == 0))
     ),
@@ -269,7 +309,7 @@ def test_a_look_up_turns_each_row_to_the_tables_effect_allele(cluster, tmp_path)
     table = tools.on_other_strand(expected, rows.index == 4)
     place = table.CHROM.astype(str) + ":" + table.POS.astype(str)
     table.loc[2, "ID"] = "chr" + place[2]
-    table.loc[6, "ID"] = f"{place[6]}:{table.REF[6]}:{table.ALT[6]}"
+    table.loc[6, "ID"] = f"{place[6]}:{rows.REF[6]}:{rows.ALT[6]}"
     table.loc[3, "ALT"], table.loc[5, "REF"] = table.ALT[3].lower(), "TTTT"
     table = table.rename(columns={"ALT": "Effect allele", "REF": "other_allele"})
     text = table[["ID", "Effect allele", "other_allele", "BETA"]].to_csv(index=False)

@@ -185,12 +185,26 @@ def test_python_and_the_reverse_strand_give_the_same_weights(cluster, tmp_path):
     assert reverse.equals(forward[forward.POS != 500].reset_index(drop=True))
 
 
+def test_two_rows_of_one_variant_are_added_up(cluster, tmp_path):
+    rows = public_rows(cluster.study)
+    rows.loc[0, "effect_weight"] /= 2
+    public = write_public(tmp_path / "twice.txt", pd.concat([rows, rows[:1]]))
+    assert prepare(cluster, public, tmp_path / "x.weights")["digest"] == cluster.prepared["digest"]
+
+
+def test_lone_alleles_of_mixed_strands_leave_out_the_palindromes(cluster, tmp_path):
+    rows = public_rows(cluster.study).drop(columns="other_allele")
+    rows.loc[:9, "effect_allele"] = rows.effect_allele[:10].replace(dict(zip("ACGT", "TGCA")))
+    prepare(cluster, write_public(tmp_path / "mixed.txt", rows), tmp_path / "x.weights")
+    kept = pd.read_csv(tmp_path / "x.weights", sep="\t", comment="#")
+    assert len(kept) > 200 and 500 not in set(kept.POS)
+
+
 SPOILED = {
     "line 7.*effect_weight": lambda it: it.assign(
         effect_weight=it.effect_weight.astype(str).mask(it.index == 1, "high")
     ),
     "line 8.*is_recessive is set": lambda it: it.assign(is_recessive=it.index == 2),
-    "the variant of line 6 again": lambda it: pd.concat([it, it[:1]]),
     "needs 75%": lambda it: it.assign(hm_pos=it.hm_pos + (it.index % 2)),
     "hmPOS": lambda it: it.drop(columns="hm_pos"),
     "no column effect_allele": lambda it: it.drop(columns="effect_allele"),

@@ -51,7 +51,7 @@ use cofit_transport::{Dial, Link};
 pub use copied_rows::{checked_rows, copied_rows};
 pub use evidence::{Evidence, EvidenceError, ProvenExport, SignedEvidence, prove};
 pub use fit::fit;
-pub use look_up::{FoundVariants, genome_build};
+pub use look_up::genome_build;
 pub use provenance::provenance;
 pub use reader::{
     CheckedBatch, CoordinatorApi, FrozenVariants, ScanReader, freeze, frozen, snapshot,

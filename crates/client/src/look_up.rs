@@ -1,9 +1,7 @@
 //! Submits and exports a small scan with only its own part of the variant list.
 
-use std::sync::Arc;
-
 use cofit_core::{Digest, Row};
-use cofit_genotypes::{Excerpt, MAX_EXCERPT_VARIANTS, VariantList, VariantQuery};
+use cofit_genotypes::{Excerpt, ListExcerpt, MAX_EXCERPT_VARIANTS, VariantQuery};
 use cofit_protocol::analyst::{Reply, Request, ScanState, Snapshot};
 use cofit_protocol::{FreezeOutline, ScanRequest, Selection, Signed, keys};
 use cofit_report::Results;
@@ -11,14 +9,6 @@ use cofit_report::Results;
 use crate::{
     Analyst, BatchSpool, CoordinatorApi, Error, Evidence, ScanReader, ask, freeze, untrusted,
 };
-
-/// Variants of a freeze that include all that a query asked for.
-pub struct FoundVariants {
-    /// The variants, in genome order.
-    pub list: VariantList,
-    /// The index of each in the freeze.
-    pub indices: Vec<u32>,
-}
 
 /// Returns the requests for a freeze, and for those of its variants that `query` asks for.
 fn requests_for_excerpt(freeze: Digest, query: &VariantQuery) -> Vec<Request> {
@@ -96,18 +86,17 @@ impl Analyst {
         &mut self,
         digest: Digest,
         query: Option<VariantQuery>,
-    ) -> Result<FoundVariants, Error> {
+    ) -> Result<ListExcerpt, Error> {
         if let Some(query) = query {
             self.read_ahead(&requests_for_excerpt(digest, &query)).await;
             let outline = freeze(self, digest).await?;
             if let Some(Excerpt { list, indices, .. }) =
                 self.excerpt(digest, &outline, query).await?
             {
-                return Ok(FoundVariants { list, indices });
+                return Ok(ListExcerpt::new(list, indices));
             }
         }
-        let list = self.variant_list(digest).await?;
-        Ok(FoundVariants { indices: (0..list.len()).collect(), list })
+        Ok(ListExcerpt::whole(self.variant_list(digest).await?))
     }
 
     pub(crate) async fn excerpt(
@@ -151,10 +140,16 @@ impl Analyst {
         else {
             return Ok(None);
         };
-        let (mut reader, mut results) =
-            ScanReader::over(self, snapshot.clone(), Arc::new(list), outline.model, Results::new)
-                .await?;
-        results.whole_list = Some((outline.list, outline.variants));
+        let variants = ListExcerpt::new(list, asked);
+        let (mut reader, mut results) = ScanReader::over(
+            self,
+            snapshot.clone(),
+            variants.by_place().clone(),
+            outline.model,
+            Results::new,
+        )
+        .await?;
+        results.set_excerpt(variants.clone(), (outline.list, outline.variants));
         let mut batches = BatchSpool::default();
         while reader.is_behind(&results) {
             let page = match reader.next_batches(self).await {
@@ -163,7 +158,7 @@ impl Analyst {
             };
             for mut batch in page {
                 for Row { variant, .. } in &mut batch.rows {
-                    *variant = asked.partition_point(|other| other < variant) as u32;
+                    *variant = variants.place_of(*variant).unwrap_or(u32::MAX);
                 }
                 batch.add_to(&mut results)?;
                 batches.push(&batch.certified);

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use cofit_core::{Digest, Outcome, Row, VariantIndex};
 use cofit_genotypes::{
-    GENOME_WIDE_LOG10P, MAX_EXCERPT_VARIANTS, VariantList, VariantListBuilder, VariantQuery,
+    GENOME_WIDE_LOG10P, ListExcerpt, MAX_EXCERPT_VARIANTS, VariantList, VariantListBuilder,
+    VariantQuery,
 };
 use cofit_protocol::{FreezeOutline, Heterogeneity, ScanId};
 use cofit_report::{DuplicateRow, Results};
@@ -77,9 +78,9 @@ impl Analyst {
         }
         indices.sort_unstable();
         let Some(list) = self.list_of(digest, &outline, &indices).await? else { return Ok(None) };
-        results.replace_list(Arc::new(list));
-        results.whole_list = Some((outline.list, outline.variants));
-        let place = |variant| indices.binary_search(&variant).ok().map(|at| at as VariantIndex);
+        let variants = ListExcerpt::new(list, indices);
+        results.set_excerpt(variants.clone(), (outline.list, outline.variants));
+        let place = |variant| variants.place_of(variant);
         for mut batch in kept {
             for Row { variant, .. } in &mut batch.rows {
                 *variant = place(*variant).expect("each kept row is listed");

@@ -36,6 +36,7 @@ mod formats;
 mod import;
 mod input;
 mod omission;
+mod outside;
 mod overlap;
 mod record;
 mod score;
@@ -63,6 +64,10 @@ pub use import::{
 };
 pub use input::bgzf;
 pub use omission::Omission;
+pub use outside::{
+    EffectAllele, Mismatch, OnOtherBuild, OutsideRow, RowMatch, RowOutcome, TableFindings,
+    TableMatcher, VariantColumns,
+};
 pub use overlap::{Overlap, alleles_clash, unlikely_gap};
 pub use record::{FloatDecoder, QuantisedDecoder};
 pub use score::{SCORE_FREQUENCIES, ScoreWeights, WEIGHTS_EXTENSION, Weight};
@@ -75,7 +80,7 @@ pub use text_table::{Header, TextLines, TextTable};
 pub use variants::{
     Anchor, AnchorReport, ChromosomeKey, Excerpt, ExcerptSource, FREQUENCY_BINS,
     GENOME_WIDE_LOG10P, GeneFiles, GeneTable, GeneUnits, GenomePosition, HAPLOID_X, IdentityProof,
-    ListUnion, Locus, MAX_EXCERPT_VARIANTS, MAX_LOCUS_GAP_BASES, Mask, OfferedExcerpt, PoolReport,
-    Unit, Variant, VariantList, VariantListBuilder, VariantNames, VariantQuery, chromosome_covers,
-    chromosome_key, is_pseudoautosomal, symbolic, usual_build_name,
+    ListExcerpt, ListUnion, Locus, MAX_EXCERPT_VARIANTS, MAX_LOCUS_GAP_BASES, Mask, OfferedExcerpt,
+    PoolReport, Unit, Variant, VariantList, VariantListBuilder, VariantNames, VariantQuery,
+    chromosome_covers, chromosome_key, is_pseudoautosomal, symbolic, usual_build_name,
 };

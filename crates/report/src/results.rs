@@ -7,7 +7,7 @@ use cofit_core::{
     CallStats, Estimate, ExtraCells, ExtraColumn, Method, Outcome, Row, RowCounts, SiteName,
     SiteSet, VariantIndex, WithholdingRule,
 };
-use cofit_genotypes::{Variant, VariantList};
+use cofit_genotypes::{ListExcerpt, Variant, VariantList};
 
 use crate::paged::Table;
 use crate::provenance::{PROGRAM, Provenance};
@@ -16,8 +16,8 @@ use crate::provenance::{PROGRAM, Provenance};
 pub struct Results {
     /// The variants of the scan's freeze, or only the scan's own.
     pub list: Arc<VariantList>,
-    /// The digest and the length of the freeze's list, if `list` is only a part of it.
-    pub whole_list: Option<(cofit_core::Digest, u32)>,
+    /// If `list` is an excerpt, its indices in the freeze's list, and that list's digest and length.
+    excerpt: Option<(ListExcerpt, (cofit_core::Digest, u32))>,
     /// The description of the scan.
     pub provenance: Provenance,
     /// The name that the analyst gave the scan.
@@ -132,7 +132,7 @@ impl Results {
         let rows = Table::filled(StoredRow::default(), list.len() as usize, may_page);
         Self {
             list,
-            whole_list: None,
+            excerpt: None,
             provenance,
             name: None,
             notices: Vec::new(),
@@ -259,13 +259,26 @@ impl Results {
         }
     }
 
-    /// Puts `list`, with every variant pending, in the place of a list of which no row has been kept.
-    pub fn replace_list(&mut self, list: Arc<VariantList>) {
-        self.rows = Table::filled(StoredRow::default(), list.len() as usize, self.may_page);
-        self.list = list;
+    /// Makes results that have kept no row yet those of an `excerpt` of the list with this digest and length. Every
+    /// variant is then pending, and numbered by its place.
+    pub fn set_excerpt(&mut self, excerpt: ListExcerpt, whole: (cofit_core::Digest, u32)) {
+        self.list = excerpt.by_place().clone();
+        self.rows = Table::filled(StoredRow::default(), self.list.len() as usize, self.may_page);
+        self.excerpt = Some((excerpt, whole));
         if self.has_info() {
             self.keep_info();
         }
+    }
+
+    /// Returns whether the variants are numbered by their places in an excerpt, and not as in the freeze.
+    pub fn is_excerpt(&self) -> bool {
+        self.excerpt.is_some()
+    }
+
+    /// Returns the status of the variant with this index in the freeze, also if the results are of an excerpt.
+    pub fn in_freeze(&self, index: VariantIndex) -> VariantStatus<'_> {
+        let place = self.excerpt.as_ref().map_or(Some(index), |it| it.0.place_of(index));
+        place.map_or(VariantStatus::Unasked, |place| self.get(place))
     }
 
     /// Adds a batch's rows as [`Results::insert`] does, and gives the exports its extra columns.
@@ -506,7 +519,7 @@ impl Results {
             serde_json::json!({"sites": site_set.sites, "people": site_set.people, "cases": site_set.cases, "rows": site_set.rows})
         });
         let (list, variants) =
-            self.whole_list.unwrap_or_else(|| (self.list.digest(), self.list.len()));
+            self.excerpt.as_ref().map_or_else(|| (self.list.digest(), self.list.len()), |it| it.1);
         serde_json::json!({
             "program": PROGRAM,
             "scan": self.provenance.scan,

@@ -8,14 +8,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use cofit_client::{Error, FoundVariants, checked_rows};
+use cofit_client::{Error, checked_rows};
 use cofit_core::{Coding, names_by_line};
 use cofit_protocol::analyst::{ScanState, ScanStatus};
 use cofit_report::{Results, TableRow, VariantStatus, has_contents, write_turned_table};
 use serde_json::json;
 
-use self::effect_alleles::PublishedTable;
-use self::names::{Named, Names, in_each_freeze};
+use self::effect_alleles::{Alignment, PublishedTable};
+use self::names::{Named, in_each_freeze};
 use crate::config::AnalystProfile;
 use crate::last_copy::require_replaceable;
 use crate::output::{Printer, print_notice};
@@ -73,30 +73,16 @@ pub(crate) async fn run(
     if !freezes.is_empty() {
         freezes.extend(analyst.last_freeze().await?);
     }
-    let cells = table.as_ref().map(PublishedTable::names);
-    let names = cells.as_deref().map_or(Names::Listed(text), Names::Exactly);
-    let (mut named, mut unmatched, meanings) = in_each_freeze(analyst, freezes, names).await?;
-    let alignment = table
-        .as_ref()
-        .filter(|_| !named.is_empty())
-        .map(|it| it.align(&meanings))
-        .unwrap_or_default();
-    if table.is_some() {
-        unmatched = alignment.unmatched.clone();
-        named.values_mut().for_each(|it| it.keep(|place| alignment.is_turned.contains_key(place)));
-    }
-    if let Some((line, name)) = alignment.other_alleles.first() {
-        let notice = format!(
-            "{path}: line {line}: {name} has other alleles in the consortium's list. Rows like that: {}",
-            alignment.other_alleles.len()
-        );
-        ensure!(!alignment.is_turned.is_empty(), "{notice}; give alleles of the forward strand");
-        print_notice(&format!("{notice}. They are left out"));
-    }
+    let (mut named, unmatched, alignment) = match &table {
+        Some(table) if !freezes.is_empty() => table.align(analyst, freezes).await?,
+        _ => {
+            let (named, unmatched) = in_each_freeze(analyst, freezes, text).await?;
+            (named, unmatched, Alignment::default())
+        }
+    };
     let (mut found, mut verified, mut lost) = (BTreeMap::new(), 0, Vec::new());
     for (freeze, mut ids) in by_freeze {
-        let Named { variants: FoundVariants { list, indices }, absent } =
-            named.remove(&freeze).expect("it was asked for");
+        let Named { variants, absent } = named.remove(&freeze).expect("it was asked for");
         if let Some(example) = absent.first() {
             eprintln!(
                 "notice: the variant list of {} scans, such as {}, lacks {} of the names, such as \
@@ -106,10 +92,10 @@ pub(crate) async fn run(
                 absent.len()
             );
         }
+        let (list, indices) = (variants.by_place(), variants.indices());
         ensure!(indices.len() <= MAX_VARIANTS, too_many);
-        let list = Arc::new(list);
         while !indices.is_empty() && !ids.is_empty() {
-            match checked_rows(analyst, &ids, list.clone(), &indices).await {
+            match checked_rows(analyst, &ids, list.clone(), indices).await {
                 Err(Error::LostRows(damaged)) => {
                     lost.extend(ids.extract_if(.., |id| damaged.contains(id)));
                 }
@@ -159,10 +145,7 @@ pub(crate) async fn run(
                 if is_aligned { vec![None, None, Some(coding)] } else { vec![Some(coding)] };
             (TableRow { before: before.clone(), results, variant, after }, is_turned)
         };
-        let alleles = |variant| match alignment
-            .is_turned
-            .get(&results.list.get(variant).positional_id())
-        {
+        let alleles = |variant| match alignment.is_turned.get(&(scan.freeze, variant)) {
             Some(alleles) => alleles.iter().map(|&is_turned| (variant, Some(is_turned))).collect(),
             None => vec![(variant, None)],
         };
@@ -198,7 +181,7 @@ pub(crate) async fn run(
         &format!("{written} rows of {scans} scans in {}", args.out.display()),
         &json!({ "out": args.out.to_string_lossy(), "rows": written, "scans": scans,
             "verified": verified, "unmatched": unmatched,
-            "other_alleles": Vec::from_iter(alignment.other_alleles.iter().map(|it| &it.1)) }),
+            "other_alleles": alignment.left_out }),
     )?;
     loss.map_or(Ok(()), |loss| {
         bail!("{} has only the other scans' rows, since {loss}", args.out.display())

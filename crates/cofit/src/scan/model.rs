@@ -4,12 +4,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use cofit_client::{Analyst, FoundVariants};
+use cofit_client::Analyst;
 use cofit_core::{
     Analysis, Coding, ColumnValue, Digest, Family, Filter, Firth, NamedVariant, Segment, Test,
     expand_column_range,
 };
-use cofit_genotypes::{ChromosomeKey, VariantList, VariantNames, chromosome_key};
+use cofit_genotypes::{ChromosomeKey, ListExcerpt, VariantList, VariantNames, chromosome_key};
 use cofit_protocol::Selection;
 
 /// How long the sites may take to say whether a column is named like a range. It was not tuned.
@@ -267,8 +267,11 @@ impl ModelArgs {
             let found = analyst.find_variants(freeze, query).await?;
             analysis.conditioning =
                 self.condition.iter().map(|name| find(&found, name)).collect::<Result<_>>()?;
-            analysis.segments =
-                segments(&found.list, (&analysis, variants), self.build.filter(|_| halves));
+            // Without a query, the excerpt is the whole list.
+            if needs_segments {
+                let build = self.build.filter(|_| halves);
+                analysis.segments = segments(found.by_place(), (&analysis, variants), build);
+            }
         }
         let has_hemizygous = analysis.segments.iter().any(|segment| segment.hemizygous);
         ensure!(
@@ -351,10 +354,9 @@ pub(crate) fn segments(
 }
 
 /// Finds the one variant with this ID or `CHR:POS:REF:ALT`.
-fn find(FoundVariants { list, indices }: &FoundVariants, name: &str) -> Result<NamedVariant> {
+fn find(variants: &ListExcerpt, name: &str) -> Result<NamedVariant> {
     let names = VariantNames::from_iter([name]);
-    let mut matches =
-        indices.iter().copied().zip(list.iter()).filter(|(_, v)| names.naming(v).next().is_some());
+    let mut matches = variants.iter().filter(|(_, v)| names.naming(v).next().is_some());
     match (matches.next(), matches.next()) {
         (Some((variant, found)), None) => Ok(NamedVariant { variant, name: found.positional_id() }),
         (None, _) => {

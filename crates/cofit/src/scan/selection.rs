@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use anyhow::{Result, ensure};
-use cofit_client::{Analyst, FoundVariants};
+use cofit_client::Analyst;
 use cofit_core::{Digest, names_by_line};
 use cofit_genotypes::{
     ChromosomeKey, GenomePosition, Variant, VariantList, VariantNames, VariantQuery,
@@ -159,8 +159,9 @@ impl SelectionArgs {
             (None, Some(text)) if text.len() <= MAX_QUERIED_BYTES => Some(query_for_names(text)),
             (query, _) => query,
         };
-        let FoundVariants { list, indices } = analyst.find_variants(freeze.digest, query).await?;
-        let mut chosen = self.in_regions(&list)?;
+        let found = analyst.find_variants(freeze.digest, query).await?;
+        let list = found.by_place();
+        let mut chosen = self.in_regions(list)?;
         if let Some(file) = &self.extract {
             let (path, text) = (&file.path, file.text()?);
             let ids = LazyCell::new(|| BTreeSet::from_iter(list.iter().map(|variant| variant.id)));
@@ -179,7 +180,7 @@ impl SelectionArgs {
             }
         }
         ensure!(!chosen.is_empty(), "--region and --extract leave none of the freeze's variants");
-        Ok(chosen.into_iter().map(|place| indices[place as usize]).collect())
+        Ok(chosen.into_iter().map(|place| found.indices()[place as usize]).collect())
     }
 
     /// Returns the indices of the variants in any region, or of all variants if none was given.

@@ -16,12 +16,12 @@ use cofit_client::stepwise::{
     repeat_name, repeat_request, scan_name, variant_name,
 };
 use cofit_client::{Analyst, snapshot};
-use cofit_core::{Coding, Digest, Policy, VariantIndex};
+use cofit_core::{Coding, Digest, Policy};
 use cofit_protocol::analyst::{ScanState, Snapshot};
 use cofit_protocol::{FitDefinition, ScanId, ScanLabels, ScanRequest, SourceInputs};
+use cofit_report::Results;
 use cofit_report::signals::{Conditioning, Region, RegionSpan, Signal, Thresholds, region_spans};
 use cofit_report::summary::loci;
-use cofit_report::{Results, VariantStatus};
 
 use super::follow::follow_printing;
 
@@ -60,7 +60,6 @@ struct Rows {
     id: ScanId,
     snapshot: Snapshot,
     results: Results,
-    variants: Vec<VariantIndex>,
 }
 
 /// The search that follows one scan, which is the source or a repeat of it.
@@ -108,10 +107,7 @@ impl Source {
         results: Results,
         thresholds: Thresholds,
     ) -> Result<Arc<Self>> {
-        assert!(
-            results.whole_list.is_none(),
-            "a step names variants by their places in the freeze"
-        );
+        assert!(!results.is_excerpt(), "a step names variants by their places in the freeze");
         let snapshot = snapshot(analyst, id).await?;
         if let Some(obstacle) = obstacle(analyst.charter.rules.policy, &snapshot, &results) {
             bail!("the search for signals in scan {id} {obstacle}");
@@ -198,15 +194,7 @@ impl Rows {
         );
         let (results, ..) = analyst.results_as_of(snapshot.clone()).await?;
         ensure!(results.published() == request.variants.count(), cofit_client::Error::MissingRows);
-        Ok(Self { id: id.clone(), snapshot, results, variants: request.variants.iter().collect() })
-    }
-
-    fn get(&self, variant: VariantIndex) -> VariantStatus<'_> {
-        match self.variants.binary_search(&variant) {
-            Ok(place) if self.results.whole_list.is_some() => self.results.get(place as u32),
-            Ok(_) => self.results.get(variant),
-            Err(_) => VariantStatus::Unasked,
-        }
+        Ok(Self { id: id.clone(), snapshot, results })
     }
 }
 
@@ -229,7 +217,9 @@ impl Search {
         let request = pinned_request(analyst, &snapshot.request).await?.with_context(|| {
             format!("scan {followed} is too old to tell whether the sites still have its data; scan again")
         })?;
-        let row = |variant| repeat.map_or_else(|| results.get(variant), |it| it.get(variant));
+        let row = |variant| {
+            repeat.map_or_else(|| results.get(variant), |it| it.results.in_freeze(variant))
+        };
         let start = |(number, span): (usize, &RegionSpan)| {
             let mut region =
                 Region::new(span, source.thresholds, &request.analysis.conditioning, row);
@@ -343,7 +333,7 @@ impl Search {
                 ScanState::Complete => {
                     let rows = Rows::read(analyst, request, id).await?;
                     locus.scans.entry(step.given.clone()).or_insert(id.clone());
-                    region.add_scan(step.given, |_, variant| rows.get(variant));
+                    region.add_scan(step.given, |_, variant| rows.results.in_freeze(variant));
                 }
                 ScanState::Refused | ScanState::Failed if may_pass_now => retries.push(retry),
                 ScanState::Refused => {

@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use cofit_core::VariantIndex;
 use cofit_genotypes::{
-    AlleleKind, AlleleMatch, ChromosomeKey, Header, ListIndex, TextLines, TextTable, Variant,
-    VariantList, Weight, chromosome_key, usual_build_name,
+    ChromosomeKey, Header, OnOtherBuild, OutsideRow, RowMatch, RowOutcome, TableMatcher, TextLines,
+    TextTable, VariantList, Weight, chromosome_key, usual_build_name,
 };
+
+use crate::output::print_notice;
 
 /// The least share of a file's variants that the list must have, as in pgsc_calc.
 const MIN_MATCHED_SHARE: f64 = 0.75;
-/// If more of the other SNPs than this share are on the reverse strand, that of A/T and C/G is unknown.
-const MAX_OTHER_STRAND_SHARE: f64 = 0.01;
 /// The columns that mark a variant whose effect is not that of its dosage.
 const NON_ADDITIVE_FLAGS: [&str; 5] =
     ["is_dominant", "is_recessive", "is_haplotype", "is_diplotype", "is_interaction"];
@@ -34,6 +34,7 @@ struct Columns {
     chromosome: usize,
     position: usize,
     is_harmonised: bool,
+    id: Option<usize>,
     effect_allele: usize,
     /// The author's other allele, and the one that the Catalog has inferred.
     other_alleles: [Option<usize>; 2],
@@ -51,6 +52,7 @@ impl Columns {
             chromosome,
             position,
             is_harmonised: harmonised.is_some(),
+            id: header.find(&["hm_rsID", "rsID"]),
             effect_allele: header.find(&["effect_allele"])?,
             other_alleles: [&["other_allele", "reference_allele"][..], &["hm_inferOtherAllele"]]
                 .map(|names| header.find(names)),
@@ -88,38 +90,50 @@ impl PublicScore {
                  file that is harmonised to {build}"
             );
         }
-        let (variants, matches) = match_rows(&mut table, &columns, list)?;
+        let (mut weights, mut matched) = (BTreeMap::new(), 0);
+        // Two rsIDs that have since been merged give two rows, and the published score counts both.
+        let mut add = |outcome: RowOutcome, weight: f64| {
+            if let Ok(RowMatch { variant, is_turned }) = outcome
+                && is_autosome(list.get(variant).chromosome)
+            {
+                *weights.entry(variant).or_insert(0.0) += if is_turned { -weight } else { weight };
+                matched += 1;
+            }
+        };
+        let mut matcher = TableMatcher::new(list, None, OnOtherBuild::Refuse);
+        let variants = read_rows(&mut table, &columns, |row, weight| {
+            matcher.add(row, weight).into_iter().for_each(|(outcome, weight)| add(outcome, weight));
+        })?;
         if let Some(stated) = head.get("variants_number").and_then(|it| it.parse::<usize>().ok()) {
             ensure!(
                 stated == variants,
                 "{name} has {variants} variants, and its head says {stated}; download it again"
             );
         }
-        let score = Self {
-            id: head.get("pgs_id").cloned(),
-            variants,
-            weights: settle_strands(matches, list),
-        };
-        let matched = score.weights.len();
+        let findings = matcher.finish(add).map_err(|problem| anyhow!("{name}: {problem}"))?;
+        let repeats = matched - weights.len();
+        let repeats = (repeats > 0)
+            .then(|| format!("{repeats} rows repeat a variant, whose weights are added up"));
+        for notice in findings.notices().into_iter().chain(repeats) {
+            print_notice(&format!("{name}: {notice}"));
+        }
+        ensure!(weights.values().all(|&it| Weight::is_usable(it)), "{name} has too large a weight");
         ensure!(
             matched > 0 && matched as f64 >= MIN_MATCHED_SHARE * variants as f64,
             "the variant list's autosomes have only {matched} of the {variants} variants of {name}, and \
-             a score needs 75%; check that both are on one genome build"
+             a score needs 75%; check that both are on one genome build and strand"
         );
-        Ok(score)
+        Ok(Self { id: head.get("pgs_id").cloned(), variants, weights })
     }
 }
 
-/// A row's match, its weight of the effect allele, and its line.
-type Matched = (AlleleMatch, f64, u64);
-
-/// Returns the number of rows, and those that mean one listed autosomal variant.
-fn match_rows(
+/// Gives `sink` each autosomal row with the weight of its effect allele, and returns the number of all rows.
+fn read_rows(
     table: &mut TextTable,
     columns: &Columns,
-    list: &VariantList,
-) -> Result<(usize, BTreeMap<VariantIndex, Matched>)> {
-    let (index, mut rows, mut matches) = (ListIndex::new(list), 0, BTreeMap::new());
+    mut sink: impl FnMut(&OutsideRow, f64),
+) -> Result<usize> {
+    let mut rows = 0;
     let flags = Vec::from_iter(NON_ADDITIVE_FLAGS.iter().filter_map(|it| table.header.find(&[it])));
     let by_genotype =
         Vec::from_iter(GENOTYPE_WEIGHTS.iter().filter_map(|it| table.header.find(&[it])));
@@ -150,53 +164,18 @@ fn match_rows(
         let Some((chromosome, position)) = place else { continue };
         // pandas writes that if a chromosome is missing.
         let chromosome = chromosome.trim_end_matches(".0");
-        let key @ ChromosomeKey::Autosome(1..=22) = chromosome_key(chromosome) else { continue };
-        let others = columns.other_alleles.iter().flatten().find_map(|&it| table.text(it));
-        let reported = Variant { chromosome, position, id: ".", reference: "", alternate: effect };
-        let Some((variant, found)) = find(&index, &key, reported, others) else { continue };
-        if let Some((.., first)) = matches.insert(variant, (found, weight, table.lines.number())) {
-            bail!(table.lines.error(format!("it has the variant of line {first} again; keep one")));
+        if is_autosome(chromosome) {
+            let other_allele =
+                columns.other_alleles.iter().flatten().find_map(|&it| table.text(it));
+            let (id, place) =
+                (columns.id.and_then(|it| table.text(it)), Some((chromosome, position)));
+            let row = OutsideRow { id, place, other_allele, ..OutsideRow::of_allele(effect) };
+            sink(&row, weight);
         }
     }
-    Ok((rows, matches))
+    Ok(rows)
 }
 
-/// Returns the one listed variant that a row means. Its effect allele is the ALT of `reported`, and `others` has
-/// the possible other alleles with slashes between them, if the file gives any.
-fn find(
-    index: &ListIndex,
-    chromosome: &ChromosomeKey,
-    reported: Variant,
-    others: Option<&str>,
-) -> Option<(VariantIndex, AlleleMatch)> {
-    let (on_chromosome, mut found) = (index.variants_on(chromosome), Vec::new());
-    for other in others.unwrap_or("A/C/G/T").split('/') {
-        let reported = Variant { reference: other, ..reported };
-        let listed = index.at_place_of(&on_chromosome, &reported);
-        found.extend(listed.filter_map(|(at, it)| Some((at, reported.match_alleles(&it)?))));
-    }
-    // One allele alone cannot show that the strands differ.
-    let is_exact = others.is_some_and(|it| !it.contains('/'));
-    let has_forward = found.iter().any(|it| !it.1.is_other_strand);
-    found.retain(|it| !it.1.is_other_strand || is_exact && !has_forward);
-    (found.len() == 1).then(|| found[0])
-}
-
-/// Returns the weights of the ALT alleles. A/T and C/G SNPs are taken as forward, unless the others are not.
-fn settle_strands(
-    mut matches: BTreeMap<VariantIndex, Matched>,
-    list: &VariantList,
-) -> BTreeMap<VariantIndex, f64> {
-    let count_of = |kind| matches.keys().filter(|&&it| list.get(it).kind() == kind).count();
-    let reversed = matches.values().filter(|it| it.0.is_other_strand).count();
-    if reversed as f64 > MAX_OTHER_STRAND_SHARE * count_of(AlleleKind::Snp) as f64 {
-        eprintln!(
-            "notice: {reversed} SNPs are on the reverse strand, so those with the alleles A/T or C/G \
-             are left out: {}",
-            count_of(AlleleKind::PalindromicSnp)
-        );
-        matches.retain(|&it, _| list.get(it).kind() != AlleleKind::PalindromicSnp);
-    }
-    let of_alt = |(found, weight, _): Matched| if found.is_swapped { -weight } else { weight };
-    matches.into_iter().map(|(variant, it)| (variant, of_alt(it) + 0.0)).collect()
+fn is_autosome(chromosome: &str) -> bool {
+    matches!(chromosome_key(chromosome), ChromosomeKey::Autosome(1..=22))
 }

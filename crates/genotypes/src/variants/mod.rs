@@ -9,6 +9,7 @@ mod chromosome;
 mod excerpt;
 mod genes;
 mod identities;
+mod list_excerpt;
 mod loci;
 mod names;
 pub mod symbolic;
@@ -36,6 +37,7 @@ pub use excerpt::{
 pub(crate) use genes::PoolMembers;
 pub use genes::{FREQUENCY_BINS, GeneFiles, GeneTable, GeneUnits, Mask, PoolReport, Unit};
 pub use identities::IdentityProof;
+pub use list_excerpt::ListExcerpt;
 pub use loci::{GENOME_WIDE_LOG10P, Locus, MAX_LOCUS_GAP_BASES};
 pub use names::VariantNames;
 pub use union::ListUnion;

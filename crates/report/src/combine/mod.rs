@@ -18,6 +18,4 @@ pub use arithmetic::{Effect, FixedEffects, StrataTests, chi_square_log10p};
 pub use compare::Comparison;
 pub use input::{Input, InputRow};
 pub use meta::MetaAnalysis;
-pub use summary_file::{
-    CHROMOSOME_NAMES, FileReport, ID_NAMES, POSITION_NAMES, SummaryFile, Target,
-};
+pub use summary_file::{FileReport, SummaryFile, Target};

@@ -1,13 +1,20 @@
 //! Looks for signs that a file shares people with another input, or has the trait on another scale.
 //!
-//! Neither can be proved from estimates, so these give notices. They use evenly spaced common variants.
+//! Neither can be proved from estimates, so these give notices. They use evenly spaced common variants among
+//! those that the inputs have, which may be a small part of the list.
 
 use std::io;
 
-use super::{InputRow, MetaAnalysis};
+use super::{Input, InputRow, MetaAnalysis};
 
 /// The most variants that are read. In a genome they are 150 kb apart.
-const MAX_SAMPLED_VARIANTS: u32 = 20_000;
+const MAX_SAMPLED_VARIANTS: usize = 20_000;
+/// How many rows of an input are read at a time.
+const BLOCK_VARIANTS: u32 = 1 << 16;
+/// With too few variants for runs, a file is a copy if at least so many have the same effect and standard error,
+/// within this share of the standard error. The values are choices.
+const MIN_COPIED_VARIANTS: usize = 3;
+const MAX_COPY_DIFFERENCE: f64 = 0.02;
 /// The variants are cut into this many runs, whose means are nearly independent despite linkage.
 const RUNS: usize = 25;
 const MIN_RUN_VARIANTS: usize = 8;
@@ -28,17 +35,17 @@ impl MetaAnalysis {
     ///
     /// Fails if a file nearly copies another input, or if a temporary file cannot be read.
     pub fn doubts(&self) -> io::Result<Vec<String>> {
-        let step = self.list.len().div_ceil(MAX_SAMPLED_VARIANTS).max(1);
-        let (mut samples, mut notices) = (Vec::<Vec<_>>::new(), Vec::new());
+        let (mut usable, mut notices) = (Vec::new(), Vec::new());
         for input in self.inputs.iter().filter(|_| self.scans < self.inputs.len()) {
-            let variants = (0..self.list.len()).step_by(step as usize);
-            samples.push(variants.map(|variant| input.row(variant)).collect::<io::Result<_>>()?);
+            usable.push(usable_variants(input, self.list.len())?);
         }
-        for (place, sample) in samples.iter().enumerate().skip(self.scans) {
-            let label = &self.inputs[place].label;
-            for (other, earlier) in self.inputs.iter().zip(&samples[..place]) {
-                let mean = deflation(sample, earlier);
-                if mean.is_some_and(|mean| mean < MAX_COPY_MEAN) {
+        for (place, own) in usable.iter().enumerate().skip(self.scans) {
+            let (input, label) = (&self.inputs[place], &self.inputs[place].label);
+            for (other, theirs) in self.inputs.iter().zip(&usable[..place]) {
+                let [sample, earlier] = [input, other].map(|it| sample(it, own, theirs));
+                let (sample, earlier) = (sample?, earlier?);
+                let mean = deflation(&sample, &earlier);
+                if mean.is_some_and(|mean| mean < MAX_COPY_MEAN) || are_copies(&sample, &earlier) {
                     return Err(io::Error::other(format!(
                         "{label} has nearly the estimates of {}, so its people would count twice; leave one out",
                         other.label
@@ -54,7 +61,8 @@ impl MetaAnalysis {
                     )
                 }));
             }
-            match (scale(sample), scale(&samples[0])) {
+            let first = sample(&self.inputs[0], &usable[0], &usable[0])?;
+            match (scale(&sample(input, own, own)?), scale(&first)) {
                 (Some(own), Some(other)) if self.is_linear && (own / other).max(other / own) > MAX_SCALE_RATIO => {
                     notices.push(format!(
                         "the trait's deviation in {label} seems {:.2} times that in {}; if its unit or \
@@ -79,10 +87,42 @@ fn is_usable(row: &InputRow) -> bool {
     row.effect().is_some() && (row.frequency.is_nan() || (0.05..0.95).contains(&row.frequency))
 }
 
+/// Returns a bit for each of the list's variants, which is set if `input` has a usable row.
+fn usable_variants(input: &Input, variants: u32) -> io::Result<Vec<u64>> {
+    let mut words = Vec::new();
+    for start in (0..variants).step_by(BLOCK_VARIANTS as usize) {
+        let rows = input.read(start..variants.min(start.saturating_add(BLOCK_VARIANTS)))?;
+        let word = |rows: &[InputRow]| {
+            rows.iter().rfold(0, |word, row| word << 1 | u64::from(is_usable(row)))
+        };
+        words.extend(rows.chunks(64).map(word));
+    }
+    Ok(words)
+}
+
+/// Returns the rows of `input` at evenly spaced variants among those that are set in both `one` and `other`.
+fn sample(input: &Input, one: &[u64], other: &[u64]) -> io::Result<Vec<InputRow>> {
+    let words = one.iter().zip(other).map(|(a, b)| a & b);
+    let count: usize = words.clone().map(|word| word.count_ones() as usize).sum();
+    let set_in = |(word, place): (u64, u32)| {
+        (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| 64 * place + bit)
+    };
+    let variants =
+        words.zip(0..).flat_map(set_in).step_by(count.div_ceil(MAX_SAMPLED_VARIANTS).max(1));
+    variants.map(|variant| input.row(variant)).collect()
+}
+
+fn are_copies(one: &[InputRow], other: &[InputRow]) -> bool {
+    let is_same = |(a, b): (&InputRow, &InputRow)| {
+        (a.beta - b.beta).abs().max((a.se - b.se).abs()) <= MAX_COPY_DIFFERENCE * a.se
+    };
+    one.len() >= MIN_COPIED_VARIANTS && one.iter().zip(other).all(is_same)
+}
+
 /// Returns the mean squared Z of two inputs' differences, if it is clearly below one. Shared people lower it,
 /// and effects that are shared or differ cannot (Chen et al. 2017, Eur J Hum Genet 25:137).
 fn deflation(one: &[InputRow], other: &[InputRow]) -> Option<f64> {
-    let pairs = one.iter().zip(other).filter(|(a, b)| is_usable(a) && is_usable(b));
+    let pairs = one.iter().zip(other);
     let squares = pairs.map(|(a, b)| ((a.beta - b.beta) / a.se.hypot(b.se)).powi(2));
     let squares = Vec::from_iter(squares.map(|square| square.min(MAX_SQUARED_Z)));
     let length = Some(squares.len() / RUNS).filter(|&length| length >= MIN_RUN_VARIANTS)?;
@@ -98,7 +138,7 @@ fn deflation(one: &[InputRow], other: &[InputRow]) -> Option<f64> {
 fn scale(rows: &[InputRow]) -> Option<f64> {
     let of_row =
         |it: &InputRow| it.se * (2.0 * it.people * it.frequency * (1.0 - it.frequency)).sqrt();
-    let scales = rows.iter().filter(|row| is_usable(row)).map(of_row);
+    let scales = rows.iter().map(of_row);
     let mut scales = Vec::from_iter(scales.filter(|scale| *scale > 0.0));
     scales.sort_unstable_by(f64::total_cmp);
     (scales.len() >= RUNS).then(|| scales[scales.len() / 2])

@@ -1,18 +1,7 @@
-//! Recognises the columns of a file of summary statistics, and reads one row's cells.
-//!
-//! Tools disagree on which allele an effect belongs to. It is `Allele1` in METAL's files but `Allele2` in
-//! SAIGE's, so the other columns must show which of them wrote the file.
+//! Recognises the columns of a file of summary statistics that hold its estimates, and reads one row's cells.
 
 use cofit_genotypes::{Header, InputError, TextTable};
 
-/// The names that a column of chromosomes has in other programs' files.
-pub const CHROMOSOME_NAMES: [&str; 4] = ["CHROM", "CHR", "chromosome", "chr_name"];
-/// The names of a column of base-pair positions. BOLT-LMM has both BP and a GENPOS in morgans.
-pub const POSITION_NAMES: [&str; 6] =
-    ["POS", "BP", "base_pair_location", "position", "chr_position", "GENPOS"];
-/// The names of a column of variants' IDs.
-pub const ID_NAMES: [&str; 7] =
-    ["ID", "MarkerName", "MarkerID", "SNP", "rsid", "SNPID", "variant_id"];
 const EFFECTS: [&str; 2] = ["BETA", "Effect"];
 const RATIOS: [&str; 4] = ["OR", "odds_ratio", "hazard_ratio", "HR"];
 const ERRORS: [&str; 5] = ["SE", "LOG(OR)_SE", "standard_error", "StdErr", "sebeta"];
@@ -20,34 +9,9 @@ const PEOPLE: [&str; 5] = ["N", "OBS_CT", "TotalSampleSize", "N_TOTAL", "TotalN"
 /// The 97.5% quantile of the normal distribution.
 const NORMAL_QUANTILE: f64 = 1.959_963_984_540_054;
 
-/// The ways in which files name the effect allele, the other allele and the effect allele's frequency. The first
-/// that fits counts. Where a file has REF and ALT, the other allele is whichever the effect allele is not.
-const ALLELES: [[&[&str]; 3]; 5] = [
-    [
-        &["effect_allele", "EA"],
-        &["other_allele", "non_effect_allele", "NEA", "OA"],
-        &["effect_allele_frequency", "EAF", "EFFECT_FREQ"],
-    ],
-    // REGENIE and BOLT-LMM.
-    [&["ALLELE1"], &["ALLELE0"], &["A1FREQ"]],
-    // plink2 and fastGWA.
-    [&["A1"], &["A2", "OMITTED", "AX"], &["A1_FREQ", "AF1"]],
-    SAIGE,
-    METAL,
-];
-const SAIGE: [&[&str]; 3] = [&["Allele2"], &["Allele1"], &["AF_Allele2"]];
-const METAL: [&[&str]; 3] = [&["Allele1"], &["Allele2"], &["Freq1"]];
-/// cofit's own exports, and FinnGen's.
-const ALTERNATE: [&[&str]; 3] = [&["ALT"], &["REF"], &["ALT_FREQ", "af_alt"]];
-
 /// Where a file has each thing.
 pub(super) struct Columns {
-    pub place: Option<[usize; 2]>,
-    pub id: Option<usize>,
-    effect_allele: usize,
-    other_allele: Option<usize>,
-    /// REF and ALT.
-    stated: Option<[usize; 2]>,
+    /// The effect allele's frequency, whose name depends on that allele's column.
     pub frequency: Option<usize>,
     effect: usize,
     is_ratio: bool,
@@ -62,8 +26,6 @@ pub(super) struct Columns {
     extra: Option<usize>,
     /// Whether the effects are of a linear fit, if the columns show that.
     pub is_linear: Option<bool>,
-    /// Whether chromosome 25 is MT, and not a part of X.
-    pub is_ssf: bool,
 }
 
 /// One row's estimate. The frequency is NaN and the number of people 0 if they are unknown.
@@ -85,13 +47,6 @@ impl Reported {
     }
 }
 
-/// Returns whether a line names an allele and a variant, as any header does.
-pub(super) fn is_header(header: &Header) -> bool {
-    let has = |names: &[&str]| header.find(names).is_some();
-    ALLELES.iter().chain([&ALTERNATE]).any(|names| has(names[0]))
-        && (has(&ID_NAMES) || has(&POSITION_NAMES))
-}
-
 impl Columns {
     /// Finds the columns, or says what is missing.
     pub(super) fn of(header: &Header) -> Result<Self, String> {
@@ -111,34 +66,11 @@ impl Columns {
             }
             .into());
         };
-        let stated = both(&["REF"], &["ALT"]);
-        let is_saige = find(&["AF_Allele2", "AC_Allele2"]).is_some();
-        let is_metal = both(&["Effect"], &["StdErr"]).is_some();
-        let fits = |names: &&[&[&str]; 3]| match **names {
-            SAIGE => is_saige && both(names[0], names[1]).is_some(),
-            METAL => is_metal && both(names[0], names[1]).is_some(),
-            _ => find(names[0]).is_some() && (find(names[1]).is_some() || stated.is_some()),
-        };
-        // ALT must not stand in for an effect allele that the file names in a doubtful way.
-        let names_none = ALLELES.iter().all(|names| find(names[0]).is_none());
-        let alleles = ALLELES.iter().chain(names_none.then_some(&ALTERNATE)).find(fits).ok_or(
-            "its columns do not show which allele the effect belongs to; name them EFFECT_ALLELE \
-             and OTHER_ALLELE",
-        )?;
-        let (place, id) = (both(&CHROMOSOME_NAMES, &POSITION_NAMES), find(&ID_NAMES));
-        if place.is_none() && id.is_none() {
-            return Err("it needs the columns CHROM and POS, or a column ID".into());
-        }
         let groups = both(&["N_case", "N_cases", "N_event"], &["N_ctrl", "N_controls", "N_censor"]);
         let is_plink_linear = both(&["T_STAT"], &["OBS_CT"]).is_some();
         let is_binary = beta.is_none() || find(&["N_case", "N_event", "A1FREQ_CASES"]).is_some();
         Ok(Self {
-            place,
-            id,
-            effect_allele: find(alleles[0]).expect("it fits"),
-            other_allele: find(alleles[1]),
-            stated,
-            frequency: find(alleles[2]),
+            frequency: None,
             effect,
             is_ratio: beta.is_none(),
             error,
@@ -149,27 +81,12 @@ impl Columns {
             error_code: find(&["ERRCODE"]),
             extra: find(&["EXTRA"]),
             is_linear: (is_binary || is_plink_linear).then_some(!is_binary),
-            is_ssf: find(&["base_pair_location"]).is_some(),
         })
     }
 
     /// Returns whether the row has the variant's additive effect, and not a covariate's or an interaction's.
     pub(super) fn is_additive(&self, table: &TextTable) -> bool {
         self.test.is_none_or(|test| table.cell(test).eq_ignore_ascii_case("ADD"))
-    }
-
-    /// Returns the row's two alleles, as REF and ALT if it states those, and whether the effect is of the first.
-    /// It is `None` for an effect of REF against several alleles.
-    pub(super) fn alleles<'a>(&self, table: &'a TextTable) -> Option<([&'a str; 2], bool)> {
-        let effect = table.cell(self.effect_allele);
-        if let Some([reference, alternates]) = self.stated.map(|it| it.map(|at| table.cell(at))) {
-            if effect.eq_ignore_ascii_case(reference) {
-                return (!alternates.contains(',')).then_some(([reference, alternates], true));
-            } else if alternates.split(',').any(|it| it.eq_ignore_ascii_case(effect)) {
-                return Some(([reference, effect], false));
-            }
-        }
-        Some(([table.cell(self.other_allele?), effect], false))
     }
 
     /// Returns the row's estimate for its effect allele, unless it has none.

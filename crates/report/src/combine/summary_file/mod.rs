@@ -3,25 +3,23 @@
 //! The files are those of REGENIE, SAIGE, plink2, METAL, BOLT-LMM, fastGWA, the GWAS Catalog and cofit itself. Their
 //! rows may come in any order.
 
-mod checks;
 mod columns;
-mod matcher;
+mod rows;
 
 use std::path::{Path, PathBuf};
 
-use cofit_genotypes::{AlleleKind, InputError, TextLines, TextTable, Variant, VariantList};
+use cofit_genotypes::{
+    EffectAllele, InputError, Mismatch, OnOtherBuild, OutsideRow, TableMatcher, TextLines,
+    TextTable, VariantColumns, VariantList,
+};
 use serde::Serialize;
 
-use self::checks::{check_frequencies, check_overlap, may_be_common};
-pub use self::columns::{CHROMOSOME_NAMES, ID_NAMES, POSITION_NAMES};
-use self::columns::{Columns, Reported, is_header};
-use self::matcher::Matcher;
+use self::columns::{Columns, Reported};
+use self::rows::ListedRows;
 use super::{Input, InputRow};
 
 /// The largest share of a file's variants that may have two different rows. A file with more holds several analyses.
 const MAX_CONTRADICTED_SHARE: f64 = 0.2;
-/// The share of a file's variants that may be on the other strand before that of its A/T and C/G SNPs needs evidence.
-const MAX_OTHER_STRAND_SHARE: f64 = 0.005;
 
 /// The scans to which a file is aligned.
 pub struct Target<'a> {
@@ -38,7 +36,7 @@ pub struct Target<'a> {
 pub struct FileReport {
     /// The rows that test a variant.
     pub rows: u64,
-    /// Those that have no estimate.
+    /// Those that lack an estimate or an allele.
     pub without_estimate: u64,
     /// Those whose variant is not in the consortium's list.
     pub unlisted: u64,
@@ -52,6 +50,7 @@ pub struct FileReport {
 pub struct SummaryFile {
     path: PathBuf,
     table: TextTable<'static>,
+    variants: VariantColumns,
     columns: Columns,
 }
 
@@ -62,16 +61,23 @@ impl SummaryFile {
     ///
     /// Fails if it cannot be read, or lacks a column.
     pub fn open(path: &Path) -> Result<Self, InputError> {
-        let table = TextTable::find(TextLines::open(path)?, is_header)?.ok_or_else(|| {
-            let columns = "CHROM POS EFFECT_ALLELE OTHER_ALLELE BETA SE";
-            let tools = "REGENIE, SAIGE, plink2, METAL or GWAS-SSF";
-            InputError::new(
-                path,
-                format!("line 1: it has no header of {tools}; give it the columns {columns}"),
-            )
-        })?;
-        let columns = Columns::of(&table.header).map_err(|problem| table.lines.error(problem))?;
-        Ok(Self { path: path.into(), table, columns })
+        let table = TextTable::find(TextLines::open(path)?, VariantColumns::is_header)?
+            .ok_or_else(|| {
+                let columns = "CHROM POS EFFECT_ALLELE OTHER_ALLELE BETA SE";
+                let tools = "REGENIE, SAIGE, plink2, METAL or GWAS-SSF";
+                InputError::new(
+                    path,
+                    format!("line 1: it has no header of {tools}; give it the columns {columns}"),
+                )
+            })?;
+        let refusal = |problem: String| table.lines.error(problem);
+        let mut columns = Columns::of(&table.header).map_err(refusal)?;
+        let variants = VariantColumns::of(&table.header).map_err(refusal)?;
+        columns.frequency = variants.frequency;
+        if !variants.has_other_allele() {
+            return Err(refusal("it names only one allele; give it a column OTHER_ALLELE".into()));
+        }
+        Ok(Self { path: path.into(), table, variants, columns })
     }
 
     /// Reads the rows, with each effect turned to the listed ALT.
@@ -90,57 +96,46 @@ impl SummaryFile {
             );
             return Err(self.table.lines.error(problem));
         }
-        let mut matcher = Matcher::new(target.list, self.columns.is_ssf);
-        let (mut report, [common, matched]) = self.read(&mut matcher)?;
+        let mut matcher =
+            TableMatcher::new(target.list, Some(target.frequencies), OnOtherBuild::Refuse);
+        let mut rows = ListedRows::new(target.list.len());
+        let mut report = self.read(&mut matcher, &mut rows)?;
         let refusal = |problem: String| InputError::new(&self.path, problem);
-        let mirrors = matcher.place_indels();
-        let Matcher { mut rows, other_strand, contradicted: (contradicted, example), .. } = matcher;
-        let count = |rows: &[Reported]| rows.iter().filter(|row| row.se > 0.0).count() as u64;
-        let (placed, example) =
-            (count(&rows) + contradicted, example.map(|it| target.list.get(it)));
         if report.rows == report.without_estimate {
             return Err(refusal(
                 "it has no estimate of a variant's additive effect; is it the right file?".into(),
             ));
-        } else if placed == 0 {
+        } else if report.rows == report.without_estimate + rows.unlisted {
             let causes = "is it on another genome build, or does it name variants by other IDs?";
             return Err(refusal(format!(
                 "none of its variants is in the consortium's list; {causes}"
             )));
         }
-        check_overlap(target, common, matched).map_err(refusal)?;
+        self.variants.check_no_rival(&self.table.header).map_err(refusal)?;
+        let findings = matcher.finish(|outcome, row| rows.add(outcome, row)).map_err(refusal)?;
+        if findings.may_name_ref_first && self.variants.kind == EffectAllele::First {
+            return Err(refusal(
+                "its A1 is nearly always REF, so its columns do not show which allele the effect belongs \
+                 to. MungeSumstats means A2, and most tools A1; name that column EFFECT_ALLELE"
+                    .into(),
+            ));
+        }
         let mut notices = std::mem::take(&mut report.notices);
-        if let Some(example) = example {
+        (report.used, report.unlisted) = (rows.used(), rows.unlisted);
+        if let (contradicted, Some(example)) = rows.contradicted {
+            let example = target.list.get(example);
             let problem =
                 format!("{contradicted} variants have two different rows, such as {example}");
-            if contradicted as f64 > MAX_CONTRADICTED_SHARE * placed as f64 {
+            if contradicted as f64 > MAX_CONTRADICTED_SHARE * (report.used + contradicted) as f64 {
                 return Err(refusal(format!("{problem}; give each analysis a file of its own")));
             }
             notices.push(format!("{problem}, and are left out"));
         }
-        let is_strand_checked = check_frequencies(target, &rows).map_err(refusal)?;
-        let is_palindromic = |it: &Variant| it.trimmed().kind() == AlleleKind::PalindromicSnp;
-        if other_strand > 0 {
-            notices.push(format!(
-                "{other_strand} SNPs are on the other strand, and were complemented"
-            ));
-        }
-        if !is_strand_checked && other_strand as f64 > MAX_OTHER_STRAND_SHARE * placed as f64 {
-            let doubtful =
-                rows.iter_mut().zip(target.list.iter()).filter(|it| is_palindromic(&it.1));
-            doubtful.for_each(|(row, _)| *row = Reported::default());
-            notices.push(
-                "its A/T and C/G SNPs are left out, since no frequency shows their strand".into(),
-            );
-        } else if self.columns.frequency.is_none() {
+        notices.extend(findings.notices());
+        if self.columns.frequency.is_none() && !findings.has_left_out(Mismatch::UnknownStrand) {
             notices.push(
                 "it has no frequencies, so A/T and C/G SNPs are taken as forward unchecked".into(),
             );
-        }
-        if mirrors > 0 {
-            notices.push(format!(
-                "{mirrors} indels are left out, since they may be the listed one's mirror"
-            ));
         }
         if self.columns.people.is_empty() {
             notices
@@ -148,64 +143,49 @@ impl SummaryFile {
         }
         let label = self.path.display().to_string();
         report.notices = notices.iter().map(|notice| format!("{label}: {notice}")).collect();
-        report.used = count(&rows);
-        let input = Input::of_rows(label, rows.into_iter().map(input_row));
+        let input = Input::of_rows(label, rows.estimates.into_iter().map(input_row));
         Ok((input.map_err(|error| refusal(error.to_string()))?, report))
     }
 
-    /// Gives `matcher` every row. It also returns the number of common variants, and how many of them are listed.
-    fn read(&mut self, matcher: &mut Matcher) -> Result<(FileReport, [u64; 2]), InputError> {
-        let (mut report, mut common, mut coded) = (FileReport::default(), [0; 2], None::<(u64, _)>);
+    /// Gives `matcher` every row, and `rows` those that it settles at once.
+    fn read(
+        &mut self,
+        matcher: &mut TableMatcher<Reported>,
+        rows: &mut ListedRows,
+    ) -> Result<FileReport, InputError> {
+        let (mut report, mut coded) = (FileReport::default(), None::<(u64, _)>);
+        let must_be_risk =
+            self.variants.kind == EffectAllele::Risk && self.variants.has_both_alleles();
         while self.table.advance()? {
             let (table, columns) = (&self.table, &self.columns);
             if !columns.is_additive(table) {
                 continue;
             }
             report.rows += 1;
-            let Some((estimate, (alleles, is_of_first))) =
-                columns.estimate(table)?.zip(columns.alleles(table))
-            else {
+            let estimate = columns.estimate(table)?;
+            let row = if estimate.is_some() { self.variants.row(table)? } else { None };
+            let Some((estimate, row)) = estimate.zip(row.filter(|it| !it.has_lone_allele())) else {
                 report.without_estimate += 1;
                 continue;
             };
-            let (variant, is_reordered) = self.variant(alleles)?;
-            let is_listed = matcher.add(variant, estimate.turned_if(is_of_first != is_reordered));
-            report.unlisted += u64::from(!is_listed);
-            let is_run_of_bases = |it: &&str| it.bytes().all(|base| b"ACGTacgt".contains(&base));
-            if let Some(allele) = alleles.iter().find(|it| !is_listed && !is_run_of_bases(it)) {
+            if must_be_risk && estimate.beta < 0.0 {
+                return Err(table.lines.error(
+                    "its risk allele lowers the risk, so the columns do not show which allele the effect \
+                     belongs to; name that one EFFECT_ALLELE",
+                ));
+            }
+            let row = OutsideRow { frequency: estimate.frequency, ..row };
+            let Some((outcome, estimate)) = matcher.add(&row, estimate) else { continue };
+            rows.add(outcome, estimate);
+            if let Some(allele) = outcome.err().and_then(|_| row.coded_allele()) {
                 let first = || format!("{allele:.20} in line {}", table.lines.number());
                 coded.get_or_insert_with(|| (0, first())).0 += 1;
-            }
-            if may_be_common(estimate.frequency) {
-                common = [common[0] + 1, common[1] + u64::from(is_listed)];
             }
         }
         report.notices.extend(coded.map(|(count, first)| {
             format!("{count} rows are left out for alleles that are not bases, such as {first}")
         }));
-        Ok((report, common))
-    }
-
-    /// Returns the present row's variant, and whether its `alleles` were exchanged to have the order in its ID. Its
-    /// chromosome is empty if neither its columns nor its ID place it.
-    fn variant<'a>(&'a self, alleles: [&'a str; 2]) -> Result<(Variant<'a>, bool), InputError> {
-        let (table, [reference, alternate]) = (&self.table, alleles);
-        let id = self.columns.id.map_or(".", |column| table.cell(column));
-        let mut variant = Variant { chromosome: "", position: 0, id, reference, alternate };
-        if let Some([chromosome, position]) = self.columns.place
-            && let Some(place) = table.text(chromosome).zip(table.position(position)?)
-        {
-            // pandas writes a column of whole numbers like this if any is missing.
-            (variant.chromosome, variant.position) = (place.0.trim_end_matches(".0"), place.1);
-            return Ok((variant, false));
-        }
-        (variant.chromosome, variant.position) = Variant::position_in_name(id).unwrap_or_default();
-        let named = Variant::from_name(id).and_then(|named| variant.match_alleles(&named));
-        let is_reordered = named.is_some_and(|how| how.is_swapped);
-        if is_reordered {
-            (variant.reference, variant.alternate) = (alternate, reference);
-        }
-        Ok((variant, is_reordered))
+        Ok(report)
     }
 }
 
