@@ -26,6 +26,7 @@ A *batch* is the sequenced files with the same people and targets. It gives a ze
 - **Stops may depend on anything,** since they stay at the site.
 
 With the rule, the exome cases and the lost file gave no false hit, and each case of annotations or indels that did not fit stopped the import.
+In one simulation of five sound genome sites, in batches of 1 to 1,000 people with `targets = "genome"`, all 1,416 listed variants and 48 pools that had an estimate counted everybody. Without that declaration, the site with a batch of one person was stopped even under a list with frequencies.
 
 The importer's revision rose to 10. A store of revision 9 is confirmed without its files if the site declares neither `absent = "ref"` nor annotations. Any other is [compared with its files](earlier-stores.md).
 
@@ -34,7 +35,7 @@ The importer's revision rose to 10. A store of revision 9 is confirmed without i
 The limits are choices, and were tried only on synthetic files.
 
 - A rare variant that quality control removed from a file, or that lies in a short stretch within the declared targets that was not read, is a zero.
-- A pool counts as covered if its batch has part of the gene. Two capture kits with different exons so give slightly different pools.
+- A pool counts as covered if its batch lacks only a small part of the gene, or a part that all the site's batches lack. So it does if the batch has no file of indels.
 - Under `targets = "genes"`, a small batch has too few records to show that it lacks a small gene.
 - In a file of merged batches, a listed variant without any record is a zero for everybody, even for those whose calls around it are missing.
 - Annotations that predate all of a site's people cannot be told from ones that leave out introns.

@@ -8,7 +8,7 @@ use cofit_genotypes::{
     Absent, Declarations, GeneFiles, Import, ImportError, Store, Targets, VariantList,
 };
 
-use crate::support::{Folder, assert_says, import, rows_of_store, small_vcf};
+use crate::support::{Folder, assert_says, import, list_of, rows_of_store, small_vcf};
 
 /// The number of people in a batch.
 const PEOPLE: usize = 100;
@@ -230,6 +230,34 @@ fn a_panel_has_no_pools_in_other_genes() {
     let bed = small.bed("1 1010 2020\n");
     let small = small.with_sequenced(0, &in_genes(0..1, 0..3), bed);
     assert_eq!(small.called().unwrap()[100..], [PEOPLE, PEOPLE, 0, 0]);
+}
+
+#[test]
+fn a_batch_that_lacks_part_of_a_gene_has_no_pool_there() {
+    let exome = in_genes(0..GENES, 0..GENE_VARIANTS);
+    let first_up_to = |end: u32, step: u32| {
+        Vec::from_iter(
+            exome.iter().copied().filter(|it| it.0 >= 2000 || it.0 < end && it.0 % step == 0),
+        )
+    };
+    let site = || Site::new(false).with_genes().with_sequenced(0, &exome, Some(Targets::Genes));
+    let declared = site();
+    let bed = declared.bed("1 999 1019\n1 1999 9000\n");
+    let declared = declared.with_sequenced(1, &first_up_to(1020, 2), bed);
+    assert_eq!(declared.called().unwrap()[100..102], [PEOPLE, 2 * PEOPLE]);
+    // Fewer carriers throughout a gene may be its true effect.
+    let fewer = site().with_sequenced(1, &first_up_to(2000, 8), Some(Targets::Genes));
+    assert_eq!(fewer.called().unwrap()[100..], [2 * PEOPLE; 4]);
+}
+
+#[test]
+fn a_file_of_snps_is_missing_at_indels() {
+    let mut site = Site::new(false);
+    let lines = (1..=100).map(|at| format!("1 {at} . A {}", if at % 4 == 0 { "AG" } else { "C" }));
+    site.list = list_of(&Vec::from_iter(Vec::from_iter(lines).iter().map(String::as_str)));
+    let snps = spectrum((1..=100).filter(|&at| at % 4 != 0 && at != 51));
+    let site = site.with_sequenced(0, &snps, Some(Targets::Genome));
+    assert_eq!(site.positions_with_missing(), Vec::from_iter((4..=100).step_by(4)));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use cofit_core::VariantIndex;
 use super::regions::TargetRegions;
 use super::{MIN_EXPECTED, MIN_SHOWN_CARRIERS, Sequenced};
 use crate::import::site_files::SiteFiles;
-use crate::{ChromosomeKey, Dosages, Variant};
+use crate::{AlleleKind, ChromosomeKey, Dosages, Variant};
 
 /// The sequenced files that have the same people and declare the same targets, as a cohort's chromosomes do.
 pub(super) struct Batch {
@@ -21,6 +21,8 @@ pub(super) struct Batch {
     pub reach: Reach,
     /// The disjoint stretches of the list that the files seem to lack, in ascending order.
     pub gaps: Vec<Range<VariantIndex>>,
+    /// The kinds of variant that the files seem to lack, each with the list's variants on that chromosome.
+    pub lacking_kinds: Vec<(Range<VariantIndex>, VariantKind)>,
     /// The genes that lie outside the targets, or that the files seem to lack.
     pub lacking_genes: BTreeSet<u32>,
     /// The genes in which the files have no record.
@@ -34,6 +36,26 @@ pub(super) struct BatchChromosome {
     pub variants: Range<VariantIndex>,
     /// The files that have those records.
     pub files: Vec<u32>,
+}
+
+/// The kinds of variant that are often called by different tools, and kept in different files.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum VariantKind {
+    Snp,
+    Indel,
+    Other,
+}
+
+impl VariantKind {
+    /// Returns the kind of a listed variant, unless it is a pool.
+    pub(super) fn of(variant: Variant) -> Option<Self> {
+        let variant = Some(variant).filter(|it| !it.is_pool())?.trimmed();
+        Some(match variant.kind() {
+            _ if variant.is_snp() => Self::Snp,
+            AlleleKind::Indel => Self::Indel,
+            _ => Self::Other,
+        })
+    }
 }
 
 /// The places that a batch is declared or shown to have been sequenced at.
@@ -77,9 +99,9 @@ impl Batch {
                 files,
             }));
         }
-        let (reach, gaps, lacking_genes, empty_genes) = Default::default();
+        let (reach, gaps, lacking_kinds, lacking_genes, empty_genes) = Default::default();
         let people = site.files[files[0] as usize].sample_ids().len();
-        Self { files, people, chromosomes, reach, gaps, lacking_genes, empty_genes }
+        Self { files, people, chromosomes, reach, gaps, lacking_kinds, lacking_genes, empty_genes }
     }
 
     /// Returns the files that have records on the chromosome of `variant`.
@@ -106,7 +128,12 @@ impl Batch {
             Reach::Genome => true,
         };
         let gap = self.gaps.get(self.gaps.partition_point(|it| it.end <= variant));
+        let is_of_kind = |(variants, kind): &(Range<VariantIndex>, VariantKind)| {
+            variants.contains(&variant)
+                && VariantKind::of(site.import.list.get(variant)) == Some(*kind)
+        };
         is_reached
+            && !self.lacking_kinds.iter().any(is_of_kind)
             && gap.is_none_or(|gap| gap.start > variant)
             && all.genes_of(variant).all(|gene| !self.lacking_genes.contains(&gene))
     }

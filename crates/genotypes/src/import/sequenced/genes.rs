@@ -1,16 +1,22 @@
 //! Finds the genes that a batch was not sequenced in, as after a panel, another capture kit or a lost file.
 
+use std::collections::BTreeSet;
+
 use cofit_core::SiteWarning;
 
 use super::batch::{Batch, Reach};
 use super::{MIN_EXPECTED, MIN_SHOWN_CARRIERS, Sequenced};
-use crate::GeneUnits;
 use crate::import::site_files::SiteFiles;
 use crate::import::warnings::ImportWarnings;
 use crate::variants::PoolMembers;
+use crate::{GeneUnits, Variant, chromosome_key};
 
 /// From this many records in a typical gene that has any, chance leaves hardly a gene without one.
 const MIN_RECORDS_IN_FULL_GENE: u32 = 5;
+
+/// A batch lacks part of a gene if chance leaves such a gap with less than this probability. Among 20,000 genes, that
+/// doubts a sound one in one batch of fifty.
+const MAX_GAP_PROBABILITY: f64 = 1e-6;
 
 /// Counts each batch's records in each gene.
 pub(super) struct GeneRecords {
@@ -21,6 +27,8 @@ pub(super) struct GeneRecords {
     sizes: Vec<u32>,
     /// For each batch, the number of each gene's variants that it has records of.
     counts: Vec<Vec<u32>>,
+    /// For each gene, its pools' variants that any batch has records of, in ascending order.
+    seen: Vec<Vec<u32>>,
 }
 
 fn genes_of<'a>(site: &'a SiteFiles) -> &'a [GeneUnits] {
@@ -50,7 +58,12 @@ impl GeneRecords {
             count(&mut held.iter().copied(), &|variant| batch.has_record_of(site, variant))
         });
         let counts = counts.collect();
-        Self { members, held, sizes, counts }
+        let mut seen = vec![Vec::new(); sizes.len()];
+        for &member in BTreeSet::from_iter(held.iter().flatten()) {
+            all.genes_of(members.pools[member as usize])
+                .for_each(|gene| seen[gene as usize].push(member));
+        }
+        Self { members, held, sizes, counts, seen }
     }
 
     /// Notes in each batch which genes it lacks, and warns about those within its targets.
@@ -99,18 +112,20 @@ impl GeneRecords {
             let runs = targeted.chunk_by(|&a, &b| {
                 is_sparse(a) && is_sparse(b) && chromosome_of(a) == chromosome_of(b)
             });
-            let lacking = Vec::from_iter(runs.filter(has_lost_genes).flatten().copied());
+            let mut lacking = Vec::from_iter(runs.filter(has_lost_genes).flatten().copied());
+            lacking.extend(targeted.iter().filter(|&&gene| self.lacks_part(batch, number, gene)));
+            lacking.sort_unstable();
+            lacking.dedup();
             if let Some(&first) = lacking.first() {
-                let verdict = "some of its sequenced people have hardly a record in genes where they should have \
-                               many, and have no dosages in those genes; the site should check that its files are \
+                let verdict = "some of its sequenced people lack genes, or parts of genes, in which they should have \
+                               records, and have no dosages in those genes; the site should check that its files are \
                                whole and that its annotations fit them, or declare the regions that were sequenced \
                                as `targets`, and import again";
                 let file = site.import.files[batch.files[0] as usize].display();
                 let detail =
                     format!("{} genes in {file}, such as {}", lacking.len(), genes[first].name);
-                let keys = Vec::from_iter(
-                    lacking.iter().map(|&it| crate::chromosome_key(chromosome_of(it))),
-                );
+                let keys =
+                    Vec::from_iter(lacking.iter().map(|&it| chromosome_key(chromosome_of(it))));
                 warnings.add(SiteWarning::new("lacking genes", verdict, detail), &keys);
             }
             batch.lacking_genes.extend(lacking.into_iter().chain(outside).map(|it| it as u32));
@@ -118,6 +133,27 @@ impl GeneRecords {
                 .empty_genes
                 .extend(targeted.into_iter().filter(|&it| counts[it] == 0).map(|it| it as u32));
         }
+    }
+
+    /// Returns whether the batch with this `number` lacks a part of `gene` in which the site's others have many
+    /// records. Its pools would then have fewer carriers than theirs.
+    fn lacks_part(&self, batch: &Batch, number: usize, gene: usize) -> bool {
+        let (seen, is_held) =
+            (&self.seen[gene], |it: &u32| self.held[number].binary_search(it).is_ok());
+        let held = seen.iter().filter(|it| is_held(it)).count();
+        let longest = seen.split(is_held).map(<[u32]>::len).max().unwrap_or(0);
+        let is_outside = |it: &&u32| {
+            let Variant { chromosome, position, .. } = self.members.list.get(**it);
+            matches!(&batch.reach, Reach::Regions(regions) if !regions.meet(chromosome, position..=position))
+                && !is_held(it)
+        };
+        let outside = seen.iter().filter(is_outside).count();
+        // Kits differ a little in most genes, which counts once the records missed exceed the others' standard deviation.
+        let missed = (outside * held) as f64 / (seen.len() - outside).max(1) as f64;
+        let probability =
+            (held + 1) as f64 * (1.0 - longest as f64 / seen.len() as f64).powi(held as i32);
+        probability < MAX_GAP_PROBABILITY
+            || outside >= MIN_SHOWN_CARRIERS && missed * missed >= held as f64
     }
 
     /// Returns the share of a sequenced gene's variants that a batch with these `counts` has records of.

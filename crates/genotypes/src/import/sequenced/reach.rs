@@ -3,11 +3,12 @@
 //! No share of the list that a batch has ever earns it a zero. Shares only choose between leaving its people
 //! missing and stopping the import.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cofit_core::VariantIndex;
 
-use super::batch::{Batch, BatchChromosome, Reach, share_of_carriers};
+use super::batch::{Batch, BatchChromosome, Reach, VariantKind, share_of_carriers};
 use super::genes::GeneRecords;
 use super::regions::TargetRegions;
 use super::{MIN_EXPECTED, MIN_SHOWN_CARRIERS, MIN_TELLING, Sequenced};
@@ -49,10 +50,14 @@ pub(super) fn decide(
         None => Evidence { batch, site, all }.infer_reach(genes)?,
     };
     let evidence = Evidence { batch, site, all };
-    let (mut gaps, mut failure) = (Vec::new(), None);
+    let (mut gaps, mut kinds, mut failure) = (Vec::new(), Vec::new(), None);
     for chromosome in &batch.chromosomes {
         let covered = evidence.wanted(chromosome).filter(|&it| batch.covers(site, all, it));
-        let covered = Vec::from_iter(covered);
+        let mut covered = Vec::from_iter(covered);
+        for kind in evidence.lacking_kinds(&covered) {
+            covered.retain(|&it| VariantKind::of(site.import.list.get(it)) != Some(kind));
+            kinds.push((chromosome.variants.clone(), kind));
+        }
         gaps.extend(evidence.gaps_by_frequency(chromosome, &covered));
         gaps.extend(evidence.gaps_beyond_chance(chromosome, &covered)?);
         if failure.is_none() {
@@ -67,7 +72,7 @@ pub(super) fn decide(
         earlier.end = earlier.end.max(if overlaps { later.end } else { 0 });
         overlaps
     });
-    batch.gaps = gaps;
+    (batch.gaps, batch.lacking_kinds) = (gaps, kinds);
     Ok(failure)
 }
 
@@ -188,6 +193,19 @@ impl Evidence<'_> {
         } else {
             None
         })
+    }
+
+    /// Returns the kinds of which the batch has no `covered` variant, although its share of the others predicts many.
+    fn lacking_kinds(&self, covered: &[VariantIndex]) -> Vec<VariantKind> {
+        let mut counts = BTreeMap::<_, [f64; 2]>::new();
+        for &variant in covered {
+            let [listed, held] =
+                counts.entry(VariantKind::of(self.site.import.list.get(variant))).or_default();
+            (*listed, *held) = (*listed + 1.0, *held + f64::from(self.has(variant)));
+        }
+        let share = counts.values().map(|[listed, held]| held / listed).fold(0.0, f64::max);
+        counts.retain(|_, &mut [listed, held]| held == 0.0 && share * listed >= MIN_EXPECTED);
+        counts.into_keys().flatten().collect()
     }
 
     /// Returns the stretches in which the batch lacks several variants in a row that the list calls common. Each
