@@ -13,4 +13,4 @@ build, while `meta` and `score prepare` refuse the file.
 
 **Cost.** An aligned look-up makes one more request for each freeze.
 
-**Test.** `crates/genotypes/src/outside/tests.rs`.
+**Test.** `crates/genotypes/src/outside/tests.rs`, and `tests/e2e/test_after_changes.py`.

@@ -115,3 +115,30 @@ def test_a_rerun_does_not_keep_the_boundaries_of_another_build_on_x(tmp_path):
         change_list(cluster, study, moved)
         with pytest.raises(Failed, match="another genome build, so --build"):
             cluster.run("study", "rerun", "first", "--as", "moved")
+
+
+def test_a_table_finds_its_ids_and_alleles_in_a_list_that_named_them_otherwise(tmp_path):
+    study = Study(tmp_path, snps(40))
+    later = dict(study.dosages)
+    study.dosages = {turned(it): 2 - dosages for it, dosages in later.items()}
+    paper, out = tmp_path / "paper.tsv", tmp_path / "known.tsv"
+    with Cluster(study.write(), tmp_path / "state", policy="none") as cluster:
+        cluster.scan("--pheno", "y")
+        cluster.down()
+        study.dosages = later
+        listed = read(study.write() / "variants.tsv").assign(ID=lambda it: "rs" + it.POS)
+        listed.to_csv(study.data / "variants.tsv", sep="\t", index=False)
+        cluster.up()
+        cluster.scan("--pheno", "y")
+        listed[:3].assign(EA=listed.ALT)[["ID", "EA"]].to_csv(paper, sep="\t", index=False)
+        cluster.run("lookup", paper, "--out", out)
+        rows = pd.read_csv(out, sep="\t")
+        assert list(rows.EFFECT_ALLELE) == list(listed.ALT[:3]) * 2
+        assert list(rows.BETA[:3]) == pytest.approx(list(rows.BETA[3:]), abs=1e-6)
+
+        # Of these positions on another build, one meets a listed variant with the same alleles.
+        moved = listed.POS.astype(int) + ([6000] + [7] * 39)
+        table = pd.DataFrame({"CHR": 1, "POS": moved, "EA": listed.ALT, "OA": listed.REF})
+        table.to_csv(paper, sep="\t", index=False)
+        with pytest.raises(Failed, match="another genome build"):
+            cluster.run("lookup", paper, "--out", out)
