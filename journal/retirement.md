@@ -67,6 +67,8 @@ Seven files that nobody reads are lost one by one. An outside test also showed t
 | The coordinator has every file read whenever it asks | A thousand scans are 200 GB at each keeper, and a restart begins again. |
 | **The coordinator asks from the log's list, and a site reads a file only if it has changed or a week has passed** | Chosen. A note beside each file has the time, so restarts neither repeat nor postpone a reading. A damaged file gets no note. |
 
+A retirement accepts a reading of the last hour. Our first version read the file for every request, so an archive that needed over the minute of one reply would never have been counted. That was found by reading, and has no test of its own.
+
 The same answer is what lets a database delete its rows, so rows that a backup has put back stay unless the archives really have them. A standby asks for itself.
 
 **A lost file is mended by a recall and a new retirement,** which `retire` runs by itself. Copying from archive to archive would need no room in the ledger, but also a second way to choose keepers and to move rows.

@@ -8,6 +8,7 @@ import pytest
 from e2e.cluster import COFIT, until
 from e2e.same_fit import assert_same_fit
 from e2e.settings import amend
+from faults.test_retirement import give_archives  # noqa: F401
 
 from .consortia import stored_consortium
 from .fixture import BUILDS
@@ -94,6 +95,38 @@ def test_its_retired_scan_is_read_from_either_archive_and_recalled(bundles):
         require_both_scans(cluster)
         cluster.as_approver("ledger", "recall", cluster.scans["retired"])
         shutil.rmtree(second)
+        require_both_scans(cluster)
+
+
+def test_its_retired_scan_gets_keepers_archives_once_the_sites_have_them(
+    bundles,
+    give_archives,  # noqa: F811
+    tmp_path,
+):
+    give_archives(bundles)
+    for file in bundles.fixture.glob("archive*/*.rows"):
+        shutil.copyfile(file, bundles.archives[0] / file.name)
+    (own := tmp_path / "own").mkdir()
+    with bundles as cluster:
+        retire = lambda: cluster.as_approver("ledger", "retire", cluster.scans["retired"]).stderr
+        assert "only this profile's archives" in retire()
+        assert "only an approver's archives have: 1" in cluster.run("doctor").stdout
+        for gateway in cluster.nodes(role="gateway"):
+            amend(cluster.config(gateway["name"]), archive_dir=own)
+            cluster.kill(gateway["name"])
+            cluster.start(gateway["name"])
+        assert "only this profile's archives" not in retire()
+        amend(cluster.profile, archives=[next(own.iterdir())])
+        require_both_scans(cluster)
+
+
+def test_its_backup_gives_back_the_retired_scan_whose_archives_are_lost(bundles):
+    for archive in bundles.fixture.glob("archive*"):
+        shutil.rmtree(archive)
+    bundles.run("ledger", "repair", "--ledger", bundles.state / "ledger", bundles.fixture / "backup")
+    with bundles as cluster:
+        until(lambda: "only an approver's" in cluster.run("doctor", check=False).stdout, "the check")
+        cluster.as_approver("ledger", "recall", cluster.scans["retired"])
         require_both_scans(cluster)
 
 

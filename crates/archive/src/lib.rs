@@ -20,7 +20,7 @@
 mod disks;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{File, Permissions};
+use std::fs::{File, Metadata, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -107,10 +107,7 @@ impl ArchivedScan {
     pub fn lacking_in(&self, archive: &Path, max_age: Duration) -> Vec<Digest> {
         let path = self.path(archive);
         let note = path.with_extension("verified");
-        let stamp = path.symlink_metadata().map_or_else(
-            |_| String::new(),
-            |it| format!("{} {} {}.{}", it.ino(), it.len(), it.mtime(), it.mtime_nsec()),
-        );
+        let stamp = stamp_of(&path);
         let age = note.metadata().ok().and_then(|it| it.modified().ok()?.elapsed().ok());
         let is_verified = age.is_some_and(|age| age < max_age)
             && std::fs::read_to_string(&note).is_ok_and(|noted| noted == stamp);
@@ -178,6 +175,13 @@ impl ArchivedScan {
         }
         File::open(archive)?.sync_all().map(|()| lacking)
     }
+}
+
+/// Describes a file in a way that any write to it changes.
+fn stamp_of(path: &Path) -> String {
+    let describe =
+        |it: Metadata| format!("{} {} {}.{}", it.ino(), it.len(), it.ctime(), it.ctime_nsec());
+    path.symlink_metadata().map(describe).unwrap_or_default()
 }
 
 impl ArchiveFile {
@@ -372,7 +376,9 @@ mod tests {
         let file = File::options().write(true).open(scan.path(archive)).unwrap();
         let before = file.metadata().unwrap();
         file.write_all_at(b"?", before.len() - 1).unwrap();
-        file.set_modified(before.modified().unwrap()).unwrap();
+        // A failing disk changes no time.
+        let path = scan.path(archive);
+        std::fs::write(path.with_extension("verified"), stamp_of(&path)).unwrap();
         assert_eq!(scan.lacking_in(archive, week), []);
         for max_age in [Duration::ZERO, week] {
             assert_eq!(scan.lacking_in(archive, max_age), [scan.bodies[1].1]);

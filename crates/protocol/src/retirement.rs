@@ -2,6 +2,8 @@
 //!
 //! The scan's entries stay in the log, with the digests of their bodies. Only the bodies move.
 
+use std::time::Duration;
+
 use cofit_core::Digest;
 use cofit_core::format::Stored;
 use serde::{Deserialize, Serialize};
@@ -11,6 +13,9 @@ use crate::{Charter, ScanId, Signable, Signed};
 
 /// The fewest of an approver's archives that must have a scan's rows before any other copy is deleted.
 pub const MIN_ARCHIVES: usize = 2;
+/// How recent a keeper's reading of its file must be for a retirement. The value is a choice: an archive that is
+/// too slow for one reply can then give the next one at once.
+pub const MAX_RETIRING_READING_AGE: Duration = Duration::from_secs(3600);
 /// The most bytes that the names of a scan's archives take together. The value is a choice.
 const MAX_NAME_BYTES: usize = 4096;
 

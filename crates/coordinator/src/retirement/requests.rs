@@ -1,11 +1,12 @@
 //! Answers the requests by which an approver retires and recalls a scan. Each may be repeated.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use cofit_ledger::{ArchiveStage, ArchiveStep, LedgerError, RecordFilter};
 use cofit_protocol::analyst::{RequestError, ScanState};
-use cofit_protocol::retirement::{ArchiveReply, ArchiveRequest, BodyList, Retirement};
+use cofit_protocol::retirement::{
+    ArchiveReply, ArchiveRequest, BodyList, MAX_RETIRING_READING_AGE, Retirement,
+};
 use cofit_protocol::{ScanId, Signed};
 
 use super::ArchiveEvent;
@@ -146,7 +147,7 @@ impl Coordinator {
         step: ArchiveStep,
         bodies: &BodyList,
     ) -> ArchiveReply {
-        for max_age in [MAX_READING_AGE, Duration::ZERO] {
+        for max_age in [MAX_READING_AGE, MAX_RETIRING_READING_AGE] {
             match self.keepers.verify_archives(scan, step, bodies, max_age).await {
                 ArchiveCopies::Enough => {}
                 ArchiveCopies::TooFew => return ArchiveReply::TooFewArchives,

@@ -1,6 +1,6 @@
 //! Reads a whole ledger, and finds every entry and every derived value that is damaged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::{Digest, LedgerPosition};
 
@@ -198,7 +198,12 @@ async fn excuse_archived_rows(
             }
         }
     }
-    let excused = report.missing_bodies.extract_if(.., |body| steps.excuse(&body.scan));
+    // Rows that are there but damaged are no deletion, and may be what a backup is kept for.
+    let damaged = report.bodies_to_note.iter().filter(|it| it.stored_bytes > 0);
+    let damaged = BTreeSet::from_iter(damaged.map(|it| it.position.sequence));
+    let is_excused =
+        |body: &mut MissingBody| steps.excuse(&body.scan) && !damaged.contains(&body.sequence);
+    let excused = report.missing_bodies.extract_if(.., is_excused);
     report.retired_bodies = excused.collect();
     let excused = Vec::from_iter(report.retired_bodies.iter().map(|body| body.sequence));
     report.bodies_to_note.retain(|body| excused.binary_search(&body.position.sequence).is_err());

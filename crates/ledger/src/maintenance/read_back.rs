@@ -127,10 +127,12 @@ async fn verify(
     while sequence < upto && bytes < max_bytes {
         sequence += 1;
         let Some(record) = walk.record(sequence).await? else { return Ok(None) };
-        if record.previous != previous.unwrap_or_default() {
+        let missing = record.missing_body();
+        let has_damaged_rows = missing.is_some() && !record.content.body.is_empty();
+        if record.previous != previous.unwrap_or_default() || has_damaged_rows {
             return Ok(None);
         }
-        found.lacking.extend(record.missing_body().map(|body| body.scan));
+        found.lacking.extend(missing.map(|body| body.scan));
         found.has_recall |=
             ArchiveStep::of(&record).is_some_and(|it| it.1.stage() != ArchiveStage::Retired);
         previous = Some(record.position.hash);

@@ -73,6 +73,25 @@ async fn a_backup_keeps_retired_rows_when_it_gives_up_an_unpublished_end() {
     assert_eq!(first_body(spare.path()).await.unwrap(), b"rows");
 }
 
+#[tokio::test]
+async fn a_backup_whose_retired_rows_are_damaged_is_not_sound_until_a_recall_mends_it() {
+    let (live, ledger) = ledger_with(vec![batch("a", [0], "rows")]).await;
+    let spare = tempdir().unwrap();
+    backup(&copy(&live), spare.path()).await.unwrap();
+    retire(&ledger).await;
+    backup(&copy(&live), spare.path()).await.unwrap();
+    let damage =
+        "DROP TRIGGER entries_never_change; UPDATE entries SET body = hash WHERE sequence = 1";
+    connect(&spare).execute_batch(damage).unwrap();
+    assert_eq!(check(&copy(&spare)).await.unwrap().damaged_entries(), [1]);
+    assert!(backup(&copy(&live), spare.path()).await.is_err());
+
+    publish(&ledger, vec![step_of("a", 1), step_of("a", 2)]).await;
+    ledger.fill(vec![(1, "rows".into())]).await.unwrap();
+    backup(&copy(&live), spare.path()).await.unwrap();
+    assert_eq!(first_body(spare.path()).await.unwrap(), b"rows");
+}
+
 /// Release 0.5.0 set a whole backup aside after a failover.
 #[tokio::test]
 async fn retired_rows_come_from_a_backup_that_was_set_aside() {

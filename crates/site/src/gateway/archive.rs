@@ -14,7 +14,7 @@ use std::time::Duration;
 use cofit_archive::{ArchivedScan, is_in_memory};
 use cofit_core::{Digest, LogEntry};
 use cofit_protocol::keeping::KeeperReply;
-use cofit_protocol::retirement::{BodyList, Retirement};
+use cofit_protocol::retirement::{BodyList, MAX_RETIRING_READING_AGE, Retirement};
 use cofit_protocol::{ScanId, Signed};
 use parking_lot::Mutex;
 
@@ -69,11 +69,17 @@ pub(super) fn take(
         tracing::info!(%scan, approver = %retirement.signer, "keeps a retired scan only in its archive");
         return Ok(KeeperReply::Done);
     }
-    let wanted = bodies.iter().filter(|(_, digest)| step == Step::Write || next.contains(digest));
-    let wanted = BodyList::from_iter(wanted.copied());
     let kept = |digest| rows.bodies(&[digest], 0).ok()?.pop()?;
     let archived = ArchivedScan::open(scan.clone(), bodies, &[]);
-    match own_folder(site).and_then(|folder| archived.fill(&folder, &wanted, kept)) {
+    let fill = |folder: PathBuf| {
+        let wanted = BTreeSet::from_iter(match step {
+            Step::Write => archived.lacking_in(&folder, MAX_RETIRING_READING_AGE),
+            Step::Delete => next.clone(),
+        });
+        let listed = archived.bodies.iter().filter(|(_, digest)| wanted.contains(digest));
+        archived.fill(&folder, &BodyList::from_iter(listed.copied()), kept)
+    };
+    match own_folder(site).and_then(fill) {
         Err(error) => {
             tracing::warn!(%scan, "keeps the rows of a scan that is to be retired, since it cannot write them to its `archive_dir`: {error}");
             Ok(KeeperReply::Refused)
