@@ -89,9 +89,11 @@ impl StandIns {
             return false;
         }
         let Some(manifest) = manifest.or_else(|| self.remembered.clone()) else { return false };
-        let mut shares = share_out(workers, &manifest, now);
+        let lacking = lacking_chunks(workers, &manifest, now);
+        let mut shares = share_out(workers, &manifest, &lacking, now);
         for (id, worker) in workers {
-            match worker.is_hung(now) {
+            // An empty share would make a worker without the files delete chunks that it cannot read again.
+            match worker.is_hung(now) || !(worker.can_stand_in(now) || lacking.is_empty()) {
                 true => (worker.stands_in_for, worker.preparing_for) = Default::default(),
                 false => worker.ask_to_stand_in(request, shares.remove(id).unwrap_or_default()),
             }
@@ -101,7 +103,28 @@ impl StandIns {
     }
 }
 
-/// Gives each chunk that no responsive worker stores to one that has the files, in proportion to
+/// Returns the chunks that no responsive worker stores.
+fn lacking_chunks(
+    workers: &BTreeMap<WorkerId, WorkerState>,
+    manifest: &SiteManifest,
+    now: Instant,
+) -> Vec<PinnedChunk> {
+    let (mut lacking, responsive) =
+        (manifest.chunks().to_vec(), responsive(workers, manifest, now));
+    lacking.retain(|chunk| !responsive.iter().any(|(_, it)| it.stores(*chunk)));
+    lacking
+}
+
+fn responsive<'a>(
+    workers: &'a BTreeMap<WorkerId, WorkerState>,
+    manifest: &SiteManifest,
+    now: Instant,
+) -> Vec<(&'a WorkerId, &'a WorkerState)> {
+    let identity = manifest.identity();
+    workers.iter().filter(|(_, it)| !it.is_hung(now) && it.store.agrees_with(&identity)).collect()
+}
+
+/// Gives each of the `lacking` chunks to a worker that has the files, in proportion to
 /// their threads.
 ///
 /// The method is weighted rendezvous hashing (Thaler and Ravishankar 1998) on the workers' names. So a chunk
@@ -109,14 +132,11 @@ impl StandIns {
 fn share_out(
     workers: &BTreeMap<WorkerId, WorkerState>,
     manifest: &SiteManifest,
+    lacking: &[PinnedChunk],
     now: Instant,
 ) -> BTreeMap<WorkerId, BTreeSet<PinnedChunk>> {
     let mut shares = BTreeMap::<_, BTreeSet<_>>::new();
-    let mut responsive = Vec::from_iter(workers.iter().filter(|(_, it)| !it.is_hung(now)));
-    let identity = manifest.identity();
-    responsive.retain(|(_, it)| it.store.agrees_with(&identity));
-    let mut lacking = manifest.chunks().to_vec();
-    lacking.retain(|chunk| !responsive.iter().any(|(_, it)| it.stores(*chunk)));
+    let mut responsive = responsive(workers, manifest, now);
     responsive.retain(|(_, it)| it.can_stand_in(now));
     let (chunks, count) = (lacking.len(), responsive.len());
     if chunks == 0 || count == 0 {
@@ -129,7 +149,7 @@ fn share_out(
     let word = |digest: Digest| u64::from_le_bytes(digest.0.as_chunks().0[0]);
     let seeds = responsive.iter().map(|(_, it)| word(Digest::of("cofit stand-in", &it.name)));
     let seeds = Vec::from_iter(seeds);
-    for chunk in lacking {
+    for &chunk in lacking {
         let key = word(Digest::of_bytes("cofit stand-in's chunk", &chunk.number.to_le_bytes()));
         let score = |index: usize| {
             // An odd factor and the leading bits of the product make a multiply-shift hash.

@@ -108,6 +108,25 @@ async fn stand_ins_share_a_lost_shard_evenly_and_keep_their_shares_when_another_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_worker_without_the_files_keeps_its_rebuilt_chunks_until_their_shard_is_back() {
+    let pool = start_pool();
+    let mut links = [0, 1].map(|id| join(&pool, id.into(), shard(id, 2, 8), false));
+    let mut is_told_to_delete = async || {
+        sleep(HOUR).await;
+        let mut is_told = false;
+        while let Ok(message) = timeout(Duration::ZERO, links[0][1].receiver.recv()).await {
+            is_told |= matches!(message.unwrap(), ToWorker::StandIn(..));
+        }
+        is_told
+    };
+    is_told_to_delete().await;
+    drop(pool.events.send(PoolEvent::Left(WorkerId(1))));
+    assert!(!is_told_to_delete().await);
+    let _back = join(&pool, 2, shard(1, 2, 8), false);
+    assert!(is_told_to_delete().await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_first_read_goes_to_the_worker_that_has_counted_its_chunk_unless_that_hangs() {
     let pool = start_pool();
     let mut links = [0, 1, 2].map(|id| join(&pool, id, shard(0, 1, 1), false));
