@@ -5,8 +5,8 @@ use std::io::{self, BufRead, BufReader, Seek};
 use std::path::Path;
 
 use super::{
-    AND_CUT, ChainEnd, NO_HASH, Note, OPENED, beside, chain, log_files, open_path, split_hash,
-    unless_absent,
+    AND_CUT, ChainEnd, JOINED, NO_HASH, Note, OPENED, beside, chain, log_files, open_path,
+    split_hash, unless_absent,
 };
 
 /// Began the opening line of release 0.2.0, which said nothing about cut lines.
@@ -62,6 +62,10 @@ pub struct ChainReport {
     pub newest_hash: Option<String>,
     /// The places at which lines were changed, added or removed.
     pub breaks: Vec<String>,
+    /// Each opening line that does not continue the line before it, with that line's hash. It is a break
+    /// unless a later line names that hash, and so protects the lines up to it.
+    #[serde(skip)]
+    loose_ends: Vec<(String, String)>,
 }
 
 /// Checks the hash chain of the audit log in `directory`, and of the open file beside it.
@@ -120,6 +124,8 @@ pub fn check(directory: &Path) -> io::Result<ChainReport> {
     if let Some(last) = unchained.filter(|last| !last.is_plausible || last.is_finished_line) {
         report.breaks.push(format!("{} has no hash", last.place));
     }
+    let missing = |(place, _)| format!("lines are missing before {place}");
+    report.breaks.extend(report.loose_ends.drain(..).map(missing));
     let lost = |hash| format!("its newest lines are gone, up to the one with the hash {hash}");
     report.breaks.extend(awaited.map(lost));
     Ok(report)
@@ -159,12 +165,15 @@ impl ChainReport {
         match (after, &last) {
             (Some(after), None) if after != NO_HASH => self.continues_from = Some(after.into()),
             (Some(after), Some(last)) if after != last => {
-                self.breaks.push(format!("lines are missing before {}", place()));
+                self.loose_ends.push((place(), last.clone()));
             }
             _ => {}
         }
         if chain(after.or(last.as_deref()).unwrap_or_default(), text) != hash {
             self.breaks.push(format!("{} was changed, or lines before it are missing", place()));
+        }
+        if let Some(joined) = text.split_once("\t-\t").and_then(|it| it.1.strip_prefix(JOINED)) {
+            self.loose_ends.retain(|(_, hash)| hash != joined);
         }
         self.lines += 1;
     }

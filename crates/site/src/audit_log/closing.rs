@@ -21,7 +21,7 @@ pub(super) fn close(directory: &Path, state: &mut WriterState) -> io::Result<()>
     let file = File::open(&path)?;
     file.sync_all()?;
     state.file = None;
-    if state.note.end != end || state.note.file.is_empty() {
+    if state.note.end != end || state.note.file.is_empty() || state.note.is_from_earlier_release() {
         let mut taken = log_files(directory)?;
         taken.push(state.note.file.clone().into());
         state.note = Note { file: new_name(&file, &taken)?, end, synced: None };

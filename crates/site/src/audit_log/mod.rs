@@ -22,7 +22,7 @@ mod note;
 mod tests;
 
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -43,6 +43,8 @@ const NO_HASH: &str = "00000000000000000000000000000000";
 const OPENED: &str = "opened the log (format 3) after ";
 /// Continues that event with the digest of the lines without a hash that came before it, if any did.
 const AND_CUT: &str = " and a cut line ";
+/// Begins the event that makes another branch a part of the chain. That branch's last hash follows.
+const JOINED: &str = "joined the lines of an earlier release, which end in ";
 /// How long a line stays in the open file at most, while the gateway runs.
 pub(crate) const CLOSING_INTERVAL: Duration = Duration::from_secs(3600);
 /// How much of a file's end is searched for its last hash. No line is nearly this long.
@@ -117,8 +119,13 @@ impl AuditLog {
     /// Appends one line. If the open file has been moved, deleted or truncated, this starts a new
     /// one, so that no line goes to a file that nobody can find.
     pub(crate) fn write(&self, coordinator: &str, event: &str) -> io::Result<()> {
-        let (state, path) = (&mut *self.state(), open_path(&self.directory));
+        let state = &mut *self.state();
         self.start(state)?;
+        self.append(state, coordinator, event)
+    }
+
+    fn append(&self, state: &mut WriterState, coordinator: &str, event: &str) -> io::Result<()> {
+        let path = open_path(&self.directory);
         if let Some(open) = &state.file
             && !(open.is_continued && open.is_at(&path))
         {
@@ -186,20 +193,37 @@ impl AuditLog {
     /// Finds where the last process left the chain and closes its file, unless that has been done.
     fn start(&self, state: &mut WriterState) -> io::Result<()> {
         if state.end.is_none() {
-            let note = Note::read(&self.directory);
-            state.end = Some(self.find_end(&note)?);
+            let mut note = Note::read(&self.directory);
+            let branch = self.other_branch(&note)?;
+            note.synced.take_if(|_| branch.is_some());
+            state.end = Some(self.find_end(&note, Some(open_path(&self.directory)))?);
             state.note = note;
+            if let Some(hash) = branch {
+                self.append(state, "-", &format!("{JOINED}{hash}"))?;
+            }
             let closed = closing::close(&self.directory, state);
             closed.unwrap_or_else(|error| self.warn_of_unclosed_file(&error));
         }
         Ok(())
     }
 
-    /// Returns where the last process left the chain. The open file shows that, or else the `note`, since
-    /// the closed files may have been moved away. They count only if they are newer than it.
-    fn find_end(&self, note: &Note) -> io::Result<ChainEnd> {
+    /// Returns the last hash of the lines that release 0.4.0 has written since the open file was begun. That
+    /// release ignores the open file, so the chain then has two branches.
+    fn other_branch(&self, note: &Note) -> io::Result<Option<String>> {
+        if !note.is_from_earlier_release() {
+            return Ok(None);
+        }
+        let first = lines_of(&open_path(&self.directory))?.next().transpose()?;
+        let closed = self.find_end(note, None)?.hash;
+        Ok(first.is_some_and(|line| is_chained(&line) && !line.contains(&closed)).then_some(closed))
+    }
+
+    /// Returns the chain's end as the `open` file shows it, or else the `note`, since the closed files may have
+    /// been moved away. They count only if they are newer than it.
+    fn find_end(&self, note: &Note, open: Option<PathBuf>) -> io::Result<ChainEnd> {
         let (mut end, mut awaited) = (ChainEnd::default(), note.synced.as_ref());
-        let mut tails = vec![tail_text(&open_path(&self.directory))?];
+        let mut tails = vec![open.as_deref().map(tail_text).transpose()?.unwrap_or_default()];
+        let mut newest = open;
         if !is_chained(&tails[0]) {
             let files = log_files(&self.directory)?;
             let mut chained_file = None;
@@ -210,16 +234,21 @@ impl AuditLog {
                     tails.push(text);
                 }
                 if chained_file.is_some() {
+                    newest = Some(path.clone());
                     break;
                 }
             }
             if note.outranks(chained_file, &files) {
                 tails.truncate(1);
+                newest = None;
                 end = note.end.clone();
                 awaited = awaited.filter(|_| !note.is_from_earlier_release());
             }
         }
-        if let Some(hash) = awaited.filter(|&hash| !tails.iter().any(|text| text.contains(hash))) {
+        // The note's hash is not synced, so after a power cut it can be that of any line of the file.
+        if let Some(hash) = awaited.filter(|&hash| !tails.iter().any(|text| text.contains(hash)))
+            && !newest.map_or(Ok(false), |path| has_hash(&path, hash))?
+        {
             return Ok(ChainEnd { hash: hash.clone(), ..ChainEnd::default() });
         }
         tails.iter().rev().flat_map(|text| text.split('\n')).for_each(|line| end.pass(line));
@@ -307,6 +336,18 @@ fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }
+}
+
+fn has_hash(path: &Path, hash: &str) -> io::Result<bool> {
+    let mut lines = lines_of(path)?;
+    Ok(lines.find(|line| line.as_ref().map_or(true, |it| it.contains(hash))).transpose()?.is_some())
+}
+
+/// Returns the lines of a file, or none if there is no such file.
+fn lines_of(path: &Path) -> io::Result<impl Iterator<Item = io::Result<String>> + use<>> {
+    let lines =
+        unless_absent(File::open(path))?.into_iter().flat_map(|it| BufReader::new(it).split(b'\n'));
+    Ok(lines.map(|line| Ok(String::from_utf8_lossy(&line?).into_owned())))
 }
 
 /// Returns the end of a file, or nothing if there is no such file.

@@ -140,6 +140,41 @@ fn the_note_of_an_earlier_release_continues_its_archived_files() {
     }
 }
 
+#[test]
+fn a_power_cut_may_leave_the_note_of_any_earlier_line() {
+    let folder = tempfile::tempdir().unwrap();
+    let (log, note) = (AuditLog::new(folder.path().join("audit")), folder.path().join("audit.end"));
+    log.write("c", "early").and_then(|()| log.sync()).unwrap();
+    let early = fs::read(&note).unwrap();
+    (0..9).for_each(|_| log.write("c", &"x".repeat(1 << 20)).unwrap());
+    log.sync().and_then(|()| fs::write(note, early)).unwrap();
+    write_three(folder.path());
+    assert_eq!(checked(folder.path()).breaks, [""; 0]);
+}
+
+#[test]
+fn the_lines_of_an_earlier_release_that_ignored_the_open_file_join_the_chain() {
+    let folder = tempfile::tempdir().unwrap();
+    write_three(folder.path());
+    let closed = close(folder.path());
+    let after = checked(folder.path()).newest_hash.unwrap();
+    write_three(folder.path());
+    let add_opening = |after: &str| {
+        let opening = format!("2000-01-01\t-\t{OPENED}{after}");
+        append(&closed, &format!("{opening}\t{}\n", chain(after, &opening)));
+        chain(after, &opening)
+    };
+    let hash = add_opening(&after);
+    let note = format!("2000-01-01.log {hash} {NO_HASH}\n{hash}");
+    fs::write(folder.path().join("audit.end"), note).unwrap();
+    write_three(folder.path());
+    let report = checked(folder.path());
+    assert_eq!((report.lines, report.breaks), (15, vec![]));
+
+    add_opening(&hash);
+    assert_eq!(checked(folder.path()).breaks.len(), 1, "a line was added to the branch");
+}
+
 fn checked(folder: &Path) -> ChainReport {
     check(&folder.join("audit")).unwrap()
 }
