@@ -383,6 +383,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A merge or an array hides a lost stretch](gap-hidden-by-merge-or-array.md)
 - [Garbage in the log's first sector loses every commit in the log](garbage-in-first-sector-of-log.md)
 - [Giving up a history of the ledger dropped its withdrawals](given-up-history-drops-withdrawal.md)
+- [Going back to 0.4.0 breaks the audit log for good](going-back-forks-audit-log.md)
 - [A group's withheld frequency was the difference of two published ones](group-frequency-by-subtraction.md)
 - [All sites less two groups can be one site](groups-leave-one-site.md)
 - [A gzipped `.bim` reverses `ref`](gzipped-bim-reverses-ref.md)
@@ -495,6 +496,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A gateway's log can quote a participant's value](log-quotes-value.md)
 - [A look-up waits for its analyst's long scans](look-up-waits.md)
 - [A look-up leaves out the scans in which a variant has another ID](lookup-drops-renamed-variant.md)
+- [Look-ups fail while scans are being retired](lookup-fails-during-retirement.md)
 - [`lookup` trusted the positions of another build](lookup-trusts-other-build.md)
 - [A cancel that the ledger has lost strands its scan](lost-cancel-strands-scan.md)
 - [A damaged event or an unfinished scan's damaged batch holds up scans](lost-event-stops-scans.md)
@@ -623,6 +625,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A damaged PostgreSQL page defeats export, check, backup and repair](postgres-damaged-page.md)
 - [A coordinator that restarts while PostgreSQL's disk is full serves nothing](postgres-restart-on-full-disk.md)
 - [The ledger's TLS to PostgreSQL trusts what libpq refuses, and refuses what it trusts](postgres-tls-unlike-libpq.md)
+- [A power cut breaks the audit log for good](power-cut-breaks-audit-log.md)
 - [Three GP values on a record with two ALTs are read as haploid](probabilities-read-as-haploid.md)
 - [Another allele was subtracted from a SNP's ALT](probe-subtracted-from-alt.md)
 - [One provisional indel costs a file its mirrored indels](provisional-indel-costs-mirrors.md)
@@ -717,6 +720,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [One scan held rows of two versions of a site's data](rerun-reads-edited-data.md)
 - [A rerun scanned other variants, or kept the old build's X](rerun-scans-other-variants.md)
 - [A restart after a second unfinished rotation stopped scans](restart-after-second-rotation.md)
+- [A restart without the genotype files deletes rebuilt chunks](restart-deletes-rebuilt-chunks.md)
 - [A gateway that restarted during its key's rotation stopped scans](restart-during-rotation.md)
 - [A restart ends sign-in links](restart-ends-links.md)
 - [A restarted coordinator forgot how long its scans had been queued](restart-forgets-queue-time.md)
@@ -737,6 +741,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A resume under a new key was declined with a remedy that did not work](resume-under-new-key-declined.md)
 - [A cancelled scan that is resumed after an edit waits for its site timeout](resumed-after-edit-waits.md)
 - [A replaced key could work for longer than it should](retired-keys-linger.md)
+- [Retiring a fit accuses the coordinator](retiring-a-fit.md)
 - [A retry on another kind of processor shows one site's rounding errors](retry-on-other-processor.md)
 - [A returning disk could still cancel a withdrawal that it had forgotten](returning-disk-cancels-withdrawal.md)
 - [A returning site's proof of a loss is overwritten](returning-witness-overwritten.md)

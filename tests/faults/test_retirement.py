@@ -6,6 +6,7 @@ import shutil
 import sqlite3
 import subprocess
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
 
@@ -150,6 +151,19 @@ def test_searches_say_what_they_leave_out(start, tmp_path):
     assert ([row["scan"] for row in matches["rows"]], matches["retired"]) == ([other], 1)
 
 
+def test_a_look_up_leaves_out_a_scan_that_is_retired_meanwhile(start, tmp_path):
+    cluster = start()
+    cluster.wait(other := cluster.submit("--pheno", "disease"))
+    (tmp_path / "names").write_bytes(cluster.rows.splitlines()[1].split()[2])
+    words = ["lookup", tmp_path / "names", "--out", found := tmp_path / "found.tsv"]
+    with ThreadPoolExecutor() as pool, closed(cluster, "look-up") as wait:
+        looking = pool.submit(cluster.run, *words)
+        wait()
+        move(cluster, "retire")
+    assert cluster.scan in looking.result().stderr
+    assert [line.split()[0] for line in found.read_text().splitlines()[1:]] == [other]
+
+
 def test_nothing_is_deleted_without_an_approver_and_two_sound_archives(start, tmp_path):
     cluster, approver = start(), tmp_path / "state/approver.toml"
 
@@ -157,6 +171,8 @@ def test_nothing_is_deleted_without_an_approver_and_two_sound_archives(start, tm
         assert done.returncode == 1 and words in done.stderr, done.stderr
 
     require_refusal("only an approver", cluster.run("ledger", "retire", cluster.scan, check=False))
+    cluster.wait(fit := cluster.submit("--pheno", "height", "--no-variants"))
+    require_refusal("no rows to retire", cluster.as_approver("ledger", "retire", fit, check=False))
     with closed(cluster, "batch"):
         unfinished = cluster.submit("--pheno", "disease")
         refusal = cluster.as_approver("ledger", "retire", unfinished, check=False)

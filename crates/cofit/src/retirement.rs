@@ -1,5 +1,6 @@
 //! `cofit ledger retire` and `cofit ledger recall`, which move complete scans to archives and back.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -33,9 +34,11 @@ impl ScanChoice {
         let mut scans = approver.study(study).await?;
         let others =
             scans.extract_if(.., |it| it.state != ScanState::Complete || it.variants == 0).count();
-        ensure!(!scans.is_empty(), "study {study} has no complete scan");
+        ensure!(!scans.is_empty(), "study {study} has no complete scan with rows");
         if others > 0 {
-            eprintln!("notice: {others} scans of the study are not complete, and stay as they are");
+            eprintln!(
+                "notice: {others} scans of the study are not complete or have no rows, and stay as they are"
+            );
         }
         Ok(scans.into_iter().map(|scan| scan.id).collect())
     }
@@ -122,4 +125,20 @@ pub(crate) fn leave_out_retired(scans: &mut Vec<ScanStatus>, out: &Path) -> Resu
     ensure!(!scans.is_empty(), notice);
     eprintln!("notice: {notice}");
     Ok(())
+}
+
+/// Does the same for those of `ids` that have been retired since `scans` were listed, and returns whether any has.
+pub(crate) async fn leave_out_newly_retired(
+    analyst: &mut Analyst,
+    scans: &mut Vec<ScanStatus>,
+    ids: &mut Vec<ScanId>,
+    out: &Path,
+) -> Result<bool> {
+    let retired = analyst.list().await?.into_iter().filter(|scan| !scan.archives.is_empty());
+    let mut retired = BTreeMap::from_iter(retired.map(|scan| (scan.id, scan.archives)));
+    let left = BTreeSet::from_iter(ids.extract_if(.., |id| retired.contains_key(id)));
+    for scan in scans.iter_mut().filter(|scan| left.contains(&scan.id)) {
+        scan.archives = retired.remove(&scan.id).unwrap_or_default();
+    }
+    leave_out_retired(scans, out).map(|()| !left.is_empty())
 }

@@ -32,6 +32,7 @@ impl Coordinator {
         let rows_of = |id: ScanId| async move {
             let unknown = || RequestError::Unavailable(format!("it has no scan {id}"));
             let scan = self.view.scan(&id).ok_or_else(unknown)?;
+            crate::pause::point("look-up", &id).await;
             let rows = self.unless_retired(&id, self.rows(&scan, variants, upto)).await;
             rows.map_err(request_error)?.map_err(rejected)
         };

@@ -99,6 +99,10 @@ pub(crate) async fn run(
                 Err(Error::LostRows(damaged)) => {
                     lost.extend(ids.extract_if(.., |id| damaged.contains(id)));
                 }
+                Err(refusal @ Error::Rejected(_)) => {
+                    let left = crate::retirement::leave_out_newly_retired;
+                    ensure!(left(analyst, &mut scans, &mut ids, &args.out).await?, refusal);
+                }
                 answer => {
                     let (results, checked) = answer?;
                     found.extend(ids.drain(..).zip(results));

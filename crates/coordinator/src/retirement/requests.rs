@@ -35,6 +35,11 @@ impl Coordinator {
         let scan = scan.ok_or_else(|| {
             rejected(format!("scan {id} is no complete scan with rows, so it has no archive"))
         })?;
+        if scan.request.body.variants.count() == 0 {
+            return Err(rejected(format!(
+                "scan {id} fits no variant, so it has no rows to retire"
+            )));
+        }
         match request {
             ArchiveRequest::List => {
                 let bodies = self.body_list(&scan).await.map_err(request_error)?;
