@@ -3,6 +3,7 @@
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -142,6 +143,38 @@ def test_the_standby_leaves_out_whoever_withdrew_at_the_primary(cluster):
         people = passes(cluster, "y0")["people"]
         cluster.kill(standby.primary)
         assert passes(cluster, "y1")["people"] == people == 300 * len(SITES) - 1
+
+
+def test_workers_leave_a_primary_that_has_lost_its_coordinator(cluster):
+    standby = Standby(cluster, "a")
+    with standby.running():
+        # Nothing listens at the proxy's address, and the worker tries the primary first.
+        amend(cluster.config(standby.primary), proxy=f"http://127.0.0.1:{free_port()}")
+        for name in ("a-worker-1", standby.primary):
+            cluster.kill(name)
+        for name in (standby.primary, "a-worker-1"):
+            cluster.start(name)
+        passes(cluster, "y0")
+
+
+def test_a_primary_without_its_files_leaves_the_site_to_the_standby(cluster):
+    def workers_doctor():
+        return cofit("doctor", cluster.config("a-worker-1"), check=False).stdout
+
+    standby, mount = Standby(cluster, "a"), cluster.state / "mounted.tsv"
+    assert "could not move to the gateway" in workers_doctor()
+    with standby.running():
+        assert "could not move to the gateway" not in workers_doctor()
+        cluster.kill(standby.primary)
+        standby.wait_until_served_by("standby")
+        amend(cluster.config(standby.primary), phenotypes=mount)
+        cluster.start(standby.primary)
+        until(lambda: "stands by" in cluster.log(standby.primary), "the primary")
+        # A sound primary would serve again after five seconds.
+        time.sleep(7)
+        passes(cluster, "y0")
+        mount.symlink_to(cluster.data / "sites/a/phenotypes.tsv")
+        standby.wait_until_served_by("primary")
 
 
 def test_the_standby_gets_the_sites_copy_of_the_ledger(tmp_path):

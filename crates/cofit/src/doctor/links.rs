@@ -118,11 +118,38 @@ impl DialTarget<'_> {
 }
 
 /// Returns whether the gateway at `address` takes workers now. One that stands by does not.
-pub(crate) async fn takes_workers(identity: &Identity, address: &str, key: PublicKey) -> bool {
-    let Ok(mut link) = TlsDialer::new(identity.clone()).dial(address, key).await else {
-        return false;
+async fn takes_workers(
+    identity: &Identity,
+    address: &str,
+    key: PublicKey,
+) -> std::io::Result<bool> {
+    let mut link = TlsDialer::new(identity.clone()).dial(address, key).await?;
+    Ok(handshake(&mut link, None).await.is_ok())
+}
+
+/// Does what [`gateway`] does for the one of a site's two gateways that serves, and checks that the worker could
+/// reach the other.
+pub(crate) async fn gateway_pair(
+    identity: &Identity,
+    [first, second]: [&str; 2],
+    key: PublicKey,
+    store: &Path,
+    findings: &mut Findings,
+) {
+    let takes = |address| takes_workers(identity, address, key);
+    let (serving, (setting, other, reached)) = match tokio::join!(takes(first), takes(second)) {
+        (Ok(true), reached) | (Ok(false), reached @ Err(_)) => {
+            (first, ("standby_gateway", second, reached))
+        }
+        (reached, _) => (second, ("gateway", first, reached)),
     };
-    handshake(&mut link, None).await.is_ok()
+    gateway(identity, serving, key, store, findings).await;
+    if let Err(error) = reached {
+        let finding = format!("this worker could not move to the gateway at {other}: {error}");
+        let remedy =
+            "start that gateway, or correct its address, and list this worker in its `worker_keys`";
+        findings.warn(setting, finding, remedy);
+    }
 }
 
 /// Checks that the gateway accepts this worker and its store, and names the site's slow workers.

@@ -57,11 +57,13 @@ pub(crate) async fn worker(config: &Loaded<WorkerConfig>, findings: &mut Finding
         findings.fail("imputation", finding, "move it to the gateway's");
     }
     let (identity, key) = (identity?, settings.gateway_key);
-    let address = match &settings.standby_gateway {
-        Some(standby) if !links::takes_workers(&identity, &settings.gateway, key).await => standby,
-        _ => &settings.gateway,
-    };
-    links::gateway(&identity, address, key, &store, findings).await;
+    match &settings.standby_gateway {
+        Some(standby) => {
+            links::gateway_pair(&identity, [&settings.gateway, standby], key, &store, findings)
+                .await
+        }
+        None => links::gateway(&identity, &settings.gateway, key, &store, findings).await,
+    }
     Some(())
 }
 

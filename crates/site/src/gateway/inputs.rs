@@ -276,6 +276,11 @@ pub(super) async fn watch_withdrawals(site: Arc<GatewayState>) {
         let sweep = move || {
             let entries = swept.input_files.withdrawals.last_digest();
             swept.pool.note_withdrawals(Digest::of("cofit list's state", &(entries, is_in_doubt)));
+            if swept.settings.role.is_some() {
+                let has_files = swept.settings.phenotypes.is_file()
+                    && swept.input_files.withdrawals.refresh().is_ok();
+                swept.pairing.has_files.store(has_files, Ordering::SeqCst);
+            }
             if standby_erasure::is_idle_standby(&swept) {
                 standby_erasure::erase_caches(&swept);
             }

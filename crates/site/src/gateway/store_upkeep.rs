@@ -6,6 +6,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cofit_core::durable;
@@ -45,9 +46,11 @@ impl ImportFailure {
 pub(super) async fn run(site: Arc<GatewayState>, worker_pool: impl Future<Output = ()>) {
     let failure = ImportFailure::new(&site.settings.state_dir);
     failure.clear();
+    site.pairing.has_store.store(site.settings.importer.is_none(), Ordering::SeqCst);
     let Some(importer) = &site.settings.importer else { return worker_pool.await };
     let model = importer.panel_model();
     import_at_start(importer, &failure).await;
+    site.pairing.has_store.store(true, Ordering::SeqCst);
     let scrub = importer.clone().keep_scrubbing();
     tokio::join!(biased; worker_pool, keep_store(&site, importer, model), scrub);
 }
