@@ -22,6 +22,9 @@ Otherwise it could take its own grant of a consent, published late, for the othe
 
 Only a site that has or has had two gateways sends decisions. Sending them for every site would also guard a single gateway that returns with empty disks. But every site would then have to confirm its withdrawal list after losing its key, and every ledger would grow.
 
+A standby waits if its primary has never described the files. That made 4 of 10 new pairs wait whose primary was killed as soon as the standby said that it stood by, since the ledger had no leader yet.
+Accepting any files then was rejected as unsafe. Instead a coordinator counts a standby as a spare only once the ledger has something of its site's, and waits up to five seconds for that before it tells it to stand by.
+
 ## What the description of the files holds
 
 | design | size for a million people, by arithmetic | verdict |

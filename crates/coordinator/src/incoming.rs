@@ -116,9 +116,10 @@ async fn await_session(
     while let FromSite::Paired(status) = message {
         if role.is_none() {
             let (sender, peer) = (link.sender.clone(), link.peer);
+            let has_decisions = || coordinator.view.has_sealed_parts(site);
             role = Some(tokio::select! {
                 biased;
-                role = coordinator.site_connections.await_turn(site, link, status) => role?,
+                role = coordinator.site_connections.await_turn(site, link, status, has_decisions) => role?,
                 () = coordinator.send_charters(sender, peer, Some(site), ToSite::Charter) => return None,
             });
         }

@@ -288,6 +288,14 @@ impl SiteRecords {
 }
 
 impl LedgerView {
+    /// Returns whether the ledger has encrypted withdrawals or decisions of `site`, under any of its names.
+    pub(crate) fn has_sealed_parts(&self, site: &SiteName) -> bool {
+        let former_names = self.charter().names_of(site);
+        let (mut names, registry) =
+            (former_names.iter().map(|it| &it.1).chain([site]), self.registry.borrow());
+        names.any(|name| registry.withdrawals.contains_key(name))
+    }
+
     /// Keeps the withdrawals of a `registry` that is being dropped.
     pub(crate) fn remember_withdrawals(&self, registry: ScanRegistry) {
         let mut earlier = lock(&self.earlier_withdrawals);

@@ -23,19 +23,29 @@ const RECONNECTION_TIME: Duration = Duration::from_secs(2);
 const RETURN_TIME: Duration = Duration::from_secs(5);
 /// How long a primary that could not use its disk is not tried again. The value is a choice.
 const UNSOUND_TIME: Duration = Duration::from_secs(60);
+/// How long a new standby is not told to stand by while the ledger lacks its primary's decisions. The value is a
+/// choice: they take a commit.
+const MAX_DECISIONS_TIME: Duration = Duration::from_secs(5);
 
 impl SiteConnections {
     /// Keeps a gateway waiting until it should serve its site, and tells it so. Returns its role, or `None`
     /// if its link ends first.
+    ///
+    /// `has_decisions` says whether the ledger has anything that the site's gateways have left there. Until it
+    /// has, a standby would accept no phenotypes, so it does not count as a spare.
     pub(crate) async fn await_turn(
         &self,
         site: &SiteName,
         link: &mut Link,
         mut status: PairStatus,
+        has_decisions: impl Fn() -> bool,
     ) -> Option<GatewayRole> {
         let (counters, mut has_been_told, mut since) = (self.counters_of(site), false, None);
+        let began = Instant::now();
         loop {
             let health = self.health(site);
+            let is_informed = status.role == GatewayRole::Primary || has_decisions();
+            let is_settled = is_informed || began.elapsed() > MAX_DECISIONS_TIME;
             let was_unsound = status.role == GatewayRole::Primary
                 && lock(&counters.last_unsound_primary)
                     .is_some_and(|at| at.elapsed() < UNSOUND_TIME);
@@ -50,12 +60,12 @@ impl SiteConnections {
                 link.sender.send(&ToSite::Serve);
                 return Some(status.role);
             }
-            if health.reachable && !std::mem::replace(&mut has_been_told, true) {
+            if health.reachable && is_settled && !std::mem::replace(&mut has_been_told, true) {
                 link.sender.send(&ToSite::StandBy);
             }
             if health.reachable && health.gateway_role.is_none() {
                 *lock(&counters.last_duplicate) = Some(Instant::now());
-            } else if status.is_sound {
+            } else if status.is_sound && is_informed {
                 *lock(&counters.last_spare) = Instant::now().checked_sub(link.sender.silent_for());
             }
             match timeout(POLL_INTERVAL, link.receiver.recv()).await {
