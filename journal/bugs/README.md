@@ -146,6 +146,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A BCF whose GP or HDS is text gives hard calls](bcf-text-probabilities-skipped.md)
 - [Another spelling hides a step of bcftools](bcftools-spelling-hides-step.md)
 - [Some amendments of an old copy were not repeated](branch-changes-not-repeated.md)
+- [A primary gateway without its files displaced a working standby](broken-primary-displaces-standby.md)
 - [A busy site counted as failing its checks](busy-site-fails-checks.md)
 - [A busy site confirms writes to files that were cut or overwritten under it](busy-site-misses-overwritten-files.md)
 - [Calls that plink2 made from stale dosages are used](calls-from-stale-dosages.md)
@@ -261,6 +262,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [`doctor` calls a store sound that its gateway cannot repair](doctor-misses-known-damage.md)
 - [`doctor` passes a node that cannot work](doctor-passes-dead-node.md)
 - [`doctor` passed a node whose files root had put back](doctor-passes-files-of-another-user.md)
+- [A worker's doctor passed although the worker could not reach the standby gateway](doctor-passes-unreachable-standby.md)
 - [`doctor` advised a promotion that loses published rows](doctor-says-promote.md)
 - [Some documents contradict each other](documents-contradict.md)
 - [A group that one site dominates can go unnoticed](dominated-group-unnoticed.md)
@@ -996,6 +998,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A withdrawn person's line can fail a scan](withdrawn-line-fails-scan.md)
 - [Withdrawn people's values were still counted, and decided scans](withdrawn-values-still-used.md)
 - [A site of women loses a short X that has DS and no calls](women-lose-short-x-without-calls.md)
+- [Workers stayed with a primary gateway that had failed but still ran](workers-stay-with-failed-primary.md)
 - [The example workflow took study 1.10 for 1.1](workflow-reads-study-as-number.md)
 - [The example workflow scanned another trait](workflow-scans-other-trait.md)
 - [The wrong allele of a major neighbour was subtracted](wrong-allele-of-neighbour-subtracted.md)

@@ -9,6 +9,7 @@
 **Cause.** A gateway released its workers only when a coordinator told it to stand by, which such a primary could not hear.
 
 **Fix.** A paired gateway also releases them once it has served no coordinator for ten seconds.
+The test that found this then showed another fault. A sound primary that was started within seconds of the failed one's last report lost the site to the standby for a minute. A disk error now ends with the process that reported it.
 
 **Cost.** While every coordinator is away for longer than that, such a site's workers are connected to neither gateway, and a worker's `doctor` fails.
 

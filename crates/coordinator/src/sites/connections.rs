@@ -267,10 +267,13 @@ impl SiteConnections {
         if last_role.zip(instance.1).is_some_and(|(last, role)| last != role) {
             // The site's two gateways take turns, and the other one's faults end with its turn.
             instances.clear();
-            *lock(&counters.last_disk_error) = None;
         }
         if instances.back() == Some(&instance) {
             return true;
+        }
+        if instance.1.is_some() {
+            // Another process's disk error must not have this one displaced.
+            *lock(&counters.last_disk_error) = None;
         }
         if instances.contains(&instance) {
             *lock(&counters.last_duplicate) = Some(Instant::now());
