@@ -102,6 +102,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A list made without `--ref` can have every deletion as an insertion](anchor-keeps-reversed-deletions.md)
 - [Annotations that miss a site's records turn carriers into non-carriers](annotations-that-miss-give-zeros.md)
 - [Commands called true answers altered after a site's key rotation](answers-verified-with-old-charter.md)
+- [The approval of a fit covers any conditioning variant or score](approval-covers-conditioning-variants.md)
 - [The approval of a look-up released the whole genome](approval-covers-other-variants.md)
 - [An approval of the pair check covered pairs that no hold had named](approval-covers-unlisted-pairs.md)
 - [An approval lifted checks that its hold had not named](approval-lifts-unnamed-check.md)
@@ -495,6 +496,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [`local up` failed after an upgrade if a site had removed its genotype files](local-up-needs-removed-files.md)
 - [`local up` overwrites the only charter](local-up-overwrites-charter.md)
 - [A log names a person with a genotype](log-names-person.md)
+- [The logarithm of a score chooses people](log-of-score-chooses-people.md)
 - [A gateway's log can quote a participant's value](log-quotes-value.md)
 - [A look-up waits for its analyst's long scans](look-up-waits.md)
 - [A look-up leaves out the scans in which a variant has another ID](lookup-drops-renamed-variant.md)
@@ -884,6 +886,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Other samples' HDS in a BCF from plink2 halves males](stray-hds-in-plink2-bcf.md)
 - [Participants' values stay in `history_dir` after `strict` is amended to `none`](strict-values-outlive-policy.md)
 - [A study's approval releases a difference of three people](study-approval-releases-distance.md)
+- [A study's approval releases one person's genotypes](study-approval-releases-outlier.md)
 - [A study's cells slip into an empty last column](study-cells-slip.md)
 - [A study's dry run admits rows that are then held](study-dry-run-misses-holds.md)
 - [A study's row that began with `#N/A` vanished](study-row-taken-for-comment.md)

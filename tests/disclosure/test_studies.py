@@ -46,8 +46,8 @@ def outcome(cluster, name="plan"):
     return states
 
 
-def approve(cluster, name="plan"):
-    return cluster.as_approver("study", "approve", name, "--reason", "minute 12")
+def approve(cluster, name="plan", *words):
+    return cluster.as_approver("study", "approve", name, "--reason", "minute 12", *words)
 
 
 def test_nobody_approves_holds_that_were_never_shown(cluster):
@@ -220,7 +220,7 @@ def test_one_hold_names_an_outlier_and_an_uneven_share(cluster):
     reason = cluster.outcome(scan_id)["reason"]
     assert "y3 has an extreme value" in reason and "share check: the trait y2" in reason
     assert outcome(cluster) == {"both": "held"}
-    approve(cluster)
+    approve(cluster, "plan", "--few-people")
     assert outcome(cluster) == {"both": "complete"}
     assert any("outlier" in it and "share" in it for it in cluster.scan_status(scan_id)["notices"])
 
@@ -299,5 +299,5 @@ def test_one_hold_names_a_lacking_site_and_an_outlier_in_a_site_covariate(cluste
     reason = cluster.outcome(scan_id)["reason"]
     assert "pair check" in reason and "y3 has an extreme value" in reason
     assert outcome(cluster) == {"both": "held"}
-    approve(cluster)
+    approve(cluster, "plan", "--few-people")
     assert outcome(cluster) == {"both": "complete"}

@@ -88,6 +88,8 @@ def verdict(cluster: Cluster, options: str) -> str:
         ("--no-variants --covar group*WIDE", "cannot be part of group*WIDE"),
         ("--no-variants --covar rint(WIDE)^2", "cannot be part of rint(WIDE)^2"),
         ("--no-variants --pheno log(WIDE)", "cannot be part of log(WIDE)"),
+        ("--no-variants --covar log(WIDE)", "cannot be part of log(WIDE)"),
+        ("--no-variants --site-covar log(WIDE)", "cannot be part of log(WIDE)"),
         ("--no-variants --covar rint(NINE)", "has under 10 variants"),
         ("--no-variants --cat-covar decile(ONE)", "has under 10 variants"),
         ("--no-variants --pheno ONE --rint-residuals", "has under 10 variants"),

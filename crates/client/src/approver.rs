@@ -88,7 +88,7 @@ impl Analyst {
     }
 
     /// Approves these holds of a study's scans, and returns the cause of each as the sites signed it.
-    /// All are verified first, and then recorded in one commit. One that lists a difference of a few
+    /// All are verified first, and then recorded in one commit. One that could expose under ten
     /// people is skipped and gives `None`, unless the approver `names_few_people`.
     ///
     /// # Errors
@@ -124,7 +124,7 @@ impl Analyst {
                 .remove(&request.digest())
                 .ok_or_else(|| untrusted("the sites did not sign this hold"))?;
             let is_covered = names_few_people
-                || checked.findings.0.open.iter().all(|it| it.few_people != Some(true));
+                || checked.findings.0.open.iter().all(|it| it.concerns_only_sites());
             causes.push(is_covered.then_some(cause));
             approvals.extend(is_covered.then(|| (id.clone(), approval)));
         }

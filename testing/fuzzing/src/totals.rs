@@ -216,6 +216,7 @@ async fn admit_twice(
         study: None,
         scan,
         variants: Default::default(),
+        scores: Default::default(),
         dry_run: false,
         approval: None,
     });

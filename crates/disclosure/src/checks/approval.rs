@@ -60,9 +60,21 @@ pub struct Finding {
     #[n(2)]
     pub earlier: Option<Earlier>,
     /// `Some(true)` if the difference may be of under ten people at a site, as any that fails the
-    /// distance check may.
+    /// distance check may. To judge a finding of any check, use [`Self::concerns_only_sites`].
     #[n(3)]
     pub few_people: Option<bool>,
+}
+
+impl Finding {
+    /// Returns whether it is known to expose no fewer than ten people. A study's approval releases any other
+    /// finding only if the approver asks for that. This goes by the check, so it also judges earlier releases' holds.
+    pub fn concerns_only_sites(&self) -> bool {
+        let Self { check, column: _, earlier: _, few_people } = self;
+        match check {
+            Check::Pair | Check::Share => *few_people != Some(true),
+            Check::Size | Check::Distance | Check::Outlier => false,
+        }
+    }
 }
 
 impl Cause {
@@ -81,19 +93,24 @@ impl Cause {
             Self::TooFewPeople => {
                 vec![Finding { check: Check::Size, column: None, earlier: None, few_people: None }]
             }
-            Self::Pair { column, role, listed, .. }
+            // A pair to which only sites outside the job object is not among those listed.
+            Self::Pair { column, role, listed, earlier: _ }
             | Self::SiteSets { column, role, listed }
             | Self::Controls { column, role, listed }
             | Self::Dominated { column, role, listed }
             | Self::OtherFill { column, role, listed }
-            | Self::WithoutCases { column, role, listed }
-            | Self::Remainder { column, role, listed }
-            | Self::Reranked { column, role, listed }
-            | Self::RepeatedOption { column, role, listed, .. } => {
-                // A pair to which only sites outside the job object is not among those listed.
+            | Self::Remainder { column, role, listed } => {
                 [&[finding(Check::Pair, column, *role)], &listed[..]].concat()
             }
-            Self::Distance { column, role, others, .. } => {
+            // No site counts the people whom these expose.
+            Self::WithoutCases { column, role, listed }
+            | Self::Reranked { column, role, listed }
+            | Self::RepeatedOption { column, role, listed, option: _ } => {
+                let first =
+                    Finding { few_people: Some(true), ..finding(Check::Pair, column, *role) };
+                [&[first], &listed[..]].concat()
+            }
+            Self::Distance { column, role, others, closeness: _ } => {
                 let all =
                     each(Check::Distance, &[&[(column.clone(), *role)], &others[..]].concat());
                 all.into_iter().map(|it| Finding { few_people: Some(true), ..it }).collect()
@@ -146,6 +163,7 @@ impl ApprovedHold {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::checks::{Concentration, Hold};
 
     #[test]
     fn an_approval_lifts_only_its_own_check_for_its_own_column() {
@@ -159,6 +177,27 @@ mod tests {
         assert!(!lifts(Check::Outlier, "age", Role::Covariate));
         assert!(!lifts(Check::Outlier, "age at visit", Role::Outcome));
         assert!(!lifts(Check::Distance, "age at visit", Role::Covariate));
+    }
+
+    #[test]
+    fn only_a_hold_that_is_known_to_be_about_sites_is_not_marked() {
+        let (column, role, listed) = (|| String::from("y"), Role::Outcome, Vec::new);
+        let share = Cause::Share { columns: vec![(column(), role, Concentration::FewSites)] };
+        let outlier = Cause::Outlier { columns: vec![(column(), role)] };
+        let option = "--case-freq".into();
+        for (cause, is_marked) in [
+            (share.clone(), false),
+            (Cause::SiteSets { column: column(), role, listed: listed() }, false),
+            (Cause::TooFewPeople, true),
+            (outlier.clone(), true),
+            (Cause::Several(vec![share, outlier]), true),
+            (Cause::Reranked { column: column(), role, listed: listed() }, true),
+            (Cause::WithoutCases { column: column(), role, listed: listed() }, true),
+            (Cause::RepeatedOption { column: column(), role, option, listed: listed() }, true),
+        ] {
+            assert_eq!(cause.findings().iter().all(Finding::concerns_only_sites), !is_marked);
+            assert_eq!(Hold::from(cause).to_string().contains(Hold::FEW_PEOPLE), is_marked);
+        }
     }
 
     #[test]

@@ -5,7 +5,8 @@
 //! the pair check is not enough: a rebuild makes changed values count as one, and a registered
 //! covariate is one whoever is analysed.
 //!
-//! An approval also covers only the variants that its own scan tested.
+//! An approval also covers only the variants that its own scan tested, as rows or as conditioning variants, and
+//! that scan's [scores](super::TestedScores).
 //!
 //! People may only leave. An approval outlasts their withdrawal if every site keeps its smallest and
 //! its largest value, since otherwise somebody else could take an outlier's place.
@@ -20,7 +21,7 @@ use super::evaluate::Evaluator;
 use super::history::{Consent, Known, View};
 use super::job::{CheckJob, Target};
 use super::pair::Pairs;
-use super::tested_variants::Extent;
+use super::tested_variants::{Extent, TestedVariants};
 use super::versions::Pair;
 use crate::counts::count_sites;
 
@@ -67,10 +68,18 @@ pub(crate) fn has_changed(job: &CheckJob, column: usize, entry: usize) -> bool {
 /// `column` tests.
 pub(crate) fn covers_variants(job: &CheckJob, column: usize, entry: usize) -> bool {
     let known = &job.view.entries[entry];
-    job.scan_of(column).map(|scan| scan.submission).is_some_and(|own| {
-        known.scan().is_some_and(|earlier| earlier.id == own.scan.id)
-            || known.variants.is_some_and(|variants| variants.includes(&own.variants))
-    })
+    let Some((own, earlier)) = job.scan_of(column).map(|it| it.submission).zip(known.scan()) else {
+        return false;
+    };
+    let is_approved = |tested: &TestedVariants| {
+        known.variants.is_some_and(|all| {
+            all.includes(tested)
+                || job
+                    .analysis(earlier)
+                    .is_some_and(|it| all.includes_with_conditioning(&it, tested))
+        })
+    };
+    earlier.id == own.scan.id || job.variants_beside(own, Some(earlier)).all(is_approved)
 }
 
 /// Returns the digests from which this site has agreed that a column may differ.
@@ -141,7 +150,9 @@ fn keeps_overlap(job: &CheckJob, column: usize, Consent { approved, other }: Con
         return true;
     };
     let (own, approved) = (own.submission, job.view.entries[approved].variants);
-    let has_overlap = |extent: &Extent| extent.includes_overlap(&own.variants, approved);
+    let has_overlap = |extent: &Extent| {
+        job.variants_beside(own, Some(earlier)).all(|it| extent.includes_overlap(it, approved))
+    };
     earlier.id == own.scan.id || other.and_then(|it| it.extent).is_some_and(has_overlap)
 }
 
@@ -213,9 +224,11 @@ pub(crate) async fn approved_distances(
 /// and all its variants.
 pub(crate) fn is_same_in_job(job: &CheckJob, pairs: &Pairs, column: usize, earlier: usize) -> bool {
     let is_same = |a: usize, b: usize| a == b || pairs.pair(a, Target::Column(b)).differs == 0;
-    let variants = |column| job.scan_of(column).map(|scan| &scan.submission.variants);
+    let submission = |column| job.scan_of(column).map(|scan| scan.submission);
     job.columns[column].spec.role == job.columns[earlier].spec.role
-        && variants(earlier).zip(variants(column)).is_some_and(|(all, own)| all.includes(own))
+        && submission(earlier).zip(submission(column)).is_some_and(|(all, own)| {
+            job.variants_beside(own, Some(&all.scan)).all(|it| all.variants.includes(it))
+        })
         && is_same(column, earlier)
         && is_same(job.people_of(column), job.people_of(earlier))
 }

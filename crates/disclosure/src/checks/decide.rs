@@ -227,11 +227,17 @@ impl Decider<'_> {
             let spec = &self.job.columns[column].spec;
             (spec.name.clone(), spec.role)
         };
+        let is_uncounted = |pair: (usize, Target)| {
+            pairs.changes.is_reranked(pair.1)
+                || pairs.shown_by_cases.contains(&pair)
+                || pairs.repeated_options.contains_key(&pair)
+        };
         let listed = Vec::from_iter(unapproved.map(|(column, target)| Finding {
             check: Check::Pair,
             column: Some(spec(column)),
             earlier: Some(self.job.earlier(scan, target)),
-            few_people: listed[&(column, target)].then_some(true),
+            few_people:
+                (listed[&(column, target)] || is_uncounted((column, target))).then_some(true),
         }));
         let (name, role) = spec(column);
         if pairs.changes.is_reranked(target)

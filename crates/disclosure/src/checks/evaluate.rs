@@ -52,7 +52,7 @@ type LocalScan = Result<(Digest, Vec<(ColumnSpec, Summary)>, Option<Summary>), S
 /// Computes and summarises columns for one job.
 pub(crate) struct Evaluator<'a> {
     consortium: &'a Consortium<'a>,
-    source: &'a dyn ColumnSource,
+    pub(crate) source: &'a dyn ColumnSource,
     digester: Digester,
     /// Whether each person's withdrawal has been accepted, by a rebuild or the site's first record.
     accepted: Vec<bool>,

@@ -34,7 +34,7 @@ impl fmt::Display for Hold {
         if !self.sites.is_empty() {
             write!(f, ". The sites concerned are {}", self.sites)?;
         }
-        if self.cause.findings().iter().any(|it| it.few_people == Some(true)) {
+        if !self.cause.findings().iter().all(Finding::concerns_only_sites) {
             write!(f, ". {}", Self::FEW_PEOPLE)?;
         }
         Ok(())

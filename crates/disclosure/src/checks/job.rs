@@ -5,15 +5,15 @@ use std::ops::Range;
 
 use cofit_core::defence::Defence;
 use cofit_core::shares::MIN_ANALYSED_PEOPLE;
-use cofit_core::{Policy, SecureSum, SiteSet};
+use cofit_core::{Analysis, Policy, SecureSum, SiteSet};
 
 use super::approval::{ApprovedHold, Check};
-use super::column::{ColumnSpec, Role, ScanDefinition};
+use super::column::{ColumnSource, ColumnSpec, Role, ScanDefinition};
 use super::digest::ColumnDigest;
 use super::evaluate::{Evaluated, Evaluator, Summary};
 use super::history::{Known, View};
 use super::screen::similar_entries;
-use super::tested_variants::{Extent, TestedVariants};
+use super::tested_variants::{Extent, TestedScores, TestedVariants};
 use super::unshared::SharedCovariates;
 use super::verdict::{Cause, CheckVerdict, Earlier, Hold};
 use crate::counts::count_sites;
@@ -30,6 +30,8 @@ pub struct Submission {
     pub scan: ScanDefinition,
     /// The variants that the scan tests.
     pub variants: TestedVariants,
+    /// The registered scores in its model.
+    pub scores: TestedScores,
     /// Whether the scan is only checked, and leaves no trace in the history.
     pub dry_run: bool,
     /// Identifies the scan's study, if it has one.
@@ -51,6 +53,7 @@ pub(crate) enum Pass {
 pub(crate) struct CheckJob<'a> {
     pub(crate) consortium: &'a Consortium<'a>,
     pub(crate) view: &'a View<'a>,
+    source: &'a dyn ColumnSource,
     pub(crate) pass: Pass,
     pub(crate) scans: Vec<Scan<'a>>,
     /// The columns of the scans that passed the size check, in order. They follow the column of
@@ -129,7 +132,7 @@ impl<'a> CheckJob<'a> {
         view: &'a View<'a>,
         submissions: &'a [Submission],
         evaluated: &[Evaluated],
-        evaluator: &Evaluator<'_>,
+        evaluator: &Evaluator<'a>,
         pass: Pass,
         sum: &mut impl SecureSum,
     ) -> Self {
@@ -157,7 +160,9 @@ impl<'a> CheckJob<'a> {
         let totals = count_sites(flags.collect(), sum).await;
 
         let (scans, columns) = (Vec::new(), Vec::new());
-        let mut job = Self { consortium, view, pass, scans, columns, similar_entries: Vec::new() };
+        let source = evaluator.source;
+        let mut job =
+            Self { consortium, view, source, pass, scans, columns, similar_entries: Vec::new() };
         let is_everyone =
             |known: &Known| known.scan().is_none() && known.sites() == consortium.sites;
         if !view.entries.iter().any(is_everyone) {
@@ -291,6 +296,21 @@ impl<'a> CheckJob<'a> {
                 (0..=index).rfind(is_people).map(Target::Entry)
             }
         }
+    }
+
+    /// Returns the analysis of a scan of the job or the history.
+    pub(crate) fn analysis(&self, scan: &ScanDefinition) -> Option<Analysis> {
+        self.source.analysis(&scan.recipe)
+    }
+
+    /// Yields the variants that `own` tests, and then those of its scores, unless the `earlier` scan had these too.
+    /// Whatever passes because of that scan must pass for each.
+    pub(crate) fn variants_beside<'s>(
+        &self,
+        own: &'s Submission,
+        earlier: Option<&ScanDefinition>,
+    ) -> impl Iterator<Item = &'s TestedVariants> + use<'s> {
+        [&own.variants].into_iter().chain(own.scores.beyond(|| self.analysis(earlier?)))
     }
 
     /// Returns whether the scan with this `extent` tested every variant that the scan of `column` does.

@@ -54,7 +54,7 @@ pub use job::Submission;
 pub use lost_values::{recipes_with_lost_values, restore_values};
 pub use rebuild::{RebuildScans, Rebuilt, rebuild};
 pub use study::is_dry_run_of_study;
-pub use tested_variants::TestedVariants;
+pub use tested_variants::{TestedScores, TestedVariants};
 pub use verdict::{
     Cause, Change, CheckResult, CheckVerdict, Closeness, Concentration, CoveredColumn, Earlier,
     Fingerprints, Hold, Voters,

@@ -3,14 +3,37 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use cofit_core::{Digest, VariantIndex};
+use cofit_core::{Analysis, Digest, VariantIndex};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 /// The most ranges that an [`Extent`] lists. It bounds the size of a record.
 const MAX_EXTENT_RANGES: usize = 64;
 
-/// The variants that a scan tests.
+/// The registered scores in a scan's model.
+///
+/// A score's coefficient shows a sum over its variants, so it needs an approval of them all, or of that score.
+/// Its own approval does not cover their rows, nor another score of them, which show more.
+#[derive(Clone, Debug, Default)]
+pub struct TestedScores {
+    /// Their names, which are none for most scans.
+    pub names: Vec<String>,
+    /// The variants over which they may sum.
+    pub variants: TestedVariants,
+}
+
+impl TestedScores {
+    /// Returns their variants, unless the `earlier` analysis had all these scores too.
+    pub(crate) fn beyond(
+        &self,
+        earlier: impl FnOnce() -> Option<Analysis>,
+    ) -> Option<&TestedVariants> {
+        let has_all = |it: Analysis| self.names.iter().all(|name| it.columns().any(|c| c == name));
+        (!self.names.is_empty() && !earlier().is_some_and(has_all)).then_some(&self.variants)
+    }
+}
+
+/// The variants that a scan tests, as rows or as conditioning variants.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(from = "StoredVariants", into = "StoredVariants")]
 pub struct TestedVariants {
@@ -74,6 +97,19 @@ impl TestedVariants {
             self.ranges.get(at).is_some_and(|own| own.start <= range.start)
         };
         self.list == other.list && other.ranges.iter().all(includes)
+    }
+
+    /// Returns whether each of `other` is among these or the conditioning variants of `analysis`.
+    ///
+    /// Releases up to 0.5.0 recorded only the rows of an approved scan.
+    pub(crate) fn includes_with_conditioning(&self, analysis: &Analysis, other: &Self) -> bool {
+        let is_included = |variant| {
+            self.first_from(variant) == Some(variant)
+                || analysis.conditioning.iter().any(|it| it.variant == variant)
+        };
+        !analysis.conditioning.is_empty()
+            && self.list == other.list
+            && other.ranges.iter().cloned().flatten().all(is_included)
     }
 
     /// Returns those of these variants that may be among `other`, which is all of them in another list.
@@ -194,6 +230,16 @@ mod tests {
     fn two_scans_share_the_overlaps_of_their_ranges() {
         let shared = tested([1, 2, 3, 7, 8, 20]).shared_with(&tested([0, 1, 3, 4, 5, 6, 7, 21]));
         assert_eq!(shared.ranges, [1..2, 3..4, 7..8]);
+    }
+
+    #[test]
+    fn an_approval_that_recorded_only_rows_covers_its_own_conditioning_variants() {
+        let named = cofit_core::NamedVariant { variant: 9, name: "rs9".into() };
+        let analysis = Analysis { conditioning: vec![named], ..Analysis::default() };
+        let covers = |other: &[_]| {
+            tested(2..5).includes_with_conditioning(&analysis, &tested(other.to_vec()))
+        };
+        assert!(covers(&[2, 4, 9]) && covers(&[9]) && !covers(&[2, 8]) && !covers(&[9, 10]));
     }
 
     #[test]

@@ -193,6 +193,7 @@ impl Network {
             study: None,
             scan,
             variants: TestedVariants::new(Digest::default(), 0..10),
+            scores: Default::default(),
             dry_run: false,
             approval: None,
         }

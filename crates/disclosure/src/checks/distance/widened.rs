@@ -32,7 +32,7 @@ pub(super) async fn sum(
     let approved = Vec::from_iter(job.view.entries.iter().filter(is_set).filter(is_approved));
     let (mut repeats, mut are_covered) = (Vec::new(), Vec::new());
     for &column in sets.iter().filter(|_| !approved.is_empty()) {
-        let Some(own) = job.scan_of(column).map(|scan| &scan.submission.variants) else { continue };
+        let Some(own) = job.scan_of(column).map(|scan| scan.submission) else { continue };
         let mut repeated = pairs
             .notable_targets(column)
             .filter_map(|target| match target {
@@ -43,9 +43,10 @@ pub(super) async fn sum(
             })
             .peekable();
         let covers = |known: &Known| {
-            known
-                .extent
-                .is_none_or(|all| approved.iter().all(|it| all.includes_overlap(own, it.variants)))
+            known.extent.is_none_or(|all| {
+                job.variants_beside(own, known.scan())
+                    .all(|own| approved.iter().all(|it| all.includes_overlap(own, it.variants)))
+            })
         };
         if repeated.peek().is_some() {
             repeats.push(column);

@@ -17,7 +17,9 @@ use super::earlier_variants::conditional_scans;
 use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
 use super::near_duplicates::{self, Among, Comparisons};
 use super::recipe::{self, ColumnPermission, Rejection};
-use super::{DeclineReason, VerifiedScan, frozen_genotypes, missing_calls, registered};
+use super::{
+    DeclineReason, VerifiedScan, frozen_genotypes, missing_calls, registered, tested_genotypes,
+};
 use crate::ConsentRequest;
 
 const NEEDS_CARRYING_OVER: &str = "the history of scans is from an earlier release of cofit, and \
@@ -62,7 +64,8 @@ pub(super) async fn decide(
         [alone] => alone.earlier_plans.read_data(site, manifest, alone.scan, &alone.sites).await?.0,
         _ => SiteData::read(site, manifest)?,
     };
-    let tested = Vec::from_iter(scans.iter().map(|scan| &scan.request.variants));
+    let tested = Vec::from_iter(scans.iter().map(|scan| tested_genotypes::variants(&scan.request)));
+    let tested = Vec::from_iter(&tested);
     let layout = &freeze.record.request.layout;
     let after_x = layout.autosomes.end.max(layout.x.end);
     data.missing_calls = Some((missing_calls::find(site, &data.manifest, &tested).await?, after_x));
@@ -332,10 +335,11 @@ fn submission(
     let scan = ScanDefinition { id: request.id().0, recipe, sites };
     let variants = checks::TestedVariants::new(
         applicant.scan.freeze.record.request.list,
-        request.variants.iter(),
+        tested_genotypes::variants(request).iter(),
     );
+    let scores = tested_genotypes::scores(run.site, applicant.scan);
     let study = request.study().map(|place| place.plan);
-    Submission { scan, variants, study, dry_run: request.dry_run, approval }
+    Submission { scan, variants, scores, study, dry_run: request.dry_run, approval }
 }
 
 /// Turns the verdict of the checks into a ruling, and asks this site's operator for any consent.
@@ -374,7 +378,7 @@ fn ruling(
                 if sites.contains(&run.site.name) {
                     let (scan, approvals) =
                         (&applicant.scan.description, checked.approvals.join("; "));
-                    let variants = applicant.scan.request.variants.iter().count();
+                    let variants = tested_genotypes::variants(&applicant.scan.request).count();
                     let description = format!(
                         "{scan}; variants: {variants}; {approvals}. Its results could expose this site's own sums, or one of its participants"
                     );

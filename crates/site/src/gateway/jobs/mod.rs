@@ -40,6 +40,7 @@ mod row_rules;
 mod score_rules;
 mod site_job;
 mod site_pcs;
+mod tested_genotypes;
 mod traits;
 mod variant_list;
 pub(super) mod variant_sample;

@@ -3,7 +3,7 @@
 //! A score is a weighted sum of variants, so whatever the rules for rows forbid for one variant, a score of few must
 //! not give. `journal/fits-and-scores.md` has the attacks. [`plan`](super::plan) has the rule that needs the people.
 
-use cofit_core::{Expression, SecureSum, decile_argument};
+use cofit_core::{Expression, ModelOptions, SecureSum, decile_argument};
 use cofit_protocol::ScanRequest;
 
 use super::GatewayState;
@@ -55,10 +55,26 @@ fn misuse(
     count: usize,
 ) -> Option<String> {
     let analysis = &request.analysis;
+    // A new option must be judged here if it transforms a column, or chooses people by one.
+    let ModelOptions {
+        rint_residuals,
+        // The table of phenotypes refuses a score in these, as it does in a filter or a stratum.
+        time: _,
+        entry: _,
+        // These read no column.
+        info: _,
+        case_frequencies: _,
+        coding: _,
+        heterogeneity: _,
+        masks: _,
+        polygenic: _,
+        site_pcs: _,
+        autosomes: _,
+    } = analysis.options;
     let (plain, ranked) =
         (Expression::Column(name), Expression::Rint(Expression::Column(name).into()));
     let terms = Vec::from_iter(analysis.expressions().filter(|it| it.1.columns().contains(&name)));
-    let is_ranked = terms.iter().any(|it| it.1 == ranked || analysis.options.rint_residuals)
+    let is_ranked = terms.iter().any(|it| it.1 == ranked || rint_residuals)
         || analysis.categorical.iter().any(|it| decile_argument(it) == Some(name));
     let has_variants = request.variants.count() > 0;
     let is_by_site = terms.iter().any(|it| analysis.site_covariates.contains(it.0));
