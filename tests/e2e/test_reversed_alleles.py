@@ -291,6 +291,9 @@ def test_no_two_freezes_differ_by_an_unchanged_sites_part(start, tmp_path, sites
     withheld = [row["ID"] for row in rows if row["STATUS"] != "OK"]
     assert withheld == listed(cluster, "a") == list(map(variant_id, REVERSED))
     assert len(notices) == 1 and "they are withheld" in notices[0]
+    cluster.wait(scan := cluster.submit(*MODEL.arguments()))
+    cluster.run("scan", "withheld", scan, "--out", tmp_path / "withheld.tsv")
+    assert (tmp_path / "withheld.tsv").read_text().count("earlier_scan") == len(REVERSED)
     conditioned = cluster.submit(*MODEL.arguments(), "--condition", withheld[0])
     assert "site a seems to count its other allele" in cluster.outcome(conditioned)["reason"]
 

@@ -369,18 +369,8 @@ impl RequestHandler<'_> {
         let (event_key, uploaded) =
             (format!("frozen/{}", request.body.digest()), UploadedBytes::default());
         let purpose = (SiteRequest::Freeze, request.digest());
-        let latest = self.coordinator.view.registry.borrow().freezes.last().copied();
-        let mut earlier = None;
-        if let Some(digest) = latest {
-            let bytes = self
-                .coordinator
-                .view
-                .document(&keys::freeze(&digest))
-                .await
-                .map_err(request_error)?;
-            earlier = cofit_protocol::Certified::from_bytes(&bytes).ok().map(Box::new);
-        }
-        let job = Job::Freeze(Box::new(request), list, earlier);
+        let earlier = crate::earlier_freezes::summarise(self.coordinator, &request.body).await;
+        let job = Job::Freeze(Box::new(request), list, Box::new(earlier.map_err(request_error)?));
         let mut attempts = JobAttempts::new(&sites, job, None, &uploaded);
         let attempt = self.coordinator.epochs.attempt(&mut attempts);
         let finished =

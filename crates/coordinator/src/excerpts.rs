@@ -142,7 +142,7 @@ async fn load(
 }
 
 /// Joins the parts of a list, or returns `None` if it is too large for one peer's memory.
-async fn list_bytes(
+pub(crate) async fn list_bytes(
     coordinator: &Coordinator,
     parts: &[Digest],
 ) -> Result<Option<Vec<u8>>, LedgerError> {

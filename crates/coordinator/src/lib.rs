@@ -37,6 +37,7 @@ mod api;
 mod charter;
 mod completions;
 mod control;
+mod earlier_freezes;
 mod excerpts;
 mod exchange;
 mod hand_over;

@@ -75,9 +75,7 @@ impl Census {
             changes.push((variant, if is_reducible { code | REDUCIBLE } else { code }));
         }
         for (variant, code) in changes.into_iter().chain(closed.map(|it| (it, CLOSED))) {
-            if let Some(bytes) = tables.codes.as_chunks_mut().0.get_mut(variant as usize) {
-                *bytes = code.to_le_bytes();
-            }
+            tables.set_code(variant, code);
         }
         VariantEligibility::pack(tables)
     }
@@ -113,6 +111,12 @@ struct Tables {
 }
 
 impl Tables {
+    fn set_code(&mut self, variant: VariantIndex, code: u16) {
+        if let Some(bytes) = self.codes.as_chunks_mut().0.get_mut(variant as usize) {
+            *bytes = code.to_le_bytes();
+        }
+    }
+
     /// Returns the code of a set of `holders`, and numbers the set if it is new and a number is left.
     fn code_of(&mut self, holders: &[u8], numbers: &mut BTreeMap<Vec<u8>, u16>) -> u16 {
         if !numbers.contains_key(holders) && numbers.len() + 1 < usize::from(UNLISTED) {
@@ -162,6 +166,20 @@ impl VariantEligibility {
         self.carried_widely(variant) && !self.reducible(variant)
     }
 
+    /// Returns the census in which the variants in `whole` need every group, and those in `closed` are closed.
+    #[must_use]
+    pub fn restricted(self, whole: &[VariantIndex], closed: &[VariantIndex]) -> Self {
+        if whole.is_empty() && closed.is_empty() {
+            return self;
+        }
+        let mut tables = Tables::clone(&self.tables);
+        let changes = whole.iter().map(|&it| (it, self.holder_set(it)));
+        for (variant, code) in changes.chain(closed.iter().map(|&it| (it, CLOSED))) {
+            tables.set_code(variant, code);
+        }
+        Self::pack(tables)
+    }
+
     /// Returns the number of a variant's set of holders.
     pub fn holder_set(&self, variant: VariantIndex) -> u16 {
         self.code(variant) & !REDUCIBLE
@@ -180,7 +198,7 @@ impl VariantEligibility {
     }
 
     /// Returns at least how many of `sites` hold a widely carried variant in their files.
-    pub(crate) fn holders_among(
+    pub fn holders_among(
         &self,
         variant: VariantIndex,
         freeze_sites: &SiteSet,

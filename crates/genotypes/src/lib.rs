@@ -81,6 +81,7 @@ pub use variants::{
     Anchor, AnchorReport, ChromosomeKey, Excerpt, ExcerptSource, FREQUENCY_BINS,
     GENOME_WIDE_LOG10P, GeneFiles, GeneTable, GeneUnits, GenomePosition, HAPLOID_X, IdentityProof,
     ListExcerpt, ListUnion, Locus, MAX_EXCERPT_VARIANTS, MAX_LOCUS_GAP_BASES, Mask, OfferedExcerpt,
-    PoolReport, Unit, Variant, VariantList, VariantListBuilder, VariantNames, VariantQuery,
-    chromosome_covers, chromosome_key, is_pseudoautosomal, symbolic, usual_build_name,
+    PoolReport, Unit, Variant, VariantList, VariantListBuilder, VariantMoves, VariantNames,
+    VariantQuery, chromosome_covers, chromosome_key, is_pseudoautosomal, symbolic,
+    usual_build_name,
 };

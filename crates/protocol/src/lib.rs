@@ -36,6 +36,7 @@ mod charter;
 mod charter_policy;
 mod control;
 mod definition;
+mod earlier_freezes;
 mod fit;
 mod following;
 mod forks;
@@ -76,6 +77,7 @@ pub use charter::{Charter, CharterError, Coordinator, Custodian, Member, parse_t
 pub use cofit_phenotypes::RegisteredScore;
 pub use control::ControlRequest;
 pub use definition::FitDefinition;
+pub use earlier_freezes::{EarlierFreezes, ScannedFreeze, VariantFlags};
 pub use fit::Fit;
 pub use health::HealthReport;
 pub use heterogeneity::{Heterogeneity, OfferedLeads};
@@ -88,7 +90,7 @@ pub use polygenic::{OffsetSource, PooledScore, SourceScan};
 pub use quality::QualityVerdicts;
 pub use records::{
     Admitted, Freeze, FreezeDetails, Plan, PlanDetails, ReversedVariants, SeparatedFit,
-    StandingConsents, Verdict, Weightless, keys,
+    SetAsideDosages, StandingConsents, Verdict, Weightless, keys,
 };
 pub use request::{AnnotatedList, FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};
 pub use rounding::published_frequency;

@@ -47,6 +47,9 @@ pub struct FreezeDetails {
     /// The genes' units that are withheld because some site's pools have changed, in ascending order, if any are.
     #[n(2)]
     pub changed_units: Option<Vec<VariantIndex>>,
+    /// The same for variants that are not shared among the sites that a scan of an earlier freeze left out.
+    #[n(3)]
+    pub unshared: Option<Vec<VariantIndex>>,
 }
 
 /// The variants at which the other sites have outvoted one, which so seems to count the other allele.
@@ -56,13 +59,44 @@ pub struct ReversedVariants {
     /// Those that are missing at that site.
     #[n(0)]
     pub missing: Vec<VariantIndex>,
-    /// Those that are withheld everywhere, since an earlier freeze has them with the same genotypes of that
-    /// site. Two rows would otherwise differ by its own sums.
+    /// Those that are withheld everywhere, since an earlier row may have the same dosages of that
+    /// site, or lack them. Two rows would otherwise differ by its own sums.
     #[n(1)]
     pub withheld: Vec<VariantIndex>,
+    /// How the site recognises them in a later freeze. Release 0.5.0 did not record that.
+    #[n(2)]
+    pub dosages: Option<SetAsideDosages>,
+}
+
+/// Keyed checksums of one site's dosages, which only that site can compare.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize, minicbor::Encode, minicbor::Decode)]
+pub struct SetAsideDosages {
+    /// Identifies the key.
+    #[n(0)]
+    pub key: u64,
+    /// Those that only missing variants have, or had before they left the list.
+    #[n(1)]
+    pub unique: Vec<u64>,
+    /// Those of missing variants that others have too, and of those that are withheld since they may have been missing.
+    #[n(2)]
+    pub others: Vec<u64>,
+}
+
+impl ReversedVariants {
+    /// Yields the variants that some earlier row may lack this site at.
+    pub fn carried(&self) -> impl Iterator<Item = VariantIndex> {
+        self.missing.iter().chain(self.withheld.iter().filter(|_| self.dosages.is_some())).copied()
+    }
 }
 
 impl Freeze {
+    /// Returns whether a variant is withheld because of the rows of earlier freezes.
+    pub fn is_closed_by_earlier_rows(&self, variant: VariantIndex) -> bool {
+        let FreezeDetails { reversed, changed_units, unshared, .. } = &self.details.0;
+        let outvoted = reversed.iter().flatten().map(|it| &it.withheld);
+        outvoted.chain(changed_units).chain(unshared).any(|it| it.binary_search(&variant).is_ok())
+    }
+
     /// Returns the units that are withheld because some site's pools have changed, in ascending order.
     pub fn changed_units(&self) -> &[VariantIndex] {
         self.details.0.changed_units.as_deref().unwrap_or_default()
@@ -71,7 +105,7 @@ impl Freeze {
     /// Returns what `site` has set aside.
     pub fn reversed_at(&self, site: &SiteName) -> &ReversedVariants {
         const NONE: &ReversedVariants =
-            &ReversedVariants { missing: Vec::new(), withheld: Vec::new() };
+            &ReversedVariants { missing: Vec::new(), withheld: Vec::new(), dosages: None };
         let of_sites = self.details.0.reversed.as_deref().unwrap_or_default();
         self.sites.index_of(site).and_then(|index| of_sites.get(index)).unwrap_or(NONE)
     }

@@ -125,9 +125,8 @@ pub enum JobContext {
 /// A computation that takes some rounds of secure sums and ends in a signed record.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Job {
-    /// Produces a [`Freeze`] for this request, if every site has imported against this list. The last
-    /// field is the ledger's latest freeze, which says what each site has set aside so far.
-    Freeze(Box<Signed<FreezeRequest>>, AnnotatedList, Option<Box<Certified<Freeze>>>),
+    /// Produces a [`Freeze`] for this request, if every site has imported against this list.
+    Freeze(Box<Signed<FreezeRequest>>, AnnotatedList, Box<crate::EarlierFreezes>),
     /// Fits a scan's null model, and produces a [`Plan`].
     Plan {
         /// The context that holds the scan's request.

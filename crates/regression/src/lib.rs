@@ -79,7 +79,7 @@ pub use null::{
 };
 pub use p_value::{normal_log10p, student_log10p};
 pub use scan_options::{PartRules, ScanOptions, VariantPart};
-pub use shares::{PatternOf, ShareRule};
+pub use shares::{CarrierShares, PatternOf, ShareRule};
 pub use site_basis::{BasisOutline, BasisSummary, SiteBasis};
 pub use task::{
     Centring, CodeSum, CoxPoint, CrossProducts, DosageCounts, Evaluation, ExactCentre, ExactCoding,

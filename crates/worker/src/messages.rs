@@ -216,6 +216,8 @@ pub enum ChunkQuery {
     Linkage(Vec<VariantIndex>),
     /// Asks for the carriers of a few rare variants of the chunk.
     Carriers(Vec<VariantIndex>),
+    /// Asks for a checksum of the dosages of every variant in the chunk.
+    Checksums,
 }
 
 /// A worker's first message, which says what it can do.
@@ -268,6 +270,8 @@ pub enum TaskOutput {
     /// The answer to [`ChunkQuery::Summary`], with one entry for each variant. One with too few calls has no
     /// frequency.
     Summary(Vec<(VariantSummary, Option<RoughFrequency>)>),
+    /// The answer to [`ChunkQuery::Checksums`], with `None` for a variant that the site lacks.
+    Checksums(Vec<Option<u64>>),
     /// The answer to [`ChunkQuery::Dosages`], with NaN for a missing call.
     Dosages(Vec<f64>),
     /// The answer to [`ChunkQuery::Survey`].

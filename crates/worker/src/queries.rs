@@ -35,6 +35,7 @@ impl ChunkQuery {
             Self::Summary { enough, genotype } => {
                 TaskOutput::Summary(summarise(source, chunk, enough, genotype)?)
             }
+            Self::Checksums => TaskOutput::Checksums(source.read(chunk, &[])?.checksums()),
             Self::List(digest, query) => TaskOutput::List(
                 source.importer.as_ref().and_then(|it| query.answer(&it.list().ok()?, digest)),
             ),

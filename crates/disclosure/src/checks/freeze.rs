@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use cofit_core::{Digest, SecureSum, SiteSet};
+use cofit_core::{Digest, SecureSum, SiteName, SiteSet};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -120,6 +120,11 @@ pub async fn accept_freeze(
 }
 
 impl History {
+    /// Returns whether a scan has been admitted with a site of this name.
+    pub fn has_scanned_site(&self, site: &SiteName) -> bool {
+        self.bodies().any(|body| !body.scans.is_empty() && body.sites.contains(site))
+    }
+
     /// Returns whether a scan has been admitted while this site had these genotypes in the last accepted freeze.
     /// Only its own fingerprints can match, under whichever name it had then.
     pub fn has_scanned(&self, store: GenotypeDigests) -> bool {

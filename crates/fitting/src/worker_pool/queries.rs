@@ -62,6 +62,14 @@ impl WorkerPool {
         all
     }
 
+    /// Yields a checksum of the dosages of every variant of these `chunks` in order, or `None` if the site lacks it.
+    pub fn checksums(&self, chunks: &[PinnedChunk]) -> impl Stream<Item = Option<u64>> {
+        self.ask_each(chunks, ChunkQuery::Checksums).flat_map(|output| match output {
+            TaskOutput::Checksums(all) => stream::iter(all),
+            _ => unreachable!("the scheduler checks every output against its task"),
+        })
+    }
+
     /// Starts to measure the linkage between neighbours among these ascending
     /// `variants`, and returns a future of the results.
     pub fn linkage(

@@ -80,9 +80,9 @@ impl TaskKind {
     ///
     /// A small store answers a pass's query far sooner than the next can arrive, so many must be waiting.
     pub(super) fn share_of_slot(&self, samples: usize) -> f64 {
-        use ChunkQuery::{Linkage, MissingCalls, Summary};
+        use ChunkQuery::{Checksums, Linkage, MissingCalls, Summary};
         match self {
-            Self::Describe(Summary { .. } | Linkage(_) | MissingCalls) => {
+            Self::Describe(Summary { .. } | Linkage(_) | MissingCalls | Checksums) => {
                 (samples as f64 / FULL_QUERY_SAMPLES).clamp(MIN_SHARE_OF_SLOT, 1.0)
             }
             _ => 1.0,
@@ -107,6 +107,7 @@ impl TaskKind {
             (Self::Describe(ChunkQuery::Survey(..)), TaskOutput::Survey(_))
             | (Self::Describe(ChunkQuery::List(..)), TaskOutput::List(_))
             | (Self::Describe(ChunkQuery::MissingCalls), TaskOutput::MissingCalls(_))
+            | (Self::Describe(ChunkQuery::Checksums), TaskOutput::Checksums(_))
             | (Self::Describe(ChunkQuery::Copy), TaskOutput::Copy(_))
             | (Self::Describe(ChunkQuery::Summary { .. }), TaskOutput::Summary(_)) => true,
             (Self::Describe(ChunkQuery::Linkage(variants)), TaskOutput::Linkage(measured)) => {

@@ -266,6 +266,11 @@ impl Chunk {
         self.entries.iter().map(summary).collect()
     }
 
+    /// Returns a checksum of each variant's dosages, which does not depend on its place, or `None` if the site lacks it.
+    pub fn checksums(&self) -> Vec<Option<u64>> {
+        self.entries.iter().map(|it| (it.length > 0).then_some(it.checksum as u64)).collect()
+    }
+
     /// Returns the rough frequency of each variant that has `min_calls` calls.
     pub fn rough_frequencies(&self, min_calls: u32) -> Vec<Option<RoughFrequency>> {
         let frequency = |entry| RoughFrequency::of(entry, self.sample_count, min_calls);

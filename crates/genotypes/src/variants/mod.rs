@@ -11,6 +11,7 @@ mod genes;
 mod identities;
 mod list_excerpt;
 mod loci;
+mod moves;
 mod names;
 pub mod symbolic;
 mod tsv;
@@ -39,6 +40,7 @@ pub use genes::{FREQUENCY_BINS, GeneFiles, GeneTable, GeneUnits, Mask, PoolRepor
 pub use identities::IdentityProof;
 pub use list_excerpt::ListExcerpt;
 pub use loci::{GENOME_WIDE_LOG10P, Locus, MAX_LOCUS_GAP_BASES};
+pub use moves::VariantMoves;
 pub use names::VariantNames;
 pub use union::ListUnion;
 

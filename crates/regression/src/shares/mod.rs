@@ -19,6 +19,7 @@
 //! has the rounds.
 
 mod comparison;
+mod of_freeze;
 #[cfg(test)]
 mod tests;
 
@@ -29,6 +30,7 @@ use cofit_core::sum::Forecast;
 use cofit_core::{Columns, Digest, SecureSum, VariantIndex};
 
 pub(crate) use self::comparison::{Comparer, Term, vote};
+pub use self::of_freeze::CarrierShares;
 use crate::batch::add_fields;
 use crate::linalg::total;
 use crate::null::squares_about_mean;

@@ -19,7 +19,7 @@ pub struct ReversalNote {
     /// The digest of the variant list in which they are counted.
     pub list: Digest,
     /// The digest of the site's genotypes.
-    genotypes: Digest,
+    pub(super) genotypes: Digest,
     /// The variants.
     pub variants: ReversedVariants,
 }
@@ -71,7 +71,7 @@ pub(super) fn warnings(
     freeze: &Freeze,
     conditioning: &[NamedVariant],
 ) -> Vec<SiteWarning> {
-    let ReversedVariants { missing, withheld } = freeze.reversed_at(&site.name);
+    let ReversedVariants { missing, withheld, .. } = freeze.reversed_at(&site.name);
     let effects = [
         ("reversed variants", missing, "they are missing at that site"),
         (

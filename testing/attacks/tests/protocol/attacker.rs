@@ -316,7 +316,7 @@ impl MaliciousCoordinator {
     }
 
     pub(crate) fn freeze_job(&self, request: Signed<FreezeRequest>) -> Job {
-        Job::Freeze(Box::new(request), (&self.testbed.list).into(), None)
+        Job::Freeze(Box::new(request), (&self.testbed.list).into(), Box::default())
     }
 
     pub(crate) async fn take_freeze(&mut self, epoch: Epoch) -> Finished {

@@ -210,7 +210,7 @@ pub(super) fn share_rule(
     columns: &Columns,
     consents: bool,
 ) -> Option<ShareRule> {
-    let secret = site.identity().keyed_digest("cofit blur of a variant's shares", &[]);
+    let secret = share_secret(site);
     let groups = privacy_groups(site, scan, |_| true);
     let analysis = &scan.request.analysis;
     let selects_people = analysis.stratum.is_some() || !analysis.filters.is_empty();
@@ -218,6 +218,11 @@ pub(super) fn share_rule(
         if selects_people { columns.analysed.len() - columns.analysed_count() } else { 0 };
     let rule = applies(site).then(|| ShareRule::new(columns, consents, secret, groups))?;
     Some(if site.charter().rules.policy == Policy::Strict { rule.strict(outside) } else { rule })
+}
+
+/// Returns the secret that blurs this site's part of a variant in the test of its shares.
+pub(super) fn share_secret(site: &GatewayState) -> cofit_core::Digest {
+    site.identity().keyed_digest("cofit blur of a variant's shares", &[])
 }
 
 /// Returns whether this site allows results of a plan that are nearly its own. A standing consent counts only

@@ -5,13 +5,15 @@ use std::sync::Arc;
 use cofit_core::{Digest, SecureSum, SiteSet, VariantIndex};
 use cofit_disclosure::{MIN_SITES, VariantEligibility};
 use cofit_genotypes::RoughFrequency;
-use cofit_protocol::{Certified, Freeze, FreezeRequest, ReversedVariants};
+use cofit_protocol::{EarlierFreezes, FreezeRequest, ReversedVariants};
 use cofit_qc::{LinkageSource, MeasuredLinkage, StrandVerdict, VotedVariant, compare_alleles};
 use cofit_worker::list_query::ListQuery;
+use futures::StreamExt;
 
+use super::set_aside::{self, Checksums, EarlierDecision};
 use super::{DeclineReason, GatewayState, variant_list};
 use crate::blocking::start_blocking;
-use crate::gateway::reversed_variants;
+use crate::gateway::ReversalNote;
 use crate::gateway::worker_pool::SiteManifest;
 
 const REMEDY: &str = "should put its genotype files on the forward strand, or set \
@@ -34,10 +36,10 @@ pub(super) struct AlleleVote<'a> {
     pub census: &'a VariantEligibility,
     /// This site's frequency of every variant that has enough calls.
     pub frequencies: &'a [Option<RoughFrequency>],
-    /// Whether the history has a scan of this site's present genotypes.
+    /// Whether the history has a scan with this site.
     pub was_scanned: bool,
-    /// The freeze before this one, according to the coordinator.
-    pub earlier: Option<&'a Certified<Freeze>>,
+    /// The freezes before this one, according to the coordinator.
+    pub earlier: &'a EarlierFreezes,
 }
 
 impl AlleleVote<'_> {
@@ -66,7 +68,8 @@ impl AlleleVote<'_> {
         let secret = site.identity().keyed_digest("cofit votes on alleles", &all.0);
         let (verdict, reversed) = compare_alleles(variants.map(describe), self, secret, sum).await;
         self.obey(verdict, sum).await?;
-        let mine = postcard::to_stdvec(&self.set_aside(reversed)).expect("our own types serialise");
+        let mine =
+            postcard::to_stdvec(&self.set_aside(reversed).await).expect("our own types serialise");
         let all = sum.all_gather(mine).await;
         let all: Result<_, _> = all.iter().map(|bytes| postcard::from_bytes(bytes)).collect();
         all.map(|all| (all, has_genes)).map_err(|_| {
@@ -131,25 +134,50 @@ impl AlleleVote<'_> {
         Err(problem.into())
     }
 
-    /// Decides what becomes of this site's `reversed` variants. Rows with and without its part must never
-    /// both be opened, so what is missing here stays as it was while the site's genotypes do.
-    fn set_aside(&self, mut reversed: Vec<VariantIndex>) -> ReversedVariants {
+    /// Decides what becomes of this site's `outvoted` variants.
+    async fn set_aside(&self, outvoted: Vec<VariantIndex>) -> ReversedVariants {
         let Self { site, manifest, .. } = *self;
-        let of_earlier = || {
-            let earlier = self.earlier?.verify_published(site.charter()).ok()?;
-            let pinned = earlier.genotypes.get(earlier.sites.index_of(&site.name)?)?;
-            let is_same = manifest.fingerprints(site.identity()).matches(pinned);
-            is_same.then(|| earlier.reversed_at(&site.name).missing.clone())
+        let earlier = self.earlier_decision();
+        let has_nothing = outvoted.is_empty() && earlier.variants == ReversedVariants::default();
+        if has_nothing || !site.charter().rules.policy.has_checks() {
+            return ReversedVariants { missing: outvoted, ..ReversedVariants::default() };
+        }
+        let key = Digest::of("cofit checksums of dosages", &site.history_secret()).0;
+        let keyed = |bytes: &[u8]| {
+            u64::from_le_bytes(blake3::keyed_hash(&key, bytes).as_bytes().as_chunks().0[0])
         };
-        let settled = reversed_variants::noted_missing(site, manifest).or_else(of_earlier);
-        // A coordinator may have withheld the earlier freeze, whose rows can have any of these variants.
-        let settled = settled.or_else(|| self.was_scanned.then(Vec::new));
-        match settled.filter(|_| site.charter().rules.policy.has_checks()) {
-            Some(missing) => {
-                reversed.retain(|variant| missing.binary_search(variant).is_err());
-                ReversedVariants { missing, withheld: reversed }
-            }
-            None => ReversedVariants { missing: reversed, withheld: Vec::new() },
+        let all = site.pool.checksums(manifest.chunks());
+        let all = all.map(|it| keyed(&it?.to_le_bytes()).try_into().ok());
+        let checksums = Checksums { key: keyed(&[]), of_variants: all.collect().await };
+        // A scan can still be submitted on an earlier freeze of the same genotypes.
+        let may_have_rows = self.was_scanned || earlier.is_same_store;
+        set_aside::decide(&outvoted.into_iter().collect(), &earlier, may_have_rows, &checksums)
+    }
+
+    /// Returns what this site last set aside. Its own note counts if that is of the present genotypes, or if the
+    /// coordinator has sent no freeze.
+    fn earlier_decision(&self) -> EarlierDecision {
+        let Self { site, manifest, earlier, .. } = *self;
+        let moved = || earlier.set_aside.get(&site.name).cloned().unwrap_or_default();
+        let noted = ReversalNote::read(&site.settings.state_dir).map(|note| EarlierDecision {
+            is_same_list: note.list == manifest.list,
+            is_same_store: note.genotypes == manifest.digest_with_fids,
+            variants: note.variants,
+            moved: moved(),
+        });
+        let signed = || {
+            let latest = earlier.latest.as_ref()?.verify_published(site.charter()).ok()?;
+            let pinned = latest.genotypes.get(latest.sites.index_of(&site.name)?)?;
+            Some(EarlierDecision {
+                is_same_list: latest.request.list == manifest.list,
+                is_same_store: manifest.fingerprints(site.identity()).matches(pinned),
+                variants: latest.reversed_at(&site.name).clone(),
+                moved: moved(),
+            })
+        };
+        match noted {
+            Some(noted) if noted.is_same_store => noted,
+            noted => signed().or(noted).unwrap_or_default(),
         }
     }
 }

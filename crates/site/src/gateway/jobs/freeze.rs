@@ -1,19 +1,20 @@
 //! The freeze job, which pins the genotypes on which later scans run.
 
 use cofit_core::defence::Defence;
-use cofit_core::{Digest, SecureSum, SiteSet, Tagged};
+use cofit_core::{Digest, SecureSum, SiteSet, Tagged, VariantIndex};
 use cofit_disclosure::checks::{FreezeVerdict, GenotypeVersions, accept_freeze};
 use cofit_disclosure::{VariantCounts, dominates, take_census};
 use cofit_genotypes::{VariantSummary, usual_build_name};
 use cofit_protocol::history::HistoryOutcome;
 use cofit_protocol::{
-    AnnotatedList, Certified, Freeze, FreezeDetails, FreezeRequest, ReversedVariants, Signed,
+    AnnotatedList, EarlierFreezes, Freeze, FreezeDetails, FreezeRequest, ReversedVariants, Signed,
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::alleles::AlleleVote;
 use super::changed_pools::PoolChanges;
+use super::earlier_rows::EarlierRows;
 use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
 use super::{DeclineReason, GatewayState, gather};
 use crate::ConsentRequest;
@@ -98,8 +99,8 @@ pub(super) struct FreezeJob {
     /// The analyst's list with its anchor and frequencies. It is not signed, so a dishonest
     /// coordinator could name an earlier version, but only one that all sites have.
     pub annotated_list: AnnotatedList,
-    /// The ledger's latest freeze.
-    pub earlier: Option<Box<Certified<Freeze>>>,
+    /// What the earlier freezes have opened, according to the coordinator.
+    pub earlier: Box<EarlierFreezes>,
 }
 
 impl SiteJob for FreezeJob {
@@ -158,7 +159,8 @@ async fn take(
         let verdict =
             accept_freeze(&consortium, &mut history, manifest.digests(), false, false, sum);
         let verdict = verdict.await.map_err(unusable)?;
-        was_scanned = history.has_scanned(manifest.digests());
+        was_scanned =
+            history.has_scanned(manifest.digests()) || history.has_scanned_site(&site.name);
         if !matches!(verdict, FreezeVerdict::Accepted(_)) {
             return Err(
                 "some site's genotypes have changed without an approval; run `cofit freeze` again"
@@ -190,7 +192,6 @@ async fn take(
     let counts: Vec<_> = summaries.into_iter().map(counts).collect();
 
     let census = take_census(&site.consortium(&sites), &counts, sum).await;
-    drop(counts);
     let vote = AlleleVote {
         site,
         manifest: &manifest,
@@ -200,7 +201,7 @@ async fn take(
         census: &census.eligibility,
         frequencies: &frequencies,
         was_scanned,
-        earlier: earlier.as_deref(),
+        earlier,
     };
     let (reversed, has_genes) = vote.take(sum).await?;
     let changed_units = match versions.filter(|_| has_genes) {
@@ -214,6 +215,19 @@ async fn take(
         reversed.iter().flat_map(|it| it.withheld.iter()).chain(&changed_units).copied(),
     );
     let own = reversed.get(sum.site_index()).cloned().unwrap_or_default();
+    // The workers count carriers only up to a limit, beyond which the frequency tells.
+    let carriers = |variant: VariantIndex| {
+        let (counted, frequency) = (counts[variant as usize], frequencies[variant as usize]);
+        let share = frequency.map_or(0.0, |it| 2.0 * it.minor() * (1.0 - it.minor()));
+        match counted.present && own.missing.binary_search(&variant).is_err() {
+            false => 0.0,
+            true if counted.carriers < enough => f64::from(counted.carriers),
+            true => f64::from(enough).max(share * f64::from(sample_count)),
+        }
+    };
+    let earlier_rows = EarlierRows { site, earlier, people: manifest.samples.len(), carriers };
+    let (eligibility, unshared) = earlier_rows.restrict(eligibility, sum).await?;
+    drop(counts);
     let manifest = reversed_variants::apply(site, &manifest, &own);
     if site.charter().rules.policy.has_checks() {
         super::missing_calls::find(
@@ -244,6 +258,7 @@ async fn take(
         details: Tagged(FreezeDetails {
             build: build.map(String::from),
             reversed,
+            unshared: Some(unshared).filter(|it| !it.is_empty()),
             changed_units: Some(changed_units).filter(|it| !it.is_empty()),
         }),
     })

@@ -28,11 +28,7 @@ pub(super) async fn screen(
         if !Defence::VariantEligibility.is_enabled() {
             None
         } else if !census.carried_widely(variant) {
-            Some(if freeze.changed_units().binary_search(&variant).is_ok() {
-                EarlierScan
-            } else {
-                FewSites
-            })
+            Some(if freeze.is_closed_by_earlier_rows(variant) { EarlierScan } else { FewSites })
         } else if lacks_a_group && !census.reducible(variant) {
             Some(PrivacyGroup)
         } else {
