@@ -35,6 +35,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Rows that nobody has any more cannot be given up](lost-rows-cannot-be-given-up.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
 - [A copied file blocks freezes at a site whose earlier store lacks another](new-date-blocks-freezes.md)
+- [A new freeze forgot which variants had been open without the groups' rules](new-freeze-forgets-groups.md)
 - [Copies of old keys stay in a folder that the node cannot change](old-key-copies-stay.md)
 - [One party's word was taken in three places](one-partys-word.md)
 - [A site keeps the survey of only one variant list](one-survey-is-kept.md)
@@ -539,8 +540,10 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A site that its own covariates nearly separate lost estimates, and could get wrong ones](nearly-separated-site-stalls.md)
 - [`-0.0` is another label than `0`](negative-zero-label.md)
 - [A new copy of the charter without its comments is taken for an old one](new-copy-without-comments-refused.md)
+- [New ids or a new key released changed pools](new-ids-release-changed-pools.md)
 - [A coordinator's new key can lock out the sites that are leaving](new-key-locks-out-leaving-sites.md)
 - [Three sites with new keys and new names let a one-person difference through](new-keys-and-names-hide-withdrawal.md)
+- [A new variant list opened rows with and without an outvoted site](new-list-redraws-reversed-variants.md)
 - [After a new model, a freeze pins the old genotypes](new-model-needs-restart.md)
 - [A site that joins takes every earlier scan for one of release 0.4.0](new-site-suspects-earlier-fill.md)
 - [A record without ALT is lost where the list has two ALTs](no-alt-lost-at-two-alts.md)
@@ -595,6 +598,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [`meta` and `lookup` passed over the column of effect alleles](outside-effect-allele-passed-over.md)
 - [`meta` and scores kept A/T SNPs of the other strand](outside-palindromes-flipped.md)
 - [`meta` and `lookup` ignored a stated REF](outside-ref-ignored.md)
+- [A variant that the vote withheld was said to be at too few sites](outvoted-variant-names-wrong-rule.md)
 - [Overlapping chunks are blamed on people's ids](overlapping-chunks-blame-ids.md)
 - [Padding inside quotes makes another label](padded-quoted-labels.md)
 - [The web page hides alleles, covers a lead, and makes scans look alike](page-details.md)
@@ -615,6 +619,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A store shrinks if its settings are named another way](pattern-under-other-spelling.md)
 - [The series can lead Firth's null model to another maximum](penalised-null-uses-series.md)
 - [A pid file begins with spaces](pid-file-begins-with-spaces.md)
+- [A scan that 0.5.0 had begun went on without the new checks](plans-of-last-release-go-on.md)
 - [PLINK's -9 is read as a value where it could be one](plink-code-among-true-values.md)
 - [PLINK forces REF without a trace, and flipped A/T and C/G SNPs are used](plink-forces-ref-without-trace.md)
 - [plink2's missing category becomes a level](plink-none-is-a-level.md)
@@ -962,6 +967,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A scan that was approved just before an upgrade lost the notice of its approval](upgrade-loses-approval-notice.md)
 - [After an upgrade and a rebuild, a repeat gave one person's genotypes](upgrade-moves-one-person.md)
 - [A charter of 0.1.0 with two sites did not load](upgrade-of-two-sites.md)
+- [The first freeze after an upgrade withheld every pool](upgrade-withholds-every-pool.md)
 - [Consents that 0.2.0 had used stayed valid after the upgrade](used-consent-outlives-upgrade.md)
 - [Two versions of a trait can differ in one person at variants that others lack](values-among-people-with-calls.md)
 - [A variant's carrying sites were not counted for combinations of columns, or for offsets](variant-counts-miss-combinations.md)

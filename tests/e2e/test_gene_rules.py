@@ -178,3 +178,27 @@ def test_a_sequenced_site_lacks_no_variant_because_a_few_people_carry_it(
     with Cluster(data, tmp_path / "again") as cluster:
         called = scan_rows(cluster)[1].N_CALLED
     assert (called[variant_id(rare)], called[variant_id(common)]) == (3600, 3000)
+
+
+def test_pools_stay_open_without_their_file_and_close_if_they_change_under_new_ids(tmp_path):
+    """No release before 0.6.0 wrote the file."""
+    study = Sequenced(tmp_path)
+    for number, gene in enumerate("AB"):
+        study.add(gene, range(number, study.count, 30))
+    single = study.add("A", [77])
+    data, records = study.write_sequenced(), study.calls()
+    shorter = {variant: calls[:400] for variant, calls in records.items()}
+    write_records(study.file("genotypes.vcf.gz"), study.ids()[:400], shorter)
+    with Cluster(data, tmp_path / "state") as cluster:
+        write_records(study.file("genotypes.vcf.gz"), study.ids(), records)
+        cluster.up()
+        (Path(cluster.node(name="a-gateway")["history_dir"]) / "allowed-pools").unlink()
+        freeze(cluster)
+        assert not withheld(cluster)
+
+        study.table.loc[study.at("a"), "IID"] += "x"
+        study.write_sequenced()
+        del records[single]
+        write_records(study.file("genotypes.vcf.gz"), study.ids(), records)
+        cluster.up()
+        assert "of which 1 in under ten people" in requests(cluster, "a")

@@ -16,7 +16,7 @@ sys.path[0] = str(Path(__file__).resolve().parents[1])
 import numpy as np
 import pandas as pd
 from e2e import separations
-from e2e.cluster import NO_ADMISSION, Cluster, pause, until
+from e2e.cluster import NO_ADMISSION, Cluster, has_groups_option, pause, until
 from e2e.cohorts import declare_true_values
 from e2e.rounding_cohort import write_sites
 from oracle.separation import exactly_separated
@@ -39,6 +39,9 @@ def make_fixture(program, fixture, root):
         cluster.up()
         scans = {"complete": cluster.submit("--pheno", "height")}
         cluster.wait(scans["complete"])
+        if has_groups_option(program):
+            # From 0.5.0 on, the sites must confirm a column that differs between them.
+            cluster.confirm_columns(logistic)
         export = cluster.results(scans["complete"]).read_text()
         # A plan needs no worker, and a batch does.
         pause(cluster.nodes(role="worker")[0]["pid"])

@@ -10,7 +10,7 @@ from oracle import read_results
 from .fixture import BUILDS, fixed_port_of, restore
 
 
-@pytest.mark.parametrize("build", ["a648cea", "0.4.0-unfinished"])
+@pytest.mark.parametrize("build", ["a648cea", "0.4.0-unfinished", "0.5.0-unfinished"])
 def test_unfinished_scans_end_and_finished_ones_stay(tmp_path, build):
     fixture = BUILDS / build
     scans = json.loads((fixture / "scans.json").read_text())
@@ -27,9 +27,10 @@ def test_unfinished_scans_end_and_finished_ones_stay(tmp_path, build):
         cluster.run("verify", export)
         assert export.read_text() == (fixture / "complete.tsv").read_text()
         assert cluster.scan_status(scans["complete"])["state"] == "complete"
-        assert cluster.scan_status(scans["complete"])["definition"] == 1
+        definition = 2 if build.startswith("0.5.0") else 1
+        assert cluster.scan_status(scans["complete"])["definition"] == definition
         sidecar = json.loads(export.with_name(export.name + ".provenance.json").read_text())
-        assert dict(sidecar["fields"])["definition"] == "1"
+        assert dict(sidecar["fields"])["definition"] == str(definition)
 
         if build == "a648cea":
             assert cluster.scan_status(scans["running"])["people"] < scans["people"]

@@ -361,12 +361,12 @@ impl Stored for HistoryUpdate {
     const NAME: &'static str = "an update of the history of scans";
     /// A scan that was admitted or held in an earlier format is checked again from its request. So raise
     /// this, even if the layout stays the same, with any fix of the checks or of a [`Recipe`].
-    const FORMAT: u8 = 6;
+    const FORMAT: u8 = 7;
 
     fn from_earlier(format: u8, body: &[u8]) -> Result<Self, FormatError> {
         match format {
             2 | 3 => decode::<EarlierUpdate>(Self::NAME, body).map(Self::from),
-            4 | 5 => decode(Self::NAME, body),
+            4..=6 => decode(Self::NAME, body),
             _ => Err(FormatError::Retired(Self::NAME, format)),
         }
     }

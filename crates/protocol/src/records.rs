@@ -289,7 +289,7 @@ impl Stored for Plan {
     const NAME: &'static str = "a scan's plan";
     /// A plan in an earlier format gives no more rows. So raise this, even if the layout stays the same,
     /// with any fix that can change a plan's people, columns, null fit or disclosure checks.
-    const FORMAT: u8 = 8;
+    const FORMAT: u8 = 9;
 
     fn from_earlier(format: u8, body: &[u8]) -> Result<Self, FormatError> {
         match format {
@@ -299,7 +299,7 @@ impl Stored for Plan {
                 let with = |zeros| decode(Self::NAME, &[body, &[0; 3][..zeros]].concat());
                 (0..3).rev().fold(with(3), |plan, zeros| plan.or_else(|_| with(zeros)))
             }
-            6 | 7 => decode(Self::NAME, body),
+            6..=8 => decode(Self::NAME, body),
             _ => Err(FormatError::Retired(Self::NAME, format)),
         }
     }

@@ -5,7 +5,7 @@
 //! `journal/gene-tests.md` has the attacks.
 //!
 //! The site keeps the carriers of each pool as it last allowed rows of it. Without that file, every pool counts as
-//! changed, unless the site has never had other genotypes.
+//! changed, unless the site has never had other genotypes, or a freeze of the present ones has withheld none.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::PathBuf;
@@ -81,10 +81,13 @@ pub(super) struct PoolChanges {
 
 impl PoolChanges {
     /// Compares the pools of `manifest`. All sites call this at once, to agree on the genes. This blocks the thread.
+    ///
+    /// The pools `are_open` if a signed freeze has these genotypes, and withholds no unit.
     pub(super) async fn find(
         site: &GatewayState,
         manifest: &SiteManifest,
         versions: GenotypeVersions,
+        are_open: bool,
         sum: &mut impl SecureSum,
     ) -> Result<Self, DeclineReason> {
         let table: Option<GeneTable> =
@@ -101,10 +104,19 @@ impl PoolChanges {
         let places = HashMap::<_, _>::from_iter(people.iter().copied().zip(0_u32..));
         let allowed = AllowedPools::read(site, versions);
         let few = allowed.as_ref().map(|_| 0);
-        let mut is_known = vec![allowed.is_none() && versions.previous.is_some(); people.len()];
+        let is_lost = allowed.is_none() && versions.previous.is_some() && !are_open;
         let AllowedPools { people: earlier_people, pools: mut allowed, .. } =
             allowed.unwrap_or_default();
-        let moved = Vec::from_iter(earlier_people.iter().map(|it| places.get(it).copied()));
+        let mut moved = Vec::from_iter(earlier_people.iter().map(|it| places.get(it).copied()));
+        // With new ids or a new key, most people seem to have left. Nobody is then taken for new, and only the
+        // same order of samples shows that a pool has stayed.
+        let is_renamed = 2 * moved.iter().flatten().count() < moved.len();
+        if is_renamed {
+            moved = (0..moved.len() as u32)
+                .map(|it| Some(it).filter(|_| moved.len() == people.len()))
+                .collect();
+        }
+        let mut is_known = vec![is_lost || is_renamed; people.len()];
         moved.iter().flatten().for_each(|&place| is_known[place as usize] = true);
 
         let all =

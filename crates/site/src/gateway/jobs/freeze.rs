@@ -60,7 +60,7 @@ pub(super) async fn accept(
         ),
         FreezeVerdict::NeedsConsent { sites } => {
             let versions = GenotypeVersions::find(&consortium, &history, store);
-            let pools = PoolChanges::find(site, &manifest, versions, sum).await?;
+            let pools = PoolChanges::find(site, &manifest, versions, false, sum).await?;
             if sites.contains(&site.name) {
                 let mut description =
                     "a freeze with this site's present genotypes. Comparing scans on \
@@ -206,7 +206,17 @@ async fn take(
     let (reversed, has_genes) = vote.take(sum).await?;
     let changed_units = match versions.filter(|_| has_genes) {
         Some(versions) => {
-            PoolChanges::find(site, &manifest, versions, sum).await?.settle(site, sum).await?
+            let latest =
+                earlier.latest.as_ref().and_then(|it| it.verify_published(site.charter()).ok());
+            let own = manifest.fingerprints(site.identity());
+            let are_open = latest.is_some_and(|it| {
+                it.changed_units().is_empty()
+                    && it.genotypes.iter().any(|pinned| own.matches(pinned))
+            });
+            PoolChanges::find(site, &manifest, versions, are_open, sum)
+                .await?
+                .settle(site, sum)
+                .await?
         }
         None => Vec::new(),
     };

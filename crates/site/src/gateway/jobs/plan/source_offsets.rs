@@ -23,7 +23,8 @@ impl Planning<'_> {
         let Self { site, scan, sites, data, .. } = *self;
         let OffsetSource { request, plan } = source.ok_or(Stop::refused(NOT_A_STEP))?;
         // The sites signed the plan, which names the request, so that needs no signature of its own.
-        let is_earlier = plan.is_from_earlier_release() || request.is_from_earlier_release();
+        let is_earlier = plan.definition() != cofit_protocol::FitDefinition::CURRENT
+            || request.is_from_earlier_release();
         let (digest, plan) = (request.digest(), plan.verify_published(site.charter()));
         let plan = plan.map_err(|error| error.to_string())?;
         let is_named = scan.request.offset_source() == Some(digest) && plan.scan == digest;
