@@ -86,6 +86,18 @@ These still accept more than in 0.3.0:
 | the callers of `separate_charters` | no amendment between a restart of all nodes and their election | Locking a site out then meets [an open bug](restart-needs-every-site.md), depending on timing. |
 | `restore_ref` in `tests/e2e/cohorts.py` | a forced REF whose trace a VCF has removed | Its sound PGEN would otherwise [need a declared `strand`](plink-forces-ref-without-trace.md). |
 
+**Expected failures that could pass or hang by chance.** A second reader ran the replaced ones twelve times each on an overloaded machine.
+
+| test | fault | now |
+|---|---|---|
+| the log at a full site | It killed a third site, at times before the restarted one counted again. Every submission then waited a minute, in at least one run of twelve. | It kills nobody, waits until the full site has caught up, and counts entries. |
+| a tie in the vote | One variant that any site's secret limits set aside would have made it pass. | No reversed variant may have a reversing site's calls. |
+| rows that only standbys have | A sixth site stands in for a slow keeper, and then serves the rows. | It is not strict. |
+| a replaced coordinator | An export that timed out counted as a refusal. | It takes three failures in a row. |
+| those that use `estimates` | A site that was silent for a minute ended the scan without rows, which counts as right. | The timeout is an hour. |
+
+Only the first was seen, and the others come from reading. The test of a further covariate depends on secret noise, but held 11 to 19 of its 30 scans, and passes only with none or all.
+
 ## Known issue: Smaller broken promises, rank 90
 
 **Some tests check less than they seem to.** The newer code has had little fuzzing.

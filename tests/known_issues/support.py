@@ -66,7 +66,7 @@ def published(cluster, scan):
 
 def estimates(cluster, *words):
     """The rows of a scan that have an estimate. One that is rejected or held has none."""
-    done = cluster.run("scan", "submit", *words, "--site-timeout", "1m", check=False)
+    done = cluster.run("scan", "submit", *words, "--site-timeout", "1h", check=False)
     if done.returncode != 0:
         return []
     scan = done.stdout.split()[0]

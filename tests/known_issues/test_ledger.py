@@ -1,10 +1,11 @@
 """The ledger heals with no operator, and takes no more room than it must."""
 
-from e2e.cluster import cofit
+from e2e.cluster import cofit, until
 from faults.test_keepers import (
     copy_of,
     fill,
     lose_coordinators_disk,
+    read_copy,
     wait_for_upload,
 )
 from faults.test_last_copies import lose_all_rows
@@ -36,16 +37,18 @@ def test_one_damaged_entry_of_an_earlier_ledger_costs_no_earlier_scan(undo, tmp_
 
 @known_issue("requests are refused only once most sites are full")
 def test_the_log_does_not_grow_at_a_site_that_is_full(start):
-    """With a third site away, the full one has each request on its disk before that is confirmed."""
+    def entries(site):
+        return len(read_copy(copy_of(cluster, site) / "log.sqlite", "SELECT 1 FROM entries"))
+
     cluster = start()
     fill(cluster, "site01")
-    cluster.run("scan", "list")
-    cluster.kill("site03-gateway")
-    size = lambda: sum(file.stat().st_size for file in copy_of(cluster, "site01").glob("log.*"))
-    before = size()
+    before = entries("site01")
     for _ in range(40):
         cluster.run("scan", "submit", *HEIGHT, check=False)
-    require(size() <= before + 200_000, "the log grows past the quota")
+    # Each confirmed request is at two sites, and so at one of the others.
+    confirmed = max(entries("site02"), entries("site03"))
+    until(lambda: entries("site01") >= confirmed, "the full site to catch up")
+    require(confirmed < before + 40, "the log grows past the quota")
 
 
 @known_issue("rows count as lost until the database has them")

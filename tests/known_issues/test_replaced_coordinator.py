@@ -15,4 +15,6 @@ def test_a_replaced_coordinator_that_reaches_nobody_refuses_a_revoked_analyst(tm
     data = synth(tmp_path / "data", sites=3, people=1500, variants=100)
     with Rig(data, tmp_path / "rig", old_disks=False) as rig, ExitStack() as undo:
         is_refused = revoked_at_the_replacement(rig, undo, is_reachable=False)
-        require(soon(is_refused, 2 * PATIENCE_S), "the revoked analyst gets the rows")
+        # An export that only timed out is no refusal.
+        is_lasting = soon(lambda: all(is_refused() for _ in range(3)), 2 * PATIENCE_S)
+        require(is_lasting, "the revoked analyst gets the rows")

@@ -9,8 +9,11 @@ from .marker import known_issue, require
 from .support import COORDINATOR, HEIGHT, answers_soon, finish, kill, soon, start_nodes
 
 
-@known_issue("A standby counts as a keeper, and gives no rows while its primary serves.")
+@known_issue(
+    "A standby counts as a keeper, and gives no rows while its primary serves.", strict=False
+)
 def test_rows_that_only_standbys_have_are_served_after_a_lost_database(start, undo, tmp_path):
+    """On an overloaded machine a sixth site stands in for a slow keeper, and then has the rows."""
     cluster = start(rules={**NO_ADMISSION, "min_group_size": 5}, sites=10)
     group = cluster.status()["groups"][0]
     pairs = [Standby(cluster, site) for site in group]
