@@ -8,13 +8,23 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 
 ## Open
 
+- [A paper's scans need several rounds of approvals](a-paper-needs-several-rounds.md)
+- [A phenotype file that is briefly away changes a scan's last digits](absent-file-changes-digits.md)
 - [Some allowances of the error bound are measured and not proved](allowances-are-measured.md)
+- [An amendment's cost grows with all earlier editions](amendments-send-whole-charter.md)
+- [One lossy link or slow disk slows everybody](bad-links-and-slow-disks.md)
+- [`--by` scans another level than it was given](by-reads-levels-as-numbers.md)
 - [A scan of a trait's cases shows the allele count of a site with another case rate](cases-show-site-of-another-rate.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [A changed pool shows one person's trait](changed-pool-shows-person.md)
+- [One site's column has another unit, origin or coding](columns-differ-between-sites.md)
 - [The rules on conditioning ignore earlier lists](conditioning-rules-ignore-earlier-lists.md)
 - [Copies at some sites hide a column from the subtraction check](copies-hide-the-nearest-column.md)
+- [A worker that is cut off keeps a withdrawn person's columns](cut-off-worker-keeps-columns.md)
+- [Some deployments are misjudged](deployments-misread.md)
+- [A deposit names the wrong sex](deposit-names-wrong-sex.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
+- [Dishonest or faulty parties are outside the protocol](dishonest-parties.md)
 - [The vote on alleles misses many reversals in the array of a distant ancestry](distant-array-keeps-reversals.md)
 - [Each model gets new noise in the test of one site's difference](dominance-noise-drawn-again.md)
 - [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)
@@ -22,29 +32,49 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A dry run admits a scan that is then refused](dry-run-admits-refused-scan.md)
 - [An earlier release's ledger with a damaged entry is not served](earlier-ledger-with-damaged-entry.md)
 - [A sound Cox scan can be held](early-leavers-hold-cox-scan.md)
+- [Exact results reveal counts, membership and withdrawals](exact-results-reveal.md)
+- [An excluded marker still decides its neighbours' dosages](excluded-marker-still-imputes.md)
+- [Rows that a check has found wrong still export as sound](failed-check-leaves-rows-sound.md)
+- [Some faults leave no trace in a file](faults-without-trace.md)
 - [Two scans can still differ in a few people at variants that others lack](few-people-with-calls.md)
+- [A site's own fill can show its allele frequency](fill-shows-sites-frequency.md)
 - [Four scans leave one person at the sites that carry a variant](four-scans-leave-one-carrier.md)
+- [Retiring scans does not free a full disk](full-disk-is-a-dead-end.md)
 - [Everyone less each privacy group can be one person](groups-leave-one-person.md)
 - [People of another ancestry hide nobody](hidden-by-other-ancestry.md)
 - [The history keeps every covariate again for each set of people](history-repeats-covariates.md)
+- [Imputed HLA markers stop a sound freeze](hla-markers-stop-the-freeze.md)
 - [An import and an online verification need memory for every variant](import-and-verify-memory.md)
+- [An import's memory and time are multiplied by its files](import-grows-with-files.md)
+- [Joining imputed files loses their warnings](joined-files-lose-warnings.md)
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
 - [LDSC finds no rows in a quantitative trait's TSV](ldsc-drops-quantitative-rows.md)
 - [A list of answers has a sound column with three decimals refused](list-of-answers-doubts-column.md)
 - [The ledger's log can take a site past its quota](log-exceeds-quota.md)
+- [Long look-ups and long lists of variants fail](long-lists-never-finish.md)
 - [Rows that nobody has any more cannot be given up](lost-rows-cannot-be-given-up.md)
+- [While a shard is unreadable, a new scan gets no rows](lost-shard-stops-new-scans.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
+- [Workers and gateways exceed their limits of memory](memory-is-estimated.md)
 - [A copied file blocks freezes at a site whose earlier store lacks another](new-date-blocks-freezes.md)
 - [A new freeze forgot which variants had been open without the groups' rules](new-freeze-forgets-groups.md)
+- [A new panel is missed if the array is briefly away](new-panel-missed.md)
+- [Polygenic offsets and Cox's times can make two scans differ in a few people](offsets-and-times-not-checked.md)
 - [Copies of old keys stay in a folder that the node cannot change](old-key-copies-stay.md)
 - [One party's word was taken in three places](one-partys-word.md)
 - [A site keeps the survey of only one variant list](one-survey-is-kept.md)
 - [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)
 - [Two strata could differ by one carrier among cases, or by one site's term of heterogeneity](options-in-overlapping-strata.md)
+- [One site's other labels, or its extra code, pass the comparison of columns](other-codes-pass.md)
 - [Several coordinators serve nothing while too few sites count](outage-blocks-complete-scans.md)
+- [An export does not tell which rows lack an outvoted site](outvoted-rows-are-unmarked.md)
 - [A sound variant that was once outvoted stays missing](outvoted-sound-variant-stays-missing.md)
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
+- [The web page does not say which rows a scan has](page-misstates-rows.md)
+- [The web page and a study's report omit some results](page-omits-signals.md)
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
+- [People who are at two sites count twice](people-at-two-sites.md)
+- [PLINK's -9 is read as a value where it could be one](plink-code-among-true-values.md)
 - [A queued scan gave up over hung work that it did not need](queued-scan-gives-up-untried.md)
 - [A reader stays on a branch of the charter that the sites have left](reader-stays-on-abandoned-branch.md)
 - [A rebuild gives up what a site's disk and files have both lost](rebuild-gives-up-lost-values.md)
@@ -56,24 +86,32 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Two rounds of a rare variant's fit can differ by one site's approximation error](rounds-differ-by-one-sites-error.md)
 - [Rows that only standby gateways have kept are out of reach](rows-only-on-standbys.md)
 - [A run of refused variants stops a scan](run-of-refusals-stops-scan.md)
+- [`--same-people` misses zeros under a logarithm](same-people-misses-zeros.md)
 - [A score shows a withheld variant, or one genotype of a variant](score-shows-withheld-variant.md)
 - [A study can need a second approval](second-approval.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
 - [Some scans cost more CPU with the shared pass](shared-pass-costs-more.md)
 - [A coordinator that has lost its database reads the whole log](slow-takeover.md)
+- [Sound columns are outvoted](sound-columns-are-outvoted.md)
+- [Sound commands fail or mislead](sound-commands-fail.md)
+- [Age and its square cost a band of ages half of its rows](square-of-age-withholds-rows.md)
+- [A standby gateway cannot have a lost shard read from the files](standby-cannot-cover-lost-shard.md)
+- [A standby gateway can keep its site from imputing](standby-locks-the-store.md)
+- [After an accepted loss, a standby coordinator stops following](standby-stops-following.md)
 - [A worker's stock can take the room that a repair of the ledger's copy needs](stock-blocks-repair.md)
+- [A large study's traffic grows faster than its scans](studies-cost-more-than-their-scans.md)
+- [Some studies and reports do not go on after an outage](studies-do-not-go-on.md)
 - [An unreadable watermark beside an unpublished tail stops the coordinator](tail-without-watermark.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
+- [A separator of thousands is a decimal mark if the file has no fractions](thousands-without-other-evidence.md)
+- [A site's times and offsets are not compared with the others'](times-and-offsets-not-compared.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
 - [Two conditioned rows can show one person's genotype at the conditioning variant](two-conditioned-rows.md)
 - [A coordinator that withholds the last freeze can obtain a site's sums at its reversed variants](withheld-freeze-shows-reversed-part.md)
 
 ## Limits
 
-- [Dishonest or faulty parties are outside the protocol](dishonest-parties.md)
-- [Exact results reveal counts, membership and withdrawals](exact-results-reveal.md)
-- [Some faults leave no trace in a file](faults-without-trace.md)
 - [With three or four sites, one can solve for the others](few-sites-solve.md)
 - [R's brglm2 can end at another maximum than a Firth row](firth-differs-from-long-steps.md)
 - [Scans with a site that left under 0.1.0 do not export at first](former-sites-scans-need-old-charter.md)
@@ -171,7 +209,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A code for missing values can leave out people who are not separated](coded-people-left-out.md)
 - [Separated people with a code for missing values stayed in `N`](coded-people-stay-in-n.md)
 - [A column's name was taken for an expression](column-named-like-expression.md)
-- [One site's column has another unit, origin or coding](columns-differ-between-sites.md)
 - [Participants' values stay on a site's disk](columns-kept-after-scan.md)
 - [A command hung if its caller had locked the charter's folder](command-hangs-in-locked-folder.md)
 - [A common word for an unknown sex hid halved males](common-unknown-sex-hides-males.md)
@@ -340,7 +377,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Under `standard`, some differences of scans still isolate a few people](few-people-in-other-differences.md)
 - [A site's FIDs change without a new freeze](fids-change-without-freeze.md)
 - [A file that is cut in its last value is used](file-cut-in-last-value.md)
-- [A site's own fill can show its allele frequency](fill-shows-sites-frequency.md)
 - [A filter could leave out a group that one site dominates](filter-leaves-dominated-group.md)
 - [A filter can name a person](filter-names-person.md)
 - [A filter may omit a few people](filter-omits-few-people.md)
@@ -620,7 +656,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [The series can lead Firth's null model to another maximum](penalised-null-uses-series.md)
 - [A pid file begins with spaces](pid-file-begins-with-spaces.md)
 - [A scan that 0.5.0 had begun went on without the new checks](plans-of-last-release-go-on.md)
-- [PLINK's -9 is read as a value where it could be one](plink-code-among-true-values.md)
 - [PLINK forces REF without a trace, and flipped A/T and C/G SNPs are used](plink-forces-ref-without-trace.md)
 - [plink2's missing category becomes a level](plink-none-is-a-level.md)
 - [A polygenic scan made no progress while sites kept restarting](polygenic-plan-starts-over.md)
@@ -849,7 +884,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [One wrong call beside an indel changed a site's dosages](split-indel-weak-evidence.md)
 - [Sites count different alleles of a split SNP](split-snps-counted-two-ways.md)
 - [A spreadsheet's error, or an accent's other encoding, is a label of its own](spreadsheet-error-is-a-label.md)
-- [Age and its square cost a band of ages half of its rows](square-of-age-withholds-rows.md)
 - [GWAS-SSF metadata misstated the model](ssf-metadata-omits-model.md)
 - [A GWAS-SSF export does not say that some rows are penalised](ssf-omits-penalty.md)
 - [Acceptances on different days did not add up](staggered-acceptances.md)
@@ -916,7 +950,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A third allele was counted beside a record without ALT, or in an unsorted file](third-allele-elsewhere.md)
 - [A third allele in another file is counted with REF](third-allele-in-another-file.md)
 - [Beside decimal commas, 2.150 is read as 2.15](thousands-point-read-as-decimal.md)
-- [A separator of thousands is a decimal mark if the file has no fractions](thousands-without-other-evidence.md)
 - [Three analysing sites suffice, whatever the groups' size](three-analysing-sites.md)
 - [Rows are published with no more copies than the disks that may be lost](three-copies-of-nine.md)
 - [One correction at each of three sites needed no consent](three-corrections-pass.md)

@@ -1,6 +1,6 @@
 # A site's own fill can show its allele frequency
 
-**Status.** Fixed for scans that have the same people at some site. It came with [the fill by each site's own mean](../site-fill.md).
+**Status.** Open for the two codings of X, and for scans whose people differ a little at every site. Otherwise fixed. It came with [the fill by each site's own mean](../site-fill.md).
 
 **Found by.** A second reader of that change.
 
@@ -31,3 +31,11 @@ The first version compared only scans of the same people at every site. A review
 **Test.** `test_case_frequencies_are_right_and_never_give_one_sites_mean` covers `--case-freq`, and `test_a_repeat_needs_the_consent_of_a_site_that_has_nearly_all_the_fills` the repeat.
 No stored consortium of 0.4.0 has such a site, so that test takes calls from one after the upgrade. It shows the hold, and does not repeat the attack's arithmetic.
 `test_leaving_out_some_people_at_other_sites_does_not_avoid_that_consent` fails on the first version. The fixture has too few sites for two groups, so the sum of two halves is not tested.
+
+## Known issue: One site's data, rank 70
+
+**The allele frequency of a site that has most of a variant's missing calls can follow from two scans:** those with the two codings of X, or one of release 0.4.0 or earlier and a later one of slightly other people.
+
+**Meanwhile.** Have that site `exclude` the variants that many of its people lack.
+
+**Shown by.** none yet

@@ -1,6 +1,6 @@
 # Age and its square cost a band of ages half of its rows
 
-**Status.** Fixed in the rows. A conditioning variant still meets the old rule.
+**Status.** Open for a conditioning variant, which still meets the old rule. Fixed in the rows.
 
 **Found by.** A trial of a paper's plan, with `--by age:50,60 --covar age,age^2,sex`.
 
@@ -17,3 +17,11 @@ The test of a conditioning variant comes before the null fit, and has no basis. 
 **Cost.** None.
 
 **Test.** `test_age_and_its_square_cost_rows_only_where_the_sites_have_other_decades` in `tests/disclosure`, which failed without the fix.
+
+## Known issue: Smaller broken promises, rank 74
+
+**With `age` and `age^2` in a narrow band of ages, a rare variant that has a row can be refused under `--condition`.**
+
+**Meanwhile.** Leave out the square in such a band.
+
+**Shown by.** none yet

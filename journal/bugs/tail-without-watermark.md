@@ -5,6 +5,7 @@
 **Found by.** An outside test of [the fix for a head that was moved back](head-moved-back.md). It is older than that fix.
 
 **How it showed.** A coordinator was killed with 25 entries, of which 23 were published, and its watermark's page was zeroed. It set the database aside, and then served nothing for lack of entry 25, although every site had its whole copy.
+A later test reached this without a kill, by cutting `ledger.sqlite-wal` short under load. The coordinator also told the sites of that false loss, which then outlasted its database.
 
 **Cause.** Without a watermark, every entry counts as published. A coordinator demands those of a database that it has set aside, but fetches entries only from the sites. `ledger repair` does copy them.
 
@@ -14,7 +15,7 @@
 
 ## Known issue: The ledger, rank 50
 
-**A coordinator serves nothing if it was killed during a scan and its database's table `watermark` is then unreadable.** It asks for entries that only the database it has set aside has.
+**A coordinator serves nothing if its database's table `watermark` becomes unreadable during a scan,** as when `ledger.sqlite-wal` is cut short. It asks for entries that only the database it has set aside has.
 
 **Meanwhile.** Stop it, and run `cofit ledger repair`, which needs no backup for this.
 

@@ -11,7 +11,7 @@
 **Fix.** An array is refused if, on an autosome, nearly every marker has all its heterozygotes in one order, or a person has 100
 of them in one order over 5 Mb. Stores are imputed again after the upgrade, and a file that an earlier release imputed gives a
 notice. The same path imputed X although it knew that the males were halved, and now leaves X out. Calls whose order was shuffled
-still pass.
+passed until [a later fix](false-phase-unnoticed.md).
 
 **Cost.** The array's calls are read once more. The time was not measured. Files from `cofit impute` have one more header line,
 and a sound file without it gets the notice too.

@@ -72,3 +72,16 @@ def test_a_further_covariate_does_not_change_whether_one_site_dominates(start, t
     held = [it for it in verdicts if it.returncode]
     assert all("mostly at one site" in it.stdout + it.stderr for it in held)
     require(len(held) in (0, len(covariates)), f"{len(held)} of the same people's scans are held")
+
+
+@known_issue("a rebuild lets a repeat lack nobody but the person who withdrew")
+def test_two_scans_do_not_show_somebody_who_withdrew_between_them(start, tmp_path):
+    study = Study(tmp_path, VARIANTS)
+    study.write()
+    (withdrawn := study.file("withdrawn.txt")).touch()
+    cluster = start(study.data, STANDARD)
+    before = counts(cluster)
+    withdrawn.write_text("a20\n")
+    cluster.rebuild()
+    found = before - counts(cluster)
+    require(not shows(study, found, 20), "two rows differ by that person's genotype")
