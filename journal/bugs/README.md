@@ -514,6 +514,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Picard's liftover leaves dosages that count the other allele](liftover-leaves-dosages.md)
 - [The variant list dropped a whole file's variants](list-drops-a-file.md)
 - [One site's file of XY renamed all of X](list-names-x-as-xy.md)
+- [The list of scans outgrew its message, and commands then failed for good](list-of-scans-outgrows-its-message.md)
 - [A SNP in both orders became two rows](list-splits-swapped-snp.md)
 - [A SNP that a hand-written list has in both orders gives two rows](list-with-both-orders.md)
 - [A test failed by chance while it listed processes](listing-processes-failed-by-chance.md)

@@ -86,17 +86,17 @@ fn is_small(request: &Request) -> bool {
         Request::Overview
         | Request::Status(_)
         | Request::Remembered(_)
-        | Request::List
-        | Request::KnownScans
+        | Request::List(..)
+        | Request::KnownScans(..)
         | Request::Snapshot(_)
         | Request::Submit(_)
         | Request::ControlNumber(_)
         | Request::ControlNumbers(_)
         | Request::ScanControl(_)
         | Request::WithKey(_)
-        | Request::Study(_)
+        | Request::Study(..)
         | Request::Progress(_)
-        | Request::StudyProgress(_)
+        | Request::StudyProgress(..)
         | Request::UsedKeys(_)
         | Request::Freezes
         | Request::Position
@@ -128,7 +128,7 @@ fn confirms_entry(request: &Request, reply: &Reply) -> bool {
         (Request::AcceptLoss(..), _) => false,
         (_, Reply::WithKey(Some(_))) => true,
         (_, Reply::Status(scan)) => scan.state == ScanState::Complete,
-        (_, Reply::List(scans)) => scans.iter().any(|scan| scan.state == ScanState::Complete),
+        (_, Reply::List(scans, _)) => scans.iter().any(|scan| scan.state == ScanState::Complete),
         _ => request.has_effect(),
     }
 }

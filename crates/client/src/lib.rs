@@ -43,8 +43,8 @@ use cofit_genotypes::VariantList;
 use cofit_masking::Identity;
 use cofit_protocol::analyst::{FreezeSummary, Overview, Reply, Request, ScanControl, ScanStatus};
 use cofit_protocol::{
-    CharterChain, FreezeRequest, LossAcceptance, LossDecision, ScanId, ScanRequest, Signable,
-    Signed, VerificationError, keys,
+    CharterChain, FreezeRequest, LossAcceptance, LossDecision, ScanFilter, ScanId, ScanRequest,
+    Signable, Signed, VerificationError, keys,
 };
 use cofit_transport::{Dial, Link};
 
@@ -188,6 +188,31 @@ macro_rules! ask {
     };
 }
 use ask;
+
+/// Fetches a whole list of statuses. `request` asks for the page that follows so many of them.
+///
+/// # Errors
+///
+/// Fails if no coordinator answers.
+pub async fn read_pages(
+    source: &mut impl CoordinatorApi,
+    request: impl Fn(usize) -> Request,
+) -> Result<Vec<ScanStatus>, Error> {
+    let mut all = Vec::new();
+    loop {
+        match reader::ask_with_charter(source, request(all.len())).await? {
+            cofit_protocol::analyst::Reply::List(page, has_more)
+                if !(has_more && page.is_empty()) =>
+            {
+                all.extend(page);
+                if !has_more {
+                    return Ok(all);
+                }
+            }
+            _ => return Err(untrusted("the reply does not match the request")),
+        }
+    }
+}
 
 fn untrusted(what: impl ToString) -> Error {
     Error::Untrusted(what.to_string())
@@ -390,12 +415,17 @@ impl Analyst {
 
     /// Returns the status of every scan, in the order of submission.
     pub async fn list(&mut self) -> Result<Vec<ScanStatus>, Error> {
-        Ok(ask!(self, Request::List, List))
+        self.find_scans(&ScanFilter::All).await
     }
 
-    /// Does what [`Analyst::list`] does, but may lack the newest scans while most sites are away.
-    pub async fn known_scans(&mut self) -> Result<Vec<ScanStatus>, Error> {
-        Ok(ask!(self, Request::KnownScans, List))
+    /// Does the same for the scans that pass `filter`.
+    pub async fn find_scans(&mut self, filter: &ScanFilter) -> Result<Vec<ScanStatus>, Error> {
+        read_pages(self, |skip| Request::List(filter.clone(), skip)).await
+    }
+
+    /// Does what [`Analyst::find_scans`] does, but may lack the newest scans while most sites are away.
+    pub async fn known_scans(&mut self, filter: &ScanFilter) -> Result<Vec<ScanStatus>, Error> {
+        read_pages(self, |skip| Request::KnownScans(filter.clone(), skip)).await
     }
 
     /// Cancels, resumes or reprioritises a scan. The change takes effect once, however often it is

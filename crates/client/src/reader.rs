@@ -62,7 +62,7 @@ pub(crate) async fn ask_with_charter(
         Reply::Done
         | Reply::Submitted(_)
         | Reply::Status(_)
-        | Reply::List(_)
+        | Reply::List(..)
         | Reply::WebLogin(_)
         | Reply::Charter(_)
         | Reply::Rebuilt(_)

@@ -53,7 +53,11 @@ pub async fn earlier_steps(
     analyst: &mut Analyst,
     requests: &[ScanRequest],
 ) -> Result<Option<Vec<ScanId>>, Error> {
-    let mut scans = analyst.list().await?;
+    let names = std::collections::BTreeSet::from_iter(
+        requests.iter().filter_map(|it| it.labels.name.clone()),
+    );
+    let mut scans =
+        analyst.find_scans(&cofit_protocol::ScanFilter::Meant(names.into_iter().collect())).await?;
     scans.retain(|scan| requests.iter().any(|it| it.labels.name == scan.name));
     scans.sort_by_key(|scan| scan.state != ScanState::Complete);
     let mut ids = vec![None; requests.len()];

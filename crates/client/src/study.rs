@@ -13,7 +13,7 @@ impl Analyst {
     ///
     /// Fails if no coordinator answers.
     pub async fn scans_of_study(&mut self, name: &str) -> Result<Vec<ScanStatus>, Error> {
-        Ok(ask!(self, Request::Study(name.into()), List))
+        crate::read_pages(self, |skip| Request::Study(name.into(), skip)).await
     }
 
     /// Does what [`Self::scans_of_study`] does, for a caller that polls.
@@ -22,7 +22,7 @@ impl Analyst {
     ///
     /// Fails if no coordinator answers.
     pub async fn progress_of_study(&mut self, name: &str) -> Result<Vec<ScanStatus>, Error> {
-        Ok(ask!(self, Request::StudyProgress(name.into()), List))
+        crate::read_pages(self, |skip| Request::StudyProgress(name.into(), skip)).await
     }
 
     /// Does what [`Self::control`] does for each of the `scans`, in one commit.

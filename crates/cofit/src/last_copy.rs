@@ -24,7 +24,13 @@ pub(crate) async fn has_lost_rows(
     for (scan, exported) in scans {
         let is_at_hand = scan == fetched.provenance.scan && exported <= fetched.published();
         let id = ScanId(scan);
-        if is_at_hand || !analyst.list().await?.iter().any(|scan| scan.id == id) {
+        if is_at_hand
+            || analyst
+                .find_scans(&cofit_protocol::ScanFilter::id(&id))
+                .await?
+                .iter()
+                .all(|it| it.id != id)
+        {
             continue;
         }
         let snapshot = snapshot(analyst, &id).await?;

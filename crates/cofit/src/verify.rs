@@ -164,7 +164,13 @@ async fn against_ledger(
     let is_named = named.is_some();
     let candidates: Vec<ScanId> = match named {
         Some(scan) => vec![crate::scan::full_id(&mut analyst, &scan).await?],
-        None => analyst.known_scans().await?.into_iter().rev().map(|status| status.id).collect(),
+        None => analyst
+            .known_scans(&cofit_protocol::ScanFilter::All)
+            .await?
+            .into_iter()
+            .rev()
+            .map(|status| status.id)
+            .collect(),
     };
     let mut nearest: Option<Mismatch> = None;
     let mut unreadable = None;

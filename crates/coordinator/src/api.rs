@@ -16,8 +16,8 @@ use cofit_protocol::analyst::{
 use cofit_protocol::retirement::ArchiveRequest;
 use cofit_protocol::site::Job;
 use cofit_protocol::{
-    AnnotatedList, DatedPosition, Freeze, FreezeRequest, ScanId, Signable, Signed, TraitsRequest,
-    keys,
+    AnnotatedList, DatedPosition, Freeze, FreezeRequest, ScanFilter, ScanId, Signable, Signed,
+    TraitsRequest, keys,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -29,8 +29,10 @@ use crate::scan::{ProgressStats, SiteWait, WaitCause, duplicate_gateway_notice};
 use crate::sites::{CertifiedOutput, JobAttempts, UploadedBytes};
 use crate::slots::WAITS_FOR_SLOT;
 
-/// The most bytes of batches in one reply, unless a single batch is larger.
+/// The most bytes of batches or statuses in one reply, beyond its last.
 const MAX_PAGE_BYTES: usize = 8 << 20;
+/// How many statuses are made before a page's size is checked.
+const SCANS_PER_READ: usize = 128;
 /// How many scans of a list read their progress at once.
 const MAX_STATUSES_AT_ONCE: usize = 16;
 const UNKNOWN_KEY: &str = "your key is no analyst's key in the newest charter";
@@ -98,7 +100,7 @@ fn with_obstacle(mut reply: Reply, obstacle: Option<String>) -> Reply {
     match (&mut reply, &obstacle) {
         (Reply::Status(status), Some(obstacle)) => status.mark_unconfirmed(obstacle),
         (Reply::Snapshot(snapshot), Some(obstacle)) => snapshot.status.mark_unconfirmed(obstacle),
-        (Reply::List(statuses), Some(obstacle)) => {
+        (Reply::List(statuses, _), Some(obstacle)) => {
             statuses.iter_mut().for_each(|status| status.mark_unconfirmed(obstacle));
         }
         _ => {}
@@ -209,15 +211,17 @@ impl RequestHandler<'_> {
                 let (scan, upto) = self.published_part(&recorded);
                 Reply::Status(Box::new(self.status(scan, upto).await.map_err(request_error)?))
             }
-            Request::List | Request::KnownScans => {
-                Reply::List(self.list().await.map_err(request_error)?)
+            Request::List(filter, skip) | Request::KnownScans(filter, skip) => {
+                self.page(self.listed(&filter), skip).await.map_err(request_error)?
             }
-            Request::Study(name) | Request::StudyProgress(name) => {
+            Request::Study(name, skip) | Request::StudyProgress(name, skip) => {
                 let scans = view.registry.borrow().study(&name);
                 if let Some(last) = scans.iter().map(|scan| scan.submitted).max() {
                     self.coordinator.confirm_entry(last).await?;
                 }
-                Reply::List(self.statuses(scans).await.map_err(request_error)?)
+                self.page(scans.into_iter().map(|it| it.id).collect(), skip)
+                    .await
+                    .map_err(request_error)?
             }
             Request::Rows { scans, variants } => self.coordinator.look_up(scans, &variants).await?,
             Request::BatchesOfRows(rows) => self.coordinator.signed_batches(rows).await?,
@@ -292,8 +296,8 @@ impl RequestHandler<'_> {
             | Request::Archive(..)
             | Request::PutListPart(_)
             | Request::Status(_)
-            | Request::List
-            | Request::KnownScans
+            | Request::List(..)
+            | Request::KnownScans(..)
             | Request::ControlNumber(_)
             | Request::ControlNumbers(_)
             | Request::Snapshot(_)
@@ -308,9 +312,9 @@ impl RequestHandler<'_> {
             | Request::Confirm
             | Request::Position
             | Request::LacksRows
-            | Request::Study(_)
+            | Request::Study(..)
             | Request::Progress(_)
-            | Request::StudyProgress(_)
+            | Request::StudyProgress(..)
             | Request::Rows { .. }
             | Request::BatchesOfRows(_)
             | Request::Variants(..) => Ok(()),
@@ -420,11 +424,35 @@ impl RequestHandler<'_> {
         }
     }
 
-    async fn list(&self) -> Result<Vec<ScanStatus>, LedgerError> {
-        let view = &self.coordinator.view;
-        let mut scans: Vec<_> = view.registry.borrow().scans.values().cloned().collect();
+    /// Returns the scans that pass `filter`, in the order of submission.
+    fn listed(&self, filter: &ScanFilter) -> Vec<ScanId> {
+        let registry = self.coordinator.view.registry.borrow();
+        let mut scans = Vec::from_iter(registry.scans.values().filter(|scan| {
+            let (request, study) = (&scan.request.body, scan.request.body.study());
+            filter.matches(
+                &scan.id,
+                request.labels.name.as_deref(),
+                study.as_ref().map(|it| &*it.name),
+            )
+        }));
         scans.sort_by_key(|scan| scan.submitted);
-        self.statuses(scans).await
+        scans.into_iter().map(|scan| scan.id.clone()).collect()
+    }
+
+    /// Returns the statuses of the scans from the place `skip` on, until they fill a page.
+    async fn page(&self, scans: Vec<ScanId>, skip: usize) -> Result<Reply, LedgerError> {
+        let (mut page, mut bytes) = (Vec::new(), 0);
+        for ids in scans.get(skip..).unwrap_or_default().chunks(SCANS_PER_READ) {
+            let scans = ids.iter().filter_map(|id| self.coordinator.view.scan(id));
+            for status in self.statuses(scans.collect()).await? {
+                if bytes >= MAX_PAGE_BYTES {
+                    return Ok(Reply::List(page, true));
+                }
+                bytes += postcard::to_stdvec(&status).expect("our own types serialise").len();
+                page.push(status);
+            }
+        }
+        Ok(Reply::List(page, false))
     }
 
     async fn statuses(&self, scans: Vec<RegisteredScan>) -> Result<Vec<ScanStatus>, LedgerError> {

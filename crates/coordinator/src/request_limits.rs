@@ -92,8 +92,8 @@ pub(crate) async fn answer(
     let limit = match request {
         // These grow with the history of scans, so only a site's silence ends their jobs.
         Request::Freeze(..) | Request::Rebuild(_) => Duration::from_secs(24 * 3600),
-        Request::List
-        | Request::KnownScans
+        Request::List(..)
+        | Request::KnownScans(..)
         | Request::Document(_)
         | Request::Variants(..)
         | Request::AcceptLoss(..)

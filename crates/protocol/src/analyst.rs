@@ -32,8 +32,8 @@ pub enum Request {
     Submit(Vec<Signed<ScanRequest>>),
     /// Asks for one scan's status.
     Status(ScanId),
-    /// Asks for the status of every scan.
-    List,
+    /// Asks for a page of the scans' statuses, in the order of submission, after skipping this many.
+    List(crate::ScanFilter, usize),
     /// Resumes, cancels or reprioritises a scan.
     ScanControl(Signed<ControlRequest>),
     /// Asks for a consistent view of a scan, which fixes the rows that an export will hold.
@@ -75,8 +75,8 @@ pub enum Request {
     Remembered(crate::DatedPosition),
     /// Asks how far the ledger is published, which covers all that was confirmed on this link.
     Position,
-    /// Asks for the status of a study's scans, in their order.
-    Study(String),
+    /// Asks for a page of the statuses of a study's scans, in their order, after skipping this many.
+    Study(String, usize),
     /// Asks for the published rows of some variants in each of some scans.
     Rows {
         /// The scans, which must be on one freeze.
@@ -95,12 +95,12 @@ pub enum Request {
     LacksRows,
     /// Asks for the status of the scans that this coordinator has. Unlike [`Request::List`], it gets an
     /// answer from a charter's only coordinator while the sites cannot confirm that those are all.
-    KnownScans,
+    KnownScans(crate::ScanFilter, usize),
     /// Polls a scan. Unlike [`Request::Status`], it has a charter's only coordinator ask no site about
     /// a scan that is under way, so that following one does not fill the audit logs.
     Progress(ScanId),
     /// Polls a study in the same way.
-    StudyProgress(String),
+    StudyProgress(String, usize),
     /// Asks for the number that each scan's next change must have.
     ControlNumbers(Vec<ScanId>),
     /// Changes several scans in one commit, as [`Self::ScanControl`] does one.
@@ -136,8 +136,8 @@ pub enum Reply {
     Overview(Overview),
     /// The result of [`Request::Status`] or [`Request::Progress`].
     Status(Box<ScanStatus>),
-    /// The result of a request for the status of all scans, or of a study's.
-    List(Vec<ScanStatus>),
+    /// A page of statuses, and whether more follow.
+    List(Vec<ScanStatus>, bool),
     /// The result of [`Request::Snapshot`].
     Snapshot(Box<Snapshot>),
     /// The encoded, certified batches, each with its ledger sequence number.
@@ -220,8 +220,8 @@ impl Request {
             | Self::Overview
             | Self::Traits(_)
             | Self::Status(_)
-            | Self::List
-            | Self::KnownScans
+            | Self::List(..)
+            | Self::KnownScans(..)
             | Self::ControlNumber(_)
             | Self::ControlNumbers(_)
             | Self::Snapshot(_)
@@ -235,9 +235,9 @@ impl Request {
             | Self::Freezes
             | Self::Position
             | Self::LacksRows
-            | Self::Study(_)
+            | Self::Study(..)
             | Self::Progress(_)
-            | Self::StudyProgress(_)
+            | Self::StudyProgress(..)
             | Self::Rows { .. }
             | Self::BatchesOfRows(_)
             | Self::Variants(..) => false,

@@ -64,6 +64,7 @@ mod request;
 pub mod retirement;
 pub mod room;
 mod rounding;
+mod scan_filter;
 mod signed;
 pub mod site;
 mod site_pcs;
@@ -94,6 +95,7 @@ pub use records::{
 };
 pub use request::{AnnotatedList, FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};
 pub use rounding::published_frequency;
+pub use scan_filter::ScanFilter;
 pub use signed::{
     Certified, Deadline, DetachedSignature, JobRecord, REQUEST_EXPIRED, Signable, Signed,
     VerificationError,

@@ -6,7 +6,7 @@ use cofit_client::{CoordinatorApi, Error};
 use cofit_coordinator::Coordinator;
 use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{Overview, Reply, Request, RequestError, ScanStatus};
-use cofit_protocol::{CharterChain, ScanId};
+use cofit_protocol::{CharterChain, ScanFilter, ScanId};
 use parking_lot::Mutex;
 
 /// A client of the coordinator in this process, which makes requests in one analyst's name.
@@ -57,13 +57,11 @@ impl LocalClient {
     }
 
     pub(crate) async fn list(&mut self) -> Result<Vec<ScanStatus>, Error> {
-        let Reply::List(scans) = self.ask(Request::List).await? else { unreachable!() };
-        Ok(scans)
+        cofit_client::read_pages(self, |skip| Request::List(ScanFilter::All, skip)).await
     }
 
     pub(crate) async fn known_scans(&mut self) -> Result<Vec<ScanStatus>, Error> {
-        let Reply::List(scans) = self.ask(Request::KnownScans).await? else { unreachable!() };
-        Ok(scans)
+        cofit_client::read_pages(self, |skip| Request::KnownScans(ScanFilter::All, skip)).await
     }
 
     pub(crate) async fn status(&mut self, id: &ScanId) -> Result<ScanStatus, Error> {

@@ -20,6 +20,7 @@ mod withheld;
 use anyhow::{Result, bail};
 use clap::Subcommand;
 use cofit_client::{Analyst, Error};
+use cofit_protocol::ScanFilter;
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanControl, ScanState, ScanStatus};
 
@@ -113,7 +114,7 @@ pub(crate) async fn run(
         ScanCommand::Wait { scans } => return wait(analyst, &scans, output).await,
         ScanCommand::List { known: false } => return list(analyst, output).await,
         ScanCommand::List { known: true } => {
-            return status::list(&analyst.known_scans().await?, output);
+            return status::list(&analyst.known_scans(&ScanFilter::All).await?, output);
         }
         ScanCommand::Results(args) => return export::results(analyst, args, output).await,
         ScanCommand::Report(args) => return export::report(analyst, args, output).await,
@@ -152,7 +153,8 @@ pub(crate) async fn run(
 /// Approves a held scan, and says what that risks.
 async fn approve(analyst: &mut Analyst, scan: &str, reason: &str) -> Result<()> {
     let id = full_id(analyst, scan).await?;
-    let known = analyst.known_scans().await?.into_iter().find(|scan| scan.id == id);
+    let known =
+        analyst.known_scans(&ScanFilter::id(&id)).await?.into_iter().find(|scan| scan.id == id);
     let study = known.and_then(|scan| scan.study).map(|place| place.name);
     let mut shown = None;
     for subject in study.iter().chain([&id.0]) {
@@ -208,8 +210,8 @@ fn name_in_study(scan: &ScanStatus) -> Option<String> {
 
 /// A dry run has no variants, and has the name of the scan that it tried out.
 fn is_meant(scan: &ScanStatus, start: &str) -> bool {
-    let is_named = [&scan.name, &name_in_study(scan)].iter().any(|it| it.as_deref() == Some(start));
-    scan.id.has_prefix(start) || (is_named && !scan.dry_run)
+    let (name, study) = (scan.name.as_deref().filter(|_| !scan.dry_run), scan.study.as_ref());
+    ScanFilter::Meant(vec![start.into()]).matches(&scan.id, name, study.map(|it| &*it.name))
 }
 
 fn find_id(scans: &[ScanStatus], start: &str) -> Result<ScanId> {
@@ -237,12 +239,13 @@ fn find_id(scans: &[ScanStatus], start: &str) -> Result<ScanId> {
 /// waits for them only if one of the names is unknown.
 async fn list_for(analyst: &mut Analyst, names: &[&String]) -> Result<Vec<ScanStatus>, Error> {
     let retry_timeout = std::mem::take(&mut analyst.retry_timeout);
-    let confirmed = analyst.list().await;
+    let filter = ScanFilter::Meant(names.iter().map(|&it| it.clone()).collect());
+    let confirmed = analyst.find_scans(&filter).await;
     analyst.retry_timeout = retry_timeout;
     let Err(Error::Unavailable(why)) = confirmed else { return confirmed };
-    let known = analyst.known_scans().await?;
+    let known = analyst.known_scans(&filter).await?;
     if !names.iter().all(|name| known.iter().any(|scan| is_meant(scan, name))) {
-        return analyst.list().await;
+        return analyst.find_scans(&filter).await;
     }
     eprintln!("notice: a newer scan may have the same name or prefix, since {why}");
     Ok(known)
@@ -253,7 +256,9 @@ async fn list(analyst: &mut Analyst, output: &Printer) -> Result<()> {
     match analyst.list().await {
         Err(error @ Error::Unavailable(_)) => {
             analyst.retry_timeout = std::time::Duration::ZERO;
-            let Ok(known) = analyst.known_scans().await else { return Err(error.into()) };
+            let Ok(known) = analyst.known_scans(&ScanFilter::All).await else {
+                return Err(error.into());
+            };
             status::list(&known, output)?;
             bail!("this list may be out of date, since {error}")
         }

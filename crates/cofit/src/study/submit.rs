@@ -131,8 +131,7 @@ pub(super) async fn submit(
 /// which it can gain no scans.
 pub(super) async fn earlier_freeze(analyst: &mut Analyst, study: &str) -> Result<Option<Digest>> {
     // A new study is recorded even while the sites are away, and cannot confirm that its name is free.
-    let known = analyst.known_scans().await?;
-    if known.iter().filter_map(|scan| scan.study.as_ref()).all(|place| place.name != study) {
+    if analyst.known_scans(&cofit_protocol::ScanFilter::Study(study.into())).await?.is_empty() {
         return Ok(None);
     }
     let scans = analyst.scans_of_study(study).await?;

@@ -45,7 +45,7 @@ impl Coordinator {
             return self.wait_until_current().await.map(|()| None);
         }
         let is_status =
-            matches!(request, Request::Status(_) | Request::Snapshot(_) | Request::Study(_));
+            matches!(request, Request::Status(_) | Request::Snapshot(_) | Request::Study(..));
         Ok(match self.replication.cut_off() {
             None if is_status && !self.is_about_complete_scans(request) => {
                 self.replication.lasting_obstacle().await
@@ -62,7 +62,7 @@ impl Coordinator {
             Request::Status(id) | Request::Progress(id) | Request::Snapshot(id) => {
                 registry.scans.get(id).is_some_and(is_complete)
             }
-            Request::Study(name) | Request::StudyProgress(name) => {
+            Request::Study(name, _) | Request::StudyProgress(name, _) => {
                 let scans = registry.study(name);
                 is_whole_study(&scans) && scans.iter().all(is_complete)
             }
@@ -88,8 +88,8 @@ impl Coordinator {
             // These name what they want by its digest or position, so no later entry changes the answer.
             Request::Batches { .. } | Request::Document(_) | Request::Variants(..) => false,
             _ if self.has_rivals() => true,
-            Request::List => true,
-            Request::Study(name) | Request::StudyProgress(name) => {
+            Request::List(..) => true,
+            Request::Study(name, _) | Request::StudyProgress(name, _) => {
                 let scans = self.view.registry.borrow().study(name);
                 !is_whole_study(&scans) || scans.iter().any(|scan| is_absent_or_stopped(&scan.id))
             }

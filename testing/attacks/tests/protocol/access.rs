@@ -70,7 +70,7 @@ fn an_analyst_cannot_contribute_and_a_site_cannot_ask() {
         assert!(!analyst.overview().await.unwrap().sites[0].is_ready());
 
         let mut site = connect(&testbed, "a").await.unwrap();
-        site.sender.send(&Request::List);
+        site.sender.send(&Request::List(cofit_protocol::ScanFilter::All, 0));
         while let Ok(message) = site.receiver.recv().await {
             assert!(matches!(message, ToSite::Log(_) | ToSite::Withdrawals(_)));
         }

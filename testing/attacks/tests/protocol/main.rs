@@ -17,6 +17,7 @@ mod false_freezes;
 mod forgeries;
 mod former_keys;
 mod keys;
+mod long_lists;
 mod memory;
 mod mixtures;
 mod open_bugs;

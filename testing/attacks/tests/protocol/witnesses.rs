@@ -92,7 +92,7 @@ impl Witnessing {
     async fn shows_known_scans(&self) -> Result<(), Error> {
         let mut analyst = self.testbed.analyst("analyst");
         analyst.retry_timeout = Duration::ZERO;
-        analyst.known_scans().await.map(drop)
+        analyst.known_scans(&cofit_protocol::ScanFilter::All).await.map(drop)
     }
 
     async fn reports_a_rollback(&self) -> bool {
