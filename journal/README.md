@@ -96,6 +96,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [review-of-optional-analyses](review-of-optional-analyses.md) | What did a second reader get out of codings, case frequencies and heterogeneity? |
 | [review-of-offsets-and-pcs](review-of-offsets-and-pcs.md) | What did a second reader get out of polygenic offsets and site PCs? |
 | [weighing-differences](weighing-differences.md) | When do two scans of a trait differ by nearly one site? |
+| [sets-of-people](sets-of-people.md) | Which sets of people does a scan open totals over, and where is each judged? |
 | [signals](signals.md) | How are independent signals and credible sets found, and what may conditioning reveal? |
 | [admission-cost](admission-cost.md) | Where does the time go when a site admits thousands of traits? |
 | [subtraction](subtraction.md) | What does one regression on all earlier scans stop, and why does it not yet replace the older rules? |

@@ -49,6 +49,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Joining imputed files loses their warnings](joined-files-lose-warnings.md)
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
 - [LDSC finds no rows in a quantitative trait's TSV](ldsc-drops-quantitative-rows.md)
+- [Two scans could differ in one person of a covariate's level](level-differs-in-one-person.md)
 - [A list of answers has a sound column with three decimals refused](list-of-answers-doubts-column.md)
 - [The ledger's log can take a site past its quota](log-exceeds-quota.md)
 - [Long look-ups and long lists of variants fail](long-lists-never-finish.md)
@@ -196,6 +197,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A cancel under a new key never reached the sites](cancel-under-new-key-lost.md)
 - [The carrier filter's total can show one site's number of carriers](carrier-total-shows-one-site.md)
 - [A Cox scan and a few logistic ones showed the case who is alone at risk](case-alone-at-risk.md)
+- [`--case-freq` showed the few people who had calls at one site](case-freq-shows-few-called.md)
 - [Scans of most of a trait's cases show the allele count of a site without any](cases-show-site-without-cases.md)
 - [Some sets of people that have changed are not compared with all others](changed-sets-not-all-compared.md)
 - [`ledger check` passed a damaged index of PostgreSQL](check-passes-damaged-index.md)
@@ -429,6 +431,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A gzipped `.bim` reverses `ref`](gzipped-bim-reverses-ref.md)
 - [A half-submitted study is stuck after a freeze](half-submitted-study-stuck.md)
 - [Close proxies were wrong beside a halved conditioning variant](halved-condition-centred-wrongly.md)
+- [`--x-males 0/1` showed the only person who had calls at one site](halved-fill-shows-person.md)
 - [Males' dosages on X can be halved once a file's calls are overwritten or removed](halved-males-after-calls-are-lost.md)
 - [Halved males were imputed from an array that has the major allele first](halved-males-in-major-first-array.md)
 - [Halved males are missed where the major allele is first](halved-males-major-first.md)
@@ -628,6 +631,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [After an outage, a sound site was accused of mismatched people](outage-accuses-sound-site.md)
 - [An outage withheld variants for good](outage-withholds-variants.md)
 - [A scan of an old freeze waited out its timeout](outdated-scan-waits-for-timeout.md)
+- [An outlier was not sought among the people who have calls](outlier-among-called.md)
 - [Commands panicked on an output name that is not UTF-8](output-name-not-utf8.md)
 - [A command could replace its own input](output-replaces-input.md)
 - [After an accepted loss, an export or a report replaced the last copy](output-replaces-last-copy.md)
@@ -649,6 +653,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A `ledger.sqlite` that is part copied is not recognised](part-copied-ledger-opened.md)
 - [A partial repair makes the mended scan worse](partial-repair-breaks-counts.md)
 - [A sound scan was refused halfway through its separation](partial-separation-refuses-scan.md)
+- [Three tests of a variant's parts ignored the privacy groups](parts-ignore-privacy-groups.md)
 - [The documented Patroni settings cannot fail over in the C locale](patroni-settings-cannot-fail-over.md)
 - [A pattern skipped a file whose folder the disk failed to describe](pattern-hides-failed-stat.md)
 - [The dictionary's line PC* makes PCOS a linear trait](pattern-makes-trait-linear.md)
@@ -818,6 +823,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
 - [A site's weight ignored Cox events, and who has calls](row-weights-miss-events.md)
 - [Rows were published after a confirmed cancel](rows-after-cancel.md)
+- [A trait needed only five cases, and a row only three](rows-of-few-cases.md)
 - [`NA=0` leaves empty cells missing](rule-for-na-skips-empty-cells.md)
 - [A reordered `.sample` passes](sample-file-reordered.md)
 - [A declared scale is ignored near the ends of X](scale-ignored-near-ends-of-x.md)

@@ -31,7 +31,7 @@ def draw(folder):
     table["array"] = np.where(at("ab"), 3, 2)
     table["centre"] = np.where(at("abc"), 7, 5)
     # Sites without a case are left out by their intercepts.
-    table["rare"] = np.where(row % 11 > 0, (row % 400 == 399) & at(FIRST), np.nan)
+    table["rare"] = np.where(row % 11 > 0, row.isin([298, 399]) & at(FIRST), np.nan)
     table["rare_at_four"] = np.where(row % 13 > 0, (row % 400 == 398) & at("abcd"), np.nan)
     for variant in NOT_HELD:
         study.dosages[variant][at("ghij")] = np.nan

@@ -5,12 +5,11 @@ import pandas as pd
 from e2e.cluster import ConfirmingCluster
 from known_issues.study import Study, snps
 
-MODEL = ("--pheno", "y", "--site-intercepts")
 
-
-def rules(cluster, *words):
+def rules(cluster, *words, trait="y"):
     """The rule of each withheld row, by its variant's place. The status counts the same."""
-    scan, out = cluster.submit(*MODEL, *words), cluster.state.parent / "withheld.tsv"
+    scan = cluster.submit("--pheno", trait, "--site-intercepts", *words)
+    out = cluster.state.parent / "withheld.tsv"
     status = cluster.outcome(scan)
     assert status["state"] == "complete", status["reason"]
     out.unlink(missing_ok=True)

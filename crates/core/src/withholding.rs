@@ -28,6 +28,8 @@ pub enum WithholdingRule {
     PrivacyGroup,
     /// At this variant, the scan differs from an earlier one in only a few people.
     EarlierScan,
+    /// Among the people who have calls, a total would rest on under ten of them, or mostly on one.
+    FewPeople,
 }
 
 impl WithholdingRule {
@@ -43,6 +45,7 @@ impl WithholdingRule {
             Self::RareSexOrGenotype => "rare_sex_or_genotype",
             Self::PrivacyGroup => "privacy_group",
             Self::EarlierScan => "earlier_scan",
+            Self::FewPeople => "few_people",
         }
     }
 }
@@ -74,6 +77,9 @@ pub struct WithheldCounts {
     /// Counts [`WithholdingRule::EarlierScan`].
     #[cbor(n(7), default)]
     pub earlier_scan: u64,
+    /// Counts [`WithholdingRule::FewPeople`].
+    #[cbor(n(8), default)]
+    pub few_people: u64,
 }
 
 impl WithheldCounts {
@@ -87,6 +93,7 @@ impl WithheldCounts {
             WithholdingRule::RareSexOrGenotype => self.rare_sex_or_genotype += 1,
             WithholdingRule::PrivacyGroup => self.privacy_group += 1,
             WithholdingRule::EarlierScan => self.earlier_scan += 1,
+            WithholdingRule::FewPeople => self.few_people += 1,
             WithholdingRule::Unrecorded => {}
         }
     }
@@ -106,6 +113,7 @@ impl WithheldCounts {
             (self.rare_sex_or_genotype, "too few carriers of one sex or one genotype"),
             (self.privacy_group, "carriers at only one or two sites of a privacy group"),
             (self.earlier_scan, "differing from an earlier scan in only a few people"),
+            (self.few_people, "resting on a few of the people who have calls"),
         ];
         let rest = recorded.iter().fold(total, |rest, (count, _)| rest.saturating_sub(*count));
         let unrecorded = (rest, "a rule that an earlier release did not record");
@@ -129,5 +137,6 @@ impl std::ops::AddAssign for WithheldCounts {
         self.rare_sex_or_genotype += other.rare_sex_or_genotype;
         self.privacy_group += other.privacy_group;
         self.earlier_scan += other.earlier_scan;
+        self.few_people += other.few_people;
     }
 }

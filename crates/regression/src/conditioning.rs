@@ -4,6 +4,7 @@
 
 use cofit_core::{Columns, DisclosureThresholds, SecureSum, VariantIndex};
 
+use crate::batch::Fills;
 use crate::null::{MIN_VOTERS, OwnColumns, add, offset_votes};
 use crate::{CarrierLimit, DosageCounts, DosageRegression, ShareRule, Variation, carrier_filter};
 
@@ -82,6 +83,13 @@ pub async fn mean_if_enough_carriers(
         }
     }
     if let Some(rule) = share_rule {
+        let fills = Fills::new(variant, counts.called, columns.analysed_count());
+        if halved
+            && columns.site_intercepts
+            && sum.sum_i64(vec![fills.rest_on_few().into()]).await != [0]
+        {
+            return None;
+        }
         let shares = rule.pool(sum).await.ok()?;
         if shares.are_shared(&[(variant, counts)], sum).await.ok()? != [true] {
             return None;

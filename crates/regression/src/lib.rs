@@ -58,8 +58,8 @@ mod variation;
 
 pub use ancestry::{Ancestry, AncestryCoordinates};
 pub use batch::{
-    BatchError, CaseFrequencies, FittedBatch, IterationBudget, MaskColumn, MaskModel,
-    NonCarrierSums, PrivacyGroups, UnitPairs, WeightlessPeople, fit_batch,
+    BatchError, CalledPeople, CaseFrequencies, FittedBatch, IterationBudget, MaskColumn, MaskModel,
+    NonCarrierSums, PrivacyGroups, Tallies, UnitPairs, WeightlessPeople, fit_batch,
 };
 pub use carrier_count::{CarrierLimit, CovariateRows};
 pub use conditioning::{

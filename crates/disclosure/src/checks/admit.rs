@@ -21,6 +21,7 @@ use super::history::{
 };
 use super::holders::withheld_holders;
 use super::job::{CheckJob, Pass, Submission, Target};
+use super::levels::{self, Comparison};
 use super::listed_pairs::list_pairs;
 use super::messages::{encode, gather_within};
 use super::outlier::find_outliers;
@@ -118,6 +119,7 @@ pub(super) async fn check_together(
         refitted: &BTreeMap::new(),
         beside_unlisted: &BTreeMap::new(),
         close_among_called: &BTreeSet::new(),
+        close_levels: &BTreeSet::new(),
     };
     let distances = match &evaluator.values {
         Some(values) => {
@@ -206,6 +208,10 @@ pub(super) async fn check_together(
         pairs.note_remainders(&subtractions);
         listed_pairs = list_pairs(&job, &pairs, &evaluator, sum).await;
     }
+    let has_holder_sets = !source.holder_sets().is_empty();
+    let comparison =
+        Comparison { job: &job, pairs: &pairs, classes, has_holder_sets, evaluator: &evaluator };
+    let close_levels = levels::compare(comparison, &weighed, sum).await;
     let evidence = CheckTotals {
         subtractions: &subtractions,
         pairs: &pairs,
@@ -216,13 +222,22 @@ pub(super) async fn check_together(
         shares: Some(&shares),
         beside_unlisted: &unlisted::beside_unlisted(&job, source),
         close_among_called: &unequal.among_called,
+        close_levels: &close_levels.failed,
         combinations: &combinations::isolating(&job, &pairs, &columns, &evaluator, sum).await?,
         refitted: &polygenic::refitted(&job, &pairs, &columns, &evaluator, sum).await,
     };
     let mut outcome = decide(&job, evidence);
     let close = close_differences(&job, &pairs, &mut outcome, &evaluator, sum).await?;
-    let mut withheld =
-        withheld_holders(&job, &pairs, &outcome, source.holder_sets(), &evaluator, sum).await?;
+    let mut withheld = withheld_holders(
+        &job,
+        &pairs,
+        &outcome,
+        &close_levels.counts,
+        source.holder_sets(),
+        &evaluator,
+        sum,
+    )
+    .await?;
     for (&column, sets) in &subtractions.withheld {
         let has_passed = outcome.standings[column].as_ref().is_some_and(|it| it.voters.is_some());
         if let Some(scan) = job.columns[column].scan.filter(|_| has_passed) {

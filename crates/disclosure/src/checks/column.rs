@@ -148,6 +148,11 @@ impl ColumnSpec {
         self.name.ends_with(AMONG_MALES)
     }
 
+    /// Returns the column's name, or that of the column whose males' part it is.
+    pub(crate) fn name_in_both_sexes(&self) -> &str {
+        self.name.trim_end_matches(AMONG_MALES)
+    }
+
     /// Returns whether the column has a Cox model's cumulative hazards.
     pub(crate) fn is_hazard(&self) -> bool {
         self.role == Role::Outcome && self.name.ends_with(HAZARD_SUFFIX)
@@ -155,13 +160,13 @@ impl ColumnSpec {
 
     /// Returns whether the column is a trait that a Cox model's times give.
     pub(crate) fn is_from_times(&self) -> bool {
-        let name = self.name.trim_end_matches(AMONG_MALES);
+        let name = self.name_in_both_sexes();
         name.ends_with(HAZARD_SUFFIX) || name.ends_with(MARTINGALE_SUFFIX)
     }
 
     /// Returns whether the column is an expression with ranks.
     pub(crate) fn has_rint(&self) -> bool {
-        Expression::parse(self.name.trim_end_matches(AMONG_MALES)).is_ok_and(|it| it.has_rint())
+        Expression::parse(self.name_in_both_sexes()).is_ok_and(|it| it.has_rint())
     }
 
     /// Returns whether the column has the dosages of a conditioning variant.
@@ -210,6 +215,12 @@ pub trait ColumnSource: Sync {
     /// Returns the analysis that a recipe is for.
     fn analysis(&self, _recipe: &[u8]) -> Option<Analysis> {
         None
+    }
+
+    /// Returns whether a recipe has the shared covariate of this name, as a number or by its levels.
+    fn has_covariate(&self, recipe: &[u8], name: &str) -> bool {
+        let has = |it: Analysis| it.covariates.iter().chain(&it.categorical).any(|it| it == name);
+        self.analysis(recipe).is_none_or(has)
     }
 
     /// Returns the patterns of missing calls and the first variant after X, if the job may need them.

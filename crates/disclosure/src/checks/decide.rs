@@ -6,6 +6,7 @@
 #![expect(clippy::result_large_err, reason = "there is one verdict for each scan")]
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use cofit_core::SiteSet;
 
@@ -46,6 +47,8 @@ pub(crate) struct CheckTotals<'a> {
     pub(crate) beside_unlisted: &'a BTreeMap<usize, Target>,
     /// The pairs whose [cases, controls](super::controls) or values are too close among the people who have calls.
     pub(crate) close_among_called: &'a BTreeSet<(usize, Target)>,
+    /// The covariates of which a [level](super::levels) is too close to that in the people of an earlier scan.
+    pub(crate) close_levels: &'a BTreeSet<(usize, Target)>,
 }
 
 /// The verdicts of a job.
@@ -118,7 +121,8 @@ impl Decider<'_> {
         let pairs = self.check_pairs(scan).map_err(|cause| scan.held(cause));
         let voters = self.check_distances(scan);
         let outliers = self.check_outliers(scan, pairs.is_err() || voters.is_err());
-        let all = [pairs, voters.clone().map(drop), outliers, self.check_shares(scan)];
+        let levels = self.check_levels(scan);
+        let all = [pairs, voters.clone().map(drop), levels, outliers, self.check_shares(scan)];
         let failures = Vec::from_iter(all.into_iter().filter_map(Result::err));
         let to_approve = |verdict: &CheckVerdict| match verdict {
             CheckVerdict::Held(hold) if !matches!(hold.cause, Cause::Consent { .. }) => {
@@ -192,6 +196,28 @@ impl Decider<'_> {
             return Err(scan.held(Cause::Distance { column, role, others, closeness }));
         }
         Ok(all_voters)
+    }
+
+    /// Returns a scan's verdict if a level of a covariate differs in a few people from an earlier scan's.
+    ///
+    /// Only the scan's own approval lifts that, and it gives the column no standing. An approval of a registered
+    /// covariate would otherwise cover its levels in any people.
+    fn check_levels(&self, scan: &Scan) -> Result<(), CheckVerdict> {
+        let Range { start, end } = scan.columns;
+        let own = self.evidence.close_levels.range((start, Target::Zero)..(end, Target::Zero));
+        let spec = |column: usize| &self.job.columns[column].spec;
+        let mut failed = Vec::from_iter(own.filter(|&&(column, people)| {
+            self.standing_of(people).is_some()
+                && !scan.is_exempt_from(Check::Distance, Some(spec(column)))
+        }));
+        failed.dedup_by_key(|it| it.0);
+        let Some((&&(first, people), others)) = failed.split_first() else { return Ok(()) };
+        Err(scan.held(Cause::Distance {
+            column: spec(first).name.clone(),
+            role: Role::Covariate,
+            others: others.iter().map(|it| (spec(it.0).name.clone(), Role::Covariate)).collect(),
+            closeness: Closeness::Level(self.job.earlier(scan, people).into()),
+        }))
     }
 
     /// Returns the pairs that count for a scan, with the latest target of each column first.

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
+use cofit_core::people_sets::{MIN_SET_PEOPLE, SETS_PER_COLUMN};
 use cofit_core::{Analysis, Digest, SecureSum, SiteSet};
 use rayon::prelude::*;
 
@@ -16,6 +17,7 @@ use super::history::{History, HistoryError, Known, Values, View};
 use super::leverage;
 use super::messages::gather_within;
 use super::outlier::Spread;
+use super::people_sets::{PeopleSets, REFERENCE_SET};
 use crate::Consortium;
 
 /// What a site keeps of one column during a job. The default describes a column of zeros.
@@ -31,6 +33,16 @@ pub(crate) struct Summary {
     pub(crate) varies: bool,
     /// Whether the column singles somebody out by a tiny risk set, or together with other site covariates.
     pub(crate) marks_somebody: bool,
+    /// The sizes of the [sets](super::people_sets) that the column marks among the analysed people.
+    pub(crate) set_sizes: [u32; SETS_PER_COLUMN],
+}
+
+impl Summary {
+    /// Returns whether a tenth of this site's people have one value, so that the others could be a few in a difference.
+    pub(crate) fn has_common_value(&self) -> bool {
+        let (people, sizes) = (self.spread.people as u32, &self.set_sizes[..REFERENCE_SET]);
+        people >= MIN_SET_PEOPLE && sizes.iter().any(|size| size + people / 10 <= people)
+    }
 }
 
 /// One scan's columns, as this site sees them.
@@ -337,6 +349,9 @@ impl<'a> Evaluator<'a> {
             summary.marks_somebody = column.marks_somebody || marking.contains(&index);
             summaries.push((column.spec(), summary));
         }
+        for (index, sizes) in PeopleSets::of(&columns).sizes() {
+            summaries[index].1.set_sizes = sizes;
+        }
         let counted = summaries.pop_if(|it| it.0.is_counted_people()).map(|it| it.1);
         Ok((self.digester.fingerprint(&scan.id, &used), summaries, counted))
     }
@@ -397,6 +412,16 @@ impl<'a> Evaluator<'a> {
     /// Returns the analysis of a scan.
     pub(crate) fn analysis(&self, scan: &ScanDefinition) -> Option<Analysis> {
         self.source.analysis(&scan.recipe)
+    }
+
+    /// Returns whether a scan has the shared covariate of this name.
+    pub(crate) fn has_covariate(&self, scan: &ScanDefinition, name: &str) -> bool {
+        self.source.has_covariate(&scan.recipe, name)
+    }
+
+    /// Returns everyone's values of a column, with NaN for a missing one, if it is registered and the files have it.
+    pub(crate) fn registered_values(&self, spec: &ColumnSpec) -> Option<Vec<f64>> {
+        spec.registered.then(|| self.source.registered(&spec.name, spec.role).ok())?
     }
 
     /// Returns the patterns of missing calls and the first variant after X, if the job needs them.

@@ -253,6 +253,16 @@ impl fmt::Display for Explanation<'_> {
                     describe_all(column, *role, others),
                 )
             }
+            Cause::Distance { column, role, others, closeness: Closeness::Level(earlier) } => {
+                write!(
+                    f,
+                    "{}{} has a level that differs in only a few people from that level in {earlier}, so \
+                 subtracting the scans could expose them. Analyse the same people as before, merge that \
+                 level with another, or drop the covariate. Otherwise {APPROVE}",
+                    Check::Distance.heading(),
+                    describe_all(column, *role, others),
+                )
+            }
             Cause::Distance { column, role, others, closeness: Closeness::NearAmongCalled } => {
                 write!(
                     f,
@@ -277,8 +287,12 @@ impl fmt::Display for Explanation<'_> {
             ),
             Cause::Outlier { columns } => {
                 let fault = |(column, role): &(String, Role)| {
-                    let level = if role.is_local() { " or a very rare level" } else { "" };
-                    format!("{} has an extreme value{level}", describe(column, *role))
+                    let rare = if *role == Role::Outcome {
+                        "too few cases or controls"
+                    } else {
+                        "a very rare level"
+                    };
+                    format!("{} has an extreme value or {rare}", describe(column, *role))
                 };
                 let is_site_pc = |(column, _): &(String, Role)| {
                     (0..cofit_core::MAX_SITE_PCS).any(|it| cofit_core::site_pc_name(it) == *column)
@@ -303,7 +317,8 @@ impl fmt::Display for Explanation<'_> {
                         "Ranks fail this check where people are few or most values are tied. Analyse \
                          more people, leave the column out"
                     } else {
-                        "Use log() or rint() of it, ask the sites to look for mistyped values"
+                        "Cases, controls and each level of a shared covariate need ten people, also in each privacy \
+                         group. Use log() or rint() of a skewed column, ask the sites to look for mistyped values"
                     },
                 )
             }

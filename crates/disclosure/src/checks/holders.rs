@@ -28,12 +28,14 @@ use crate::{HolderSet, MIN_SITES};
 /// The most counts of one round, which bounds its messages.
 const MAX_COUNTS: usize = 1 << 20;
 
-/// Returns, for each admitted scan, the numbers of those `holder_sets` whose variants it must withhold.
+/// Returns, for each admitted scan, the numbers of those `holder_sets` whose variants it must withhold. `of_levels` has this
+/// site's counts for the [levels of covariates](super::levels), which no other rule asks three sites to hold.
 /// It takes no round if there are no such sets, and usually two or three.
 pub(crate) async fn withheld_holders(
     job: &CheckJob<'_>,
     pairs: &Pairs,
     outcome: &JobVerdicts,
+    of_levels: &[(Pair, usize)],
     holder_sets: &[HolderSet],
     evaluator: &Evaluator<'_>,
     sum: &mut impl SecureSum,
@@ -58,12 +60,17 @@ pub(crate) async fn withheld_holders(
     close.par_extend(
         traits.par_iter().map(|&it| (it.0, versions::measure(job, evaluator, it).counts())),
     );
-    close.sort_by_key(|it| it.0);
     let is_enough = |[_, weighted, _]: [usize; 3]| weighted == MIN_DIFFERING_PEOPLE;
     let are_few = |counts: [usize; 3]| counts[0] > 0 && !is_enough(counts);
     let mut sites =
         count_sites(close.iter().map(|it| are_few(it.1)).collect(), sum).await.into_iter();
     close.retain(|_| sites.next() >= Some(MIN_SITES));
+    let will_run = |it| !matches!(it, Target::Column(at) if outcome.standings[at].is_none());
+    let of_levels = of_levels
+        .iter()
+        .filter(|((column, people), _)| will_run(Target::Column(*column)) && will_run(*people));
+    close.extend(of_levels.map(|&((column, _), people)| (column, [people, people, 0])));
+    close.sort_by_key(|it| it.0);
     if close.is_empty() {
         return Ok(withheld);
     }

@@ -1,6 +1,7 @@
-//! The outlier check: no person may carry much of a column, or its sums would show their genotypes.
+//! The outlier check: no person may carry much of a column, or its sums would show their genotypes. Nor may any
+//! of the [sets of people](super::people_sets) that it marks have under ten. Both also apply within each privacy group.
 //!
-//! The check runs before the columns are in the history, so it must open nothing exact: the exact
+//! The check runs before the columns are in the history, so it must open nothing exact of a large set: the exact
 //! means of two held scans that differ by one person would give that person's value. Each site
 //! therefore rounds its moments before they are pooled.
 //!
@@ -8,14 +9,16 @@
 
 use std::collections::BTreeMap;
 
-use cofit_core::SecureSum;
+use cofit_core::people_sets::{SETS_PER_COLUMN, are_few};
 pub(crate) use cofit_core::shares::MAX_VARIANCE_SHARE;
+use cofit_core::{SecureSum, side_by_side};
 
 use super::column::Role;
 use super::coverage;
 use super::history::{Known, Values};
 use super::job::CheckJob;
 use super::pair::Pairs;
+use crate::MIN_SITES;
 use crate::counts::count_sites;
 
 /// Under the strict policy, the most standard deviations that a person may lie from the mean.
@@ -171,7 +174,7 @@ pub(crate) struct Outliers {
     pub(crate) approved_in: BTreeMap<usize, usize>,
 }
 
-/// Tests the `columns` of the job, in at most two rounds.
+/// Tests the `columns` of the job, in at most four rounds.
 pub(crate) async fn find_outliers(
     job: &CheckJob<'_>,
     pairs: &Pairs,
@@ -182,27 +185,48 @@ pub(crate) async fn find_outliers(
     let spread = |column: usize| &job.columns[column].summary.spread;
     let is_shared =
         |&c: &usize| matches!(job.columns[c].spec.role, Role::Outcome | Role::Covariate);
-    let pooled: Vec<usize> = columns.iter().copied().filter(is_shared).collect();
-    let moments: Vec<f64> =
-        pooled.iter().flat_map(|&column| spread(column).coarse_moments()).collect();
-    let moments = if moments.is_empty() { moments } else { sum.sum_f64(moments).await };
-    let moments: BTreeMap<usize, &[f64; 4]> =
-        pooled.into_iter().zip(moments.as_chunks().0).collect();
-    let has_outlier = |&column: &usize| match moments.get(&column) {
+    let pooled = columns.iter().copied().filter(is_shared);
+    let pooled = Vec::from_iter(
+        pooled.flat_map(|column| site_sets(job, pairs, column).map(move |is| (column, is))),
+    );
+    let moments =
+        pooled.iter().flat_map(
+            |&(column, is_member)| {
+                if is_member { spread(column).coarse_moments() } else { [0.0; 4] }
+            },
+        );
+    let moments = Vec::from_iter(moments);
+    let sizes = &Vec::from_iter(pooled.iter().flat_map(|&(column, is_member)| {
+        job.columns[column].summary.set_sizes.map(|size| size * u32::from(is_member))
+    }));
+    let (moments, are_few) = side_by_side(
+        sum,
+        async |mut sum| if moments.is_empty() { moments } else { sum.sum_f64(moments).await },
+        async |mut sum| are_few(sizes, &mut sum).await,
+    )
+    .await;
+    let mut fails_here = BTreeMap::new();
+    let totals = moments.as_chunks().0.iter().zip(are_few.chunks(SETS_PER_COLUMN));
+    for (&(column, is_member), (&[people, total, squares, within], are_few)) in
+        pooled.iter().zip(totals)
+    {
+        let mean = total / people;
+        let variance = squares / people - mean * mean;
+        let own = spread(column);
+        let fails = |limit| own.has_outlier(people, mean, variance, limit);
+        // Site intercepts remove the variance between sites, so it hides nobody.
+        let fails_within = own.has_outlier(people, own.mean, within / people, f64::INFINITY);
+        let are_approved = |values| are_approved_outliers(job, column, mean, variance, values);
+        let is_whole = !fails_here.contains_key(&column);
+        *fails_here.entry(column).or_default() |= are_few.contains(&true)
+            || is_member && (fails(f64::INFINITY) || fails_within)
+            || is_whole
+                && fails(policy_limit(job, pairs, column, people))
+                && !values.is_some_and(are_approved);
+    }
+    let has_outlier = |&column: &usize| match fails_here.get(&column) {
         _ if job.columns[column].summary.marks_somebody => true,
-        Some(&&[people, total, squares, within]) => {
-            let mean = total / people;
-            let variance = squares / people - mean * mean;
-            let own = spread(column);
-            let fails = |limit| own.has_outlier(people, mean, variance, limit);
-            // Site intercepts remove the variance between sites, so it hides nobody.
-            let fails_within = own.has_outlier(people, own.mean, within / people, f64::INFINITY);
-            let are_approved = |values| are_approved_outliers(job, column, mean, variance, values);
-            fails(f64::INFINITY)
-                || fails_within
-                || fails(policy_limit(job, pairs, column, people))
-                    && !values.is_some_and(are_approved)
-        }
+        Some(&fails) => fails,
         None => {
             job.columns[column].spec.role.is_local()
                 && spread(column).has_local_outlier(job.is_strict())
@@ -222,6 +246,23 @@ pub(crate) async fn find_outliers(
     }
     let found = columns.into_iter().zip(with_outlier).map(|(column, &sites)| (column, sites > 0));
     Outliers { found: found.collect(), approved_in }
+}
+
+/// Says whether this site is in each set of sites over which a column's totals could be opened: all of them, and then
+/// each privacy group that another scan could leave out.
+///
+/// The pair check holds such a scan if under three of the group's sites have the people or the trait, and the rules
+/// for rows judge a conditioning variant in each group.
+fn site_sets(job: &CheckJob, pairs: &Pairs, column: usize) -> impl Iterator<Item = bool> {
+    let is_trait = job.columns[column].spec.role == Role::Outcome;
+    let [people, own] = [job.people_of(column), column].map(|it| pairs.column(it).nonzero);
+    let groups = job.consortium.groups;
+    let has_groups = groups.len() > 1 && job.columns[column].spec.has_sets();
+    let is_separable = move |&at: &usize| {
+        has_groups && people[at] >= MIN_SITES && (!is_trait || own[at] >= MIN_SITES)
+    };
+    let separable = (0..groups.len()).filter(is_separable);
+    [true].into_iter().chain(separable.map(|at| groups[at].contains(job.consortium.me)))
 }
 
 /// Returns how many variances the policy allows a person's squared distance from the mean to be.

@@ -296,6 +296,8 @@ pub enum Closeness {
         /// Whether that is so only among the people who have calls at some variants.
         is_among_called: bool,
     },
+    /// One of its levels differs in only a few people from that level in these earlier people.
+    Level(Box<Earlier>),
 }
 
 /// How a column fails the share check.

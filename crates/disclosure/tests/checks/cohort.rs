@@ -180,6 +180,11 @@ impl ColumnSource for Files {
         self.columns_of(&postcard::from_bytes(recipe).unwrap(), left_out)
     }
 
+    fn has_covariate(&self, recipe: &[u8], name: &str) -> bool {
+        let Model { covariates, .. } = postcard::from_bytes(recipe).unwrap();
+        covariates.iter().any(|it| it.split('=').next() == Some(name))
+    }
+
     fn missing_calls(&self) -> Option<(&MissingCalls, VariantIndex)> {
         Some((self.missing_calls.as_ref()?, VariantIndex::MAX))
     }

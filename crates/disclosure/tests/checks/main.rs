@@ -15,6 +15,7 @@ mod membership;
 mod network;
 mod one_person;
 mod other_sites;
+mod people_sets;
 mod planted;
 mod ranks;
 mod sequences;

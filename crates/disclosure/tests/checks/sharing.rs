@@ -226,7 +226,10 @@ fn a_filter_that_keeps_a_few_people_of_a_dominated_group_is_held_too() {
     let mut network = dominated_group();
     network.add("kept", |_, site, person| f64::from(site < 6 || person < 2));
     assert_eq!(network.check(&Model::of("ldl")), "admitted");
-    assert_eq!(network.check(&Model::of("ldl").keep("kept", 1.0..2.0)), "site sets ldl");
+    let filtered = Model::of("ldl").keep("kept", 1.0..2.0);
+    assert_eq!(network.check(&filtered), "outlier ldl");
+    // An approval of the group's six people does not cover its dominant site.
+    assert_eq!(network.approve(&filtered), "site sets ldl");
 }
 
 /// Returns a scan of a trait with these `cases` at the last three of eight sites, and one without them.

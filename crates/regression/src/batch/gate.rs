@@ -3,7 +3,7 @@
 //! Every scan takes each of these steps, even with nothing to send. So the scans of a group stay in
 //! step, and reach their first read of the genotypes together.
 
-use cofit_core::WithholdingRule::{FounderVariant, PrivacyGroup, RareSexOrGenotype};
+use cofit_core::WithholdingRule::{FewPeople, FounderVariant, PrivacyGroup, RareSexOrGenotype};
 use cofit_core::sum::side_by_side;
 use cofit_core::{
     Coding, DisclosureThresholds, Outcome, Row, SecureSum, VariantIndex, WithholdingRule,
@@ -11,7 +11,8 @@ use cofit_core::{
 
 use super::calls::{self, GenotypeColumn, Passed};
 use super::context::{BatchContext, BatchError, count_sites};
-use super::{voters, weightless};
+use super::fills::{self, Fills};
+use super::{parts, voters, weightless};
 use crate::shares::ShareTest;
 use crate::{DosageCounts, SampleGroup, SiteModel, Variation, Workers};
 
@@ -48,7 +49,12 @@ pub(super) async fn pass<'a>(
     let own_people = model.sample_count() as u32 + model.weightless_people()[1].people;
     let calls =
         counted.iter().zip(&weightless).map(|(it, others)| it.1.called + others.all_called());
-    let lacks = Vec::from_iter(calls.map(|calls| calls != own_people));
+    // The last flag spares most batches the rounds of `called_people`.
+    let may_fail = model.called_people.as_ref().is_some_and(|people| {
+        people.may_fail(counted.iter().map(|(variant, own)| (*variant, own.called)))
+    });
+    let mut lacks = Vec::from_iter(calls.map(|calls| calls != own_people));
+    lacks.extend(model.called_people.as_ref().filter(|_| !lacks.is_empty()).map(|_| may_fail));
     let (test, kept) = (shares.as_ref(), &mut counted);
     let (proxies, lacking_sites) = side_by_side(
         context.sum,
@@ -59,13 +65,21 @@ pub(super) async fn pass<'a>(
         async |mut sum| count_sites(lacks, &mut sum).await,
     )
     .await;
-    let (proxies, mut asked) = (proxies?, variants.into_iter().zip(weightless).zip(lacking_sites?));
+    let (proxies, lacking_sites) = (proxies?, lacking_sites?);
+    let may_fail = lacking_sites.get(variants.len()) > Some(&0);
+    let mut asked = variants.into_iter().zip(weightless).zip(lacking_sites);
     let mut passed = Vec::with_capacity(counted.len());
     passed.extend(counted.into_iter().filter_map(|(variant, own)| {
         let ((_, weightless), lacking_sites) = asked.find(|it| it.0.0 == variant)?;
         let calls = (lacking_sites == 0).then(|| model.counted_people());
         Some(Passed { variant, own, weightless, calls })
     }));
+    let lacking =
+        passed.iter().filter(|it| it.calls.is_none()).map(|it| (it.variant, it.own.called));
+    let lacking = Vec::from_iter(lacking);
+    let mut passes = rest_on_enough_people(context, test, &lacking, may_fail).await?.into_iter();
+    let failed = passed.extract_if(.., |it| it.calls.is_none() && passes.next() != Some(true));
+    rows.extend(failed.map(|it| Row::withheld(it.variant, FewPeople)));
     let mut columns = calls::pool_dosages(context, thresholds, &passed).await?;
     let proxies = columns.extract_if(.., |column| proxies.binary_search(&column.variant).is_ok());
     rows.extend(proxies.map(|it| {
@@ -131,6 +145,34 @@ fn withhold_by_rules(
     });
 }
 
+/// Returns whether the scan halves some people's dosages, but not everybody's.
+fn halves_some(model: &SiteModel) -> bool {
+    model.null.male_share.is_some_and(|share| 0.0 < share && share < 1.0)
+}
+
+/// Returns whether each variant's totals rest on enough people. Each comes with this site's number of calls, and
+/// lacks some at some site. A site `may_fail` if it has not ruled that out by itself.
+async fn rest_on_enough_people(
+    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    shares: Option<&ShareTest<'_>>,
+    variants: &[(VariantIndex, u32)],
+    may_fail: bool,
+) -> Result<Vec<bool>, BatchError> {
+    let (model, mut passes) = (context.model, vec![true; variants.len()]);
+    if let Some(people) = model.called_people.as_ref().filter(|_| may_fail) {
+        let groups = model.groups.as_ref().map_or(&[][..], |it| &it.is_member);
+        let is_reducible = |variant| model.site_sets(variant).count() > 1;
+        let variants = Vec::from_iter(variants.iter().map(|it| (it.0, it.1, is_reducible(it.0))));
+        passes = people.are_enough(&variants, groups, context.sum).await?;
+    }
+    if let Some(shares) = shares.filter(|_| model.null.site_intercepts && halves_some(model)) {
+        let own = variants.iter().map(|it| Fills::new(it.0, it.1, model.sample_count()));
+        let may_be_halved = fills::may_be_halved(context, shares, &Vec::from_iter(own)).await?;
+        passes.iter_mut().zip(may_be_halved).for_each(|(passes, may)| *passes &= may);
+    }
+    Ok(passes)
+}
+
 /// Applies the minimum-carrier filter to males and to females separately, if males' dosages are
 /// halved. Each variant's variation then becomes that of the halved dosages.
 ///
@@ -141,7 +183,7 @@ async fn has_each_sex_enough(
     thresholds: &DisclosureThresholds,
     counted: &mut [(VariantIndex, DosageCounts)],
 ) -> Result<Vec<bool>, BatchError> {
-    let applies = context.model.null.male_share.is_some_and(|share| 0.0 < share && share < 1.0);
+    let applies = halves_some(context.model);
     let variants = Vec::from_iter(counted.iter().filter(|_| applies).map(|one| one.0));
     let mut counts = calls::count(context, thresholds, &variants, SampleGroup::Males).await?;
     counts.extend(calls::count(context, thresholds, &variants, SampleGroup::Females).await?);
@@ -149,7 +191,8 @@ async fn has_each_sex_enough(
     for ((_, all), (males, females)) in counted.iter_mut().zip(males.iter().zip(females)) {
         all.variation = Variation::of_sexes(males.variation, females.variation);
     }
-    let enough = calls::have_enough_carriers(context, thresholds, &counts).await?;
-    let (males, females) = enough.split_at(variants.len());
-    Ok((0..counted.len()).map(|at| !applies || males[at] && females[at]).collect())
+    let sexes =
+        Vec::from_iter((0..variants.len()).map(|it| (variants[it], [males[it], females[it]])));
+    let enough = parts::are_widely_carried(context, thresholds, &sexes).await?;
+    Ok(if applies { enough } else { vec![true; counted.len()] })
 }

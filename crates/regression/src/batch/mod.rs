@@ -1,7 +1,8 @@
 //! Fits one batch of variants, in stages. Each stage finishes some variants and passes on the rest.
 //!
 //! 1. [`gate`] applies the minimum-carrier filter, and pools the call counts and mean dosages.
-//!    [`voters`] and [`shares`](crate::shares) withhold the variants whose sums would show one site.
+//!    [`voters`] and [`shares`](crate::shares) withhold the variants whose sums would show one site, and
+//!    [`called_people`] and [`fills`] those whose sums would show a few people.
 //!    [`parts`] repeats those filters for each genotype, or for cases and controls, if a scan shows them.
 //!
 //! 2. [`series`] is the shared pass. It fits most variants from O(k) sums, for k covariates.
@@ -14,10 +15,12 @@
 //! gives them more digits where it can. After the first stage, the scan's [`Model`] chooses the others: see [`linear`],
 //! [`logistic`] and [`cox`].
 
+mod called_people;
 mod calls;
 mod context;
 mod cox;
 mod exact_means;
+mod fills;
 mod gate;
 mod info;
 mod linear;
@@ -35,9 +38,11 @@ mod weightless;
 
 use cofit_core::{Coding, DisclosureThresholds, Row, SecureSum, VariantIndex};
 
+pub use self::called_people::{CalledPeople, Tallies};
 pub use self::context::BatchError;
 pub(crate) use self::context::{BatchContext, add_fields, count_sites};
 pub(crate) use self::exact_means::RoundedMean;
+pub(crate) use self::fills::Fills;
 pub use self::masks::{MaskColumn, MaskModel, NonCarrierSums, UnitPairs};
 use self::model::Model;
 pub use self::parts::cases::CaseFrequencies;

@@ -10,7 +10,7 @@ use super::mixture::Mixture;
 use super::null_columns::NullColumns;
 use super::sharing::votes_for_partly_shared;
 use super::{AnalysedData, NullModel};
-use crate::batch::{RoundedMean, WeightlessRule};
+use crate::batch::{CalledPeople, RoundedMean, WeightlessRule};
 use crate::design::{Design, DesignShape};
 use crate::elimination::Elimination;
 use crate::linalg::{PackedTriangle, squared_lengths};
@@ -44,6 +44,8 @@ pub struct SiteModel {
     pub(crate) groups: Option<PrivacyGroups>,
     /// Is set if a variant is withheld when its row would be nearly one or two sites' own.
     pub(crate) share_rule: Option<ShareRule>,
+    /// Is set if a variant is withheld when its row would rest on a few of the people who have calls.
+    pub(crate) called_people: Option<CalledPeople>,
     /// The sums of the site's basis, which the shared pass needs.
     pub(crate) basis: BasisSummary,
     /// The rules for the parts of a variant that the scan's options reveal.
@@ -115,6 +117,7 @@ impl SiteModel {
             votes,
             groups: None,
             share_rule: None,
+            called_people: None,
             basis: basis.summary,
             part_rules: PartRules::default(),
             own_cases: 0,
@@ -161,6 +164,11 @@ impl SiteModel {
     /// or two sites, if another scan could fit it without that group.
     pub fn with_privacy_groups(self, groups: Option<PrivacyGroups>) -> Self {
         Self { groups, ..self }
+    }
+
+    /// Makes the model's batches withhold a variant whose row would rest on a few of the people who have calls.
+    pub fn with_called_people(self, called_people: Option<CalledPeople>) -> Self {
+        Self { called_people, ..self }
     }
 
     /// Says whether the model's batches withhold a variant that one or two sites dominate. Call it after

@@ -4,7 +4,7 @@
 //! variants that only one batch has. So the sites tell each other which variants have the same
 //! [pattern of missing calls](crate::MissingCalls). Those that agree in that at every site are a *class*,
 //! and the check is repeated for each, under either policy. So are those of [controls](crate::checks::controls)
-//! and of [a trait's versions](crate::checks::versions_among_called).
+//! and of [a trait's versions](crate::checks::versions_among_called) and [a covariate's levels](crate::checks::levels).
 //!
 //! Variants that only whole sites lack form a class only after X, where that is what cohorts of women do.
 //! Elsewhere, one variant of a few small sites would hold most scans.
@@ -87,8 +87,15 @@ impl Classes {
             let (column, own) = (&job.columns[at], variants_of(job, at)?);
             let is_exempt = match column.spec.role {
                 Role::Analysed => has_passed(job, pairs, at, own),
-                Role::Covariate if column.spec.registered || column.spec.is_variant() => {
-                    return None;
+                Role::Covariate if column.spec.is_variant() => return None,
+                // Only its levels are compared, so it counts as neither a set nor a binary column.
+                Role::Covariate if column.spec.registered => {
+                    let name = column.spec.categorical().unwrap_or(&column.spec.name);
+                    let had_it = |it| {
+                        job.definition_in(it).is_some_and(|it| evaluator.has_covariate(it, name))
+                    };
+                    let is_repeat = repeated_entries(job, pairs, job.people_of(at)).any(had_it);
+                    return Some((at, own, [is_repeat, true]));
                 }
                 Role::Outcome | Role::Covariate => {
                     repeated_entries(job, pairs, at).next().is_some()

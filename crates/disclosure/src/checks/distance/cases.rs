@@ -1,4 +1,4 @@
-//! Asks one or two sites with [people without weight](crate::checks::weightless) for consent, once sets of people
+//! Asks one or two sites of a privacy group with [people without weight](crate::checks::weightless) for consent, once sets of people
 //! nearly give the cases of that trait.
 //!
 //! A score less the cases' alleles is nearly a multiple of the allele count of the people with weight, and
@@ -78,12 +78,19 @@ pub(crate) async fn shown_by_cases(
     };
     let mut new = Vec::from_iter(columns.iter().copied().filter(|&it| is_set(&Target::Column(it))));
     let repeats = new.iter().map(|&it| repeated_entries(job, pairs, it).next().is_some());
-    let flags = repeats.chain(traits.iter().map(|it| it.has_weightless_here));
+    // A scan without a privacy group leaves that group's sites, so they are counted in each group.
+    let groups = job.consortium.groups;
+    let is_member = || groups.iter().map(|it| it.contains(job.consortium.me));
+    let in_groups = traits.iter().flat_map(|it| is_member().map(|is| is && it.has_weightless_here));
+    let flags = repeats.chain(in_groups);
     let mut sites = count_sites(flags.collect(), sum).await.into_iter();
     new.retain(|_| sites.next() == Some(0));
-    let traits = Vec::from_iter(traits.into_iter().zip(sites).filter_map(|(it, sites)| {
+    let sites = sites.as_slice().chunks(groups.len());
+    let traits = Vec::from_iter(traits.into_iter().zip(sites).filter_map(|(mut it, sites)| {
         let has_news = !new.is_empty() || matches!(it.column, Target::Column(_));
-        (has_news && (1..MIN_SITES).contains(&sites)).then_some(it)
+        let are_few = |sites: &usize| (1..MIN_SITES).contains(sites);
+        it.has_weightless_here &= is_member().zip(sites).any(|(is, sites)| is && are_few(sites));
+        (has_news && sites.iter().any(are_few)).then_some(it)
     }));
     if traits.is_empty() {
         return Ok(ShownByCases::default());

@@ -32,8 +32,8 @@ use crate::checks::site_sets::sites_of;
 use crate::checks::verdict::Voters;
 use crate::counts::{Counts, count_sites};
 
-/// The fewest people whom a difference of scans may isolate. The value is a policy choice.
-pub(crate) const MIN_DIFFERING_PEOPLE: usize = 10;
+/// The fewest people whom a difference of scans may isolate.
+pub(crate) const MIN_DIFFERING_PEOPLE: usize = cofit_core::people_sets::MIN_SET_PEOPLE as usize;
 
 /// The most terms of a combination whose parts are all tried. It bounds the work.
 const MAX_SPLIT_TERMS: usize = 8;

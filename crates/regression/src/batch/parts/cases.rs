@@ -4,7 +4,7 @@
 //! So would the fraction that its filled dosages leave in an exact sum. Neither is ever opened.
 //!
 //! Where sites fill with their own means, the two frequencies and `ALT_FREQ` give the sum of the filled dosages.
-//! A variant gets no frequencies if that sum would be nearly one or two sites' own.
+//! A variant gets no frequencies if that sum would be nearly one or two sites' own, or a few people's.
 
 use cofit_core::shares::rounded;
 use cofit_core::sum::{Fields, Forecast};
@@ -13,12 +13,13 @@ use cofit_core::{Digest, DisclosureThresholds, SecureSum, VariantIndex};
 use super::{Divided, PartCounts, keep_widely_carried};
 use crate::batch::calls::GenotypeColumn;
 use crate::batch::context::{BatchContext, BatchError};
+use crate::batch::fills::{self, Fills};
 use crate::shares::{ShareTest, Term};
 use crate::{SiteModel, VariantPart, Workers};
 
 /// A site counts no carriers among fewer called cases, or controls, than this. The other sites could
-/// otherwise follow a few people's genotypes in the filter's totals. It is a policy choice.
-const MIN_COUNTED_CALLS: u32 = 10;
+/// otherwise follow a few people's genotypes in the filter's totals.
+const MIN_COUNTED_CALLS: u32 = cofit_core::people_sets::MIN_SET_PEOPLE;
 
 /// The frequencies among cases and among controls, of each variant that may have them.
 pub type CaseFrequencies = std::collections::BTreeMap<VariantIndex, [f64; 2]>;
@@ -54,7 +55,8 @@ pub(in crate::batch) async fn frequencies(
         for (row, (GenotypeColumn { variant, .. }, own)) in kept.iter().enumerate() {
             for (own, factor) in own.iter().zip(factors) {
                 let weight = if own.called < MIN_COUNTED_CALLS { 0.0 } else { factor };
-                terms.extend(Term::of_alleles(row, *variant, own, weight));
+                let weights = model.site_sets(*variant).map(|is| f64::from(is) * weight);
+                terms.extend(weights.flat_map(|it| Term::of_alleles(row, *variant, own, it)));
             }
         }
         let mut passes =
@@ -110,31 +112,18 @@ fn opened_totals(column: &GenotypeColumn, samples: f64) -> usize {
     1 + usize::from(column.has_own_fill && f64::from(column.counted_calls) < samples)
 }
 
-/// Drops the variants in which one or two sites have nearly all the dosages that take a site's own mean.
-///
-/// One round counts the sites that fill any. A site's mean is its part of the total divided by its fills, so its share
-/// of the total's variance goes with their square. The limits on those shares are those of a row's information.
+/// Drops the variants whose sum of filled dosages [may not be published](fills::may_be_summed).
 async fn keep_shared_fills(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     shares: &ShareTest<'_>,
     kept: &mut Vec<Divided<2>>,
 ) -> Result<(), BatchError> {
     let (model, samples) = (context.model, f64::from(context.model.counted_people()));
-    let own_fills = |column: &GenotypeColumn| match own_calls(column) {
-        0 => 0,
-        called => own_people(model).saturating_sub(called as usize),
-    };
-    let rows =
-        Vec::from_iter((0..kept.len()).filter(|&at| opened_totals(&kept[at].0, samples) > 1));
-    let has_fills = rows.iter().map(|&row| own_fills(&kept[row].0) > 0);
-    let with_fills = context.count_sites(has_fills.collect()).await?;
-    let terms = rows.into_iter().zip(with_fills).filter(|&(_, sites)| sites > 0).map(|(row, _)| {
-        let column = &kept[row].0;
-        Term { row, variant: column.variant, value: (own_fills(column) as f64 / samples).powi(2) }
-    });
-    let passes = shares.comparer.are_shared(kept.len(), terms.collect(), context.sum).await?;
-    let mut passes = passes.into_iter();
-    kept.retain(|_| passes.next() == Some(true));
+    let has_fills = |(column, _): &Divided<2>| opened_totals(column, samples) > 1;
+    let count = |(it, _): &Divided<2>| Fills::new(it.variant, own_calls(it), own_people(model));
+    let fills = Vec::from_iter(kept.iter().filter(|it| has_fills(it)).map(count));
+    let mut passes = fills::may_be_summed(context, shares, &fills).await?.into_iter();
+    kept.retain(|it| !has_fills(it) || passes.next() == Some(true));
     Ok(())
 }
 

@@ -65,33 +65,42 @@ pub(super) async fn count<'a>(
 /// A variant that has passed the ordinary filters, with this site's counts of `N` of its parts.
 type Divided<const N: usize> = (GenotypeColumn, [DosageCounts; N]);
 
-/// Keeps the variants of which every part has enough carriers at enough sites. It takes two rounds.
+/// Keeps the variants of which every part [is widely carried](are_widely_carried).
 async fn keep_widely_carried<const N: usize>(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     thresholds: &DisclosureThresholds,
     variants: &mut Vec<Divided<N>>,
 ) -> Result<(), BatchError> {
+    let parts = Vec::from_iter(variants.iter().map(|(column, parts)| (column.variant, *parts)));
+    let mut passes = are_widely_carried(context, thresholds, &parts).await?.into_iter();
+    variants.retain(|_| passes.next() == Some(true));
+    Ok(())
+}
+
+/// Returns whether every part of each variant has enough carriers, at enough sites of each counted set. It takes two
+/// rounds.
+pub(super) async fn are_widely_carried<const N: usize>(
+    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    thresholds: &DisclosureThresholds,
+    variants: &[(VariantIndex, [DosageCounts; N])],
+) -> Result<Vec<bool>, BatchError> {
     let (model, mut mine) = (context.model, Fields::default());
     let forecast = model.set_forecast(context.sum.site_count());
-    for (column, parts) in variants.iter() {
+    for (variant, parts) in variants {
         for part in parts {
-            for (_, weight) in model.counted_sets(column.variant) {
+            for (_, weight) in model.counted_sets(*variant) {
                 mine.push((weight * part.counted_carriers.min(1)).into(), forecast);
             }
         }
     }
     let mut totals = context.add_fields(mine).await?.into_iter();
-    variants.retain(|(column, _)| {
-        let mut passes = true;
-        for _ in 0..N {
-            passes &= model.first_failed_set(column.variant, &mut totals).is_none();
-        }
-        passes
-    });
+    let has_sites = Vec::from_iter(variants.iter().map(|&(variant, _)| {
+        [(); N].map(|()| model.first_failed_set(variant, &mut totals)) == [None; N]
+    }));
 
-    let counts = Vec::from_iter(variants.iter().flat_map(|(_, parts)| *parts));
+    let kept = variants.iter().zip(&has_sites).filter(|it| *it.1);
+    let counts = Vec::from_iter(kept.flat_map(|((_, parts), _)| *parts));
     let enough = calls::have_enough_carriers(context, thresholds, &counts).await?;
     let mut enough = enough.chunks(N);
-    variants.retain(|_| enough.next() == Some(&[true; N]));
-    Ok(())
+    Ok(has_sites.into_iter().map(|has| has && enough.next() == Some(&[true; N])).collect())
 }

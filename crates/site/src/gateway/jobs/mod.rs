@@ -9,6 +9,7 @@ mod admit;
 mod admitted_columns;
 mod alleles;
 mod batch;
+mod called_people;
 mod carry_over;
 mod changed_pools;
 pub(super) mod column_comparison;

@@ -8,6 +8,7 @@ use cofit_protocol::{ScanRequest, Selection};
 use cofit_regression::{PartRules, ScanOptions, SiteModel, WeightlessPeople};
 
 use super::absent_sites::{self, counted_groups};
+use super::called_people;
 use super::diploid::diploid_people;
 use super::planes::Planes;
 use super::{DeclineReason, GatewayState, VerifiedPlan, admitted_columns, frozen_genotypes};
@@ -51,11 +52,10 @@ async fn build(
         true => diploid_people(site, &manifest, x).await?,
         false => Vec::new(),
     };
-    let missing =
-        match absent_sites::applies(site) && plan.admitted.null_model.case_count().is_some() {
-            true => super::missing_calls::find(site, &manifest, &[&variants]).await?,
-            false => Arc::default(),
-        };
+    let missing = match absent_sites::applies(site) {
+        true => super::missing_calls::find(site, &manifest, &[&variants]).await?,
+        false => Arc::default(),
+    };
     let _permit;
     let mut columns;
     // Lost polygenic offsets take long to fit again, and other scans must not wait for that.
@@ -95,11 +95,11 @@ async fn build(
         differing_sets: absent_sites::differing_sets(site, plan),
         rounding_key: site.identity().keyed_digest("cofit rounding of cases' alleles", &[]),
     };
-    let share_rule = absent_sites::share_rule(site, &plan.scan, &columns, consents).map(|rule| {
-        let (patterns, all) =
-            (missing.patterns().map(|it| |sample| it.is_called(sample)), missing.clone());
-        rule.with_batches(&columns, patterns, Arc::new(move |variant| all.pattern_of(variant)))
-    });
+    let (patterns, all) =
+        (|| missing.patterns().map(|it| |sample| it.is_called(sample)), missing.clone());
+    let pattern_of = Arc::new(move |variant| all.pattern_of(variant));
+    let share_rule = absent_sites::share_rule(site, &plan.scan, &columns, consents)
+        .map(|rule| rule.with_batches(&columns, patterns(), pattern_of.clone()));
     let analysis = &plan.scan.request.analysis;
     let halved =
         Vec::from_iter(analysis.conditioning.iter().map(|it| analysis.is_hemizygous(it.variant)));
@@ -113,6 +113,11 @@ async fn build(
         .with_conditioning(&columns, &halved, &plan.admitted.conditioning_means)
         .with_share_rule(share_rule)
         .with_privacy_groups(counted_groups(site, plan));
+    let called_people = absent_sites::applies(site).then(|| {
+        let own = called_people::of_model(&columns, model.design(), is_hemizygous);
+        called_people::tally(own, analysis, patterns(), pattern_of)
+    });
+    let model = model.with_called_people(called_people);
 
     let mut share = |samples: &[String]| {
         let covariates = take_covariates(&mut columns, files, samples);
