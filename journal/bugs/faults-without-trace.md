@@ -59,4 +59,4 @@ A phenotype file could be required to end its last line. Frequencies and linkage
 
 **Meanwhile.** Anchor the list, and import files that state their REF.
 
-**Shown by.** none yet
+**Shown by.** `test_a_file_of_unknown_ref_keeps_a_deletion`

@@ -19,7 +19,7 @@ SQLite overwrites a body of up to 8 kB within its page, and autovacuum waits unt
 
 **Meanwhile.** Retire scans before the disk is full. Otherwise cancel the waiting scans, and enlarge the disk.
 
-**Shown by.** none yet
+**Shown by.** `test_a_full_coordinator_retires_a_scan`
 
 ## Known issue: Hangs and dead ends, rank 8
 

@@ -17,4 +17,4 @@ A study's `index.html` had no gene tests. Strata looked alike in the list of sca
 
 **Meanwhile.** Search for the locus's lead, and read the report's tables.
 
-**Shown by.** none yet
+**Shown by.** `test_a_studys_page_shows_its_gene_tests`

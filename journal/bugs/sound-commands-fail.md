@@ -67,4 +67,4 @@
 
 **Meanwhile.** Consent by the scan's id, and stop the demo with Ctrl-C.
 
-**Shown by.** none yet
+**Shown by.** `test_a_site_consents_to_a_scan_by_its_name`

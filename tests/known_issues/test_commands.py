@@ -5,7 +5,9 @@ import os
 import subprocess
 
 import pytest
-from e2e.cluster import COFIT, NO_ADMISSION, Cluster
+from e2e.cluster import COFIT, NO_ADMISSION, SMALL_GROUPS, Cluster, cofit, until
+from e2e.settings import amend
+from operating.support import restart
 
 from .marker import known_issue, require
 from .study import Study
@@ -92,3 +94,21 @@ def test_a_study_of_fits_shows_their_notices(start, tmp_path):
     notice, *_ = cluster.scan_status("ill")["notices"]
     said = submitted.stderr + written.stdout + written.stderr + out.read_text()
     require(notice in said, f"nothing says: {notice}")
+
+
+@known_issue("the command knows only ids")
+def test_a_site_consents_to_a_scan_by_its_name(start, tmp_path):
+    study = Study(tmp_path)
+    study.table["again"] = study.table.y + 0.5 * (study.table.index == 0)
+    cluster = start(study.write(), SMALL_GROUPS)
+    amend(config := cluster.config("a-gateway"), delegate_consent=False)
+    restart(cluster, "a-gateway")
+    finish(cluster, "--pheno", "y")
+    assert (
+        cluster.outcome(scan := cluster.submit("--pheno", "again", "--name", "twin"))["state"]
+        == "held"
+    )
+    cluster.approve(scan)
+    consent = ("history", "consent", "--config", config)
+    until(lambda: scan in cofit(*consent).stdout, "the site to be asked")
+    require_success(cofit(*consent, "twin", check=False))

@@ -2,7 +2,7 @@
 
 import pandas as pd
 from e2e.cluster import Failed, cofit
-from e2e.cohorts import declare, plink2, write_sexes
+from e2e.cohorts import declare, export, plink2, write_sexes
 from oracle import Variant
 
 from .marker import known_issue, require
@@ -59,3 +59,14 @@ def test_a_quantitative_export_has_no_na_in_a_column_that_ldsc_reads(start, tmp_
     assert (rows.STATUS == "OK").all()
     read = rows.filter(["ID", "REF", "ALT", "N", "N_CASES", "BETA", "Z", "P"])
     require(len(read.dropna()) == len(rows), f"{list(read.columns[read.isna().any()])} are NA")
+
+
+@known_issue("the list has no frequencies that would tell a deletion from its mirror image")
+def test_a_file_of_unknown_ref_keeps_a_deletion(start, tmp_path):
+    study = Study(tmp_path, [*snps(30), Variant("1", 2_000_000, "CAT", "C")])
+    study.write()
+    vcf = study.file("genotypes.vcf.gz").rename(tmp_path / "source.vcf.gz")
+    export(["--vcf", vcf], study.file(""), "bed")
+    *others, deletion = (row["N_CALLED"] for row in estimates(start(study.data), "--pheno", "y"))
+    assert others == ["1500"] * 30
+    require(deletion == "1500", "the deletion is missing at site a")

@@ -1,10 +1,14 @@
 """Scans go on with what is left, and again once a site is back, with no command."""
 
-from e2e.cluster import until
+import subprocess
+from contextlib import suppress
+
+from e2e.cluster import cofit, until
 from faults.shards import WatchedSite
+from faults.test_retirement import give_archives  # noqa: F401
 
 from .marker import known_issue, require
-from .support import HEIGHT, WORKER, completes_soon, finish, state
+from .support import HEIGHT, PATIENCE_S, WORKER, completes_soon, finish, state
 
 
 @known_issue("an admission waits for sites that have all their shards")
@@ -32,3 +36,24 @@ def test_a_reduced_study_goes_on_when_its_site_returns(start, tmp_path):
     cluster.start(WORKER)
     finish(cluster, *HEIGHT)
     require(completes_soon(cluster, "reduced"), "the scan waits for `study resume`")
+
+
+@known_issue("a retirement must append to the ledger first, and a coordinator keeps no reserve")
+def test_a_full_coordinator_retires_a_scan(start_rig, give_archives):  # noqa: F811
+    rig = start_rig(2000, small_disks=["ledger"])
+    give_archives(cluster := rig.cluster)
+    words = [
+        "ledger",
+        "retire",
+        finish(cluster, *HEIGHT),
+        "--profile",
+        cluster.state / "approver.toml",
+    ]
+    # A restart empties the write-ahead log, whose old pages would have room.
+    cluster.down()
+    is_retired = False
+    with rig.full("ledger"), suppress(subprocess.TimeoutExpired):
+        for name in rig.nodes:
+            cluster.start(name)
+        is_retired = cofit(*words, check=False, timeout=PATIENCE_S).returncode == 0
+    require(is_retired, "the command that frees the disk needs room on it")
