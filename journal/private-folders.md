@@ -14,7 +14,9 @@ The fix had to reach existing installations, and still let workers of another us
 | `chmod -R` at each start | Its time grows with the audit log and the history, and root would have to guard against a link at every step. |
 | **Close the top folders** | One `fchmod` for each covers all that is below, from any release. It was chosen. |
 
-A node also sets a umask of 077, since it makes a folder again if that is deleted while it runs. Commands do not, apart from `cofit impute`, whose output has people's dosages.
+A node makes a folder again if that is deleted while it runs. At first a umask of 077 was to keep it closed, which [failed in two ways](bugs/new-folders-open.md): `worker_group` loosened it, and a default access control list overrides it.
+So a node now registers its private folders, and the one function that makes folders first restores any of those that is missing. Keeping the umask at 077 under `worker_group` was rejected, since it would not have mended the lists, and each writer of the store would have had to open its own files.
+Commands keep the usual modes, apart from `cofit impute`, whose output has people's dosages.
 
 ## Details
 

@@ -580,6 +580,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A site that its own covariates nearly separate lost estimates, and could get wrong ones](nearly-separated-site-stalls.md)
 - [`-0.0` is another label than `0`](negative-zero-label.md)
 - [A new copy of the charter without its comments is taken for an old one](new-copy-without-comments-refused.md)
+- [A node creates its private folders open](new-folders-open.md)
 - [New ids or a new key released changed pools](new-ids-release-changed-pools.md)
 - [A coordinator's new key can lock out the sites that are leaving](new-key-locks-out-leaving-sites.md)
 - [Three sites with new keys and new names let a one-person difference through](new-keys-and-names-hide-withdrawal.md)
@@ -672,6 +673,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [People who were never sequenced count as non-carriers in pools](pools-take-unsequenced-people.md)
 - [An analyst's position from another consortium marks a new ledger as rolled back](position-of-another-consortium.md)
 - [Genes and searches take positions from one genome build to another](positions-across-builds.md)
+- [A client's certificate of version 1 is refused](postgres-client-certificate.md)
 - [A damaged PostgreSQL page defeats export, check, backup and repair](postgres-damaged-page.md)
 - [A coordinator that restarts while PostgreSQL's disk is full serves nothing](postgres-restart-on-full-disk.md)
 - [The ledger's TLS to PostgreSQL trusts what libpq refuses, and refuses what it trusts](postgres-tls-unlike-libpq.md)
@@ -807,6 +809,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Revoking an approver stranded the scans that they had approved](revoked-approver-strands-scan.md)
 - [A revoked key can read for a moment after `charter revoke` returns](revoked-key-reads-briefly.md)
 - [No row is served after a stolen coordinator key is revoked](revoked-position-remembered.md)
+- [A revoked certificate of PostgreSQL is accepted](revoked-postgres-certificate.md)
 - [`--pheno 'rint(y)'` with `--offsets` fails](rint-with-offsets-fails.md)
 - [A starting coordinator ignores the note of a rollback](rollback-note-ignored-at-start.md)
 - [The note of a rollback can outlive its acceptance](rollback-note-outlives-acceptance.md)
@@ -991,6 +994,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [An unfinished restore was served as the whole ledger](unfinished-restore-is-served.md)
 - [A scan that is unfinished at the upgrade is not checked again](unfinished-scan-keeps-old-checks.md)
 - [The union drops the variants of sites with another platform](union-drops-exome-sites.md)
+- [A worker's unit can take the gateway's folder](units-share-state-directory.md)
 - [An unknown sex counts as female](unknown-sex-counts-as-female.md)
 - [A site of women can decline its sound X if unknown sex is coded 0 or -1 beside 1](unknown-sex-taken-for-male.md)
 - [A name in `exclude` that matches nothing is ignored](unmatched-name-in-exclude.md)
@@ -1047,6 +1051,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A withdrawn person's line can fail a scan](withdrawn-line-fails-scan.md)
 - [Withdrawn people's values were still counted, and decided scans](withdrawn-values-still-used.md)
 - [A site of women loses a short X that has DS and no calls](women-lose-short-x-without-calls.md)
+- [`worker_group` opens the store to every group of an inherited list](worker-group-revives-acl.md)
 - [Workers stayed with a primary gateway that had failed but still ran](workers-stay-with-failed-primary.md)
 - [The example workflow took study 1.10 for 1.1](workflow-reads-study-as-number.md)
 - [The example workflow scanned another trait](workflow-scans-other-trait.md)

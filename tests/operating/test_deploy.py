@@ -112,3 +112,11 @@ def test_a_unit_is_valid_and_limited(tmp_path, unit):
     # cofit understands its command line, and gets as far as the settings.
     words = re.search(r"(?m)^ExecStart=\S+ (.*)", text)[1].split()
     assert f"cannot read {words[0]}.toml" in cofit(*words, cwd=tmp_path, check=False).stderr
+
+
+@pytest.mark.parametrize("unit", UNITS, ids=lambda unit: unit.stem)
+def test_no_unit_gives_the_shared_folder_to_its_own_user(unit):
+    """systemd changes the owner of a StateDirectory, and of all below it, at each start."""
+    settings = dict(re.findall(r"(?m)^(\w+)=(.*)", unit.read_text()))
+    assert "StateDirectory" not in settings
+    assert settings["ReadWritePaths"] == settings["WorkingDirectory"]

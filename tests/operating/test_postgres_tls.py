@@ -74,9 +74,9 @@ class Server:
     def stop(self):
         self.run("pg_ctl", "-Ddata", "-mimmediate", "stop", check=False)
 
-    def start(self, certificate, version="TLSv1.3"):
+    def start(self, certificate, version="TLSv1.3", more=""):
         self.stop()
-        options = f"-p {self.port} -h 127.0.0.1 -c unix_socket_directories="
+        options = f"-p {self.port} -h 127.0.0.1 -c unix_socket_directories= {more}"
         for kind in ("crt", "key") if certificate else ():
             copy = self.folder / f"data/server.{kind}"
             shutil.copy(self.folder / f"{certificate}.{kind}", copy)
@@ -157,3 +157,35 @@ def test_a_server_with_another_machines_name_is_verified_by_default(server):
         assert not ours and "sslrootcert=FILE" in said
         assert server.log_in("sslmode=prefer", "db.example")[1]
     assert server.log_in("", "elsewhere.example")[1]
+
+
+@pytest.mark.parametrize(
+    "name, value, is_accepted",
+    [
+        ("PGSSLCRLDIR", "lists", False),
+        ("PGSSLMINPROTOCOLVERSION", "TLSv1.3", False),
+        ("PGGSSENCMODE", "require", False),
+        ("PGSSLMINPROTOCOLVERSION", "TLSv1.2", True),
+        ("PGSSLCOMPRESSION", "0", True),
+    ],
+)
+def test_no_variable_that_protects_a_connection_is_ignored(server, name, value, is_accepted):
+    server.start("signed", "TLSv1.2")
+    theirs, ours, said = server.log_in(f"{FULL}root.crt", **{name: value})
+    assert theirs == ours == is_accepted, said
+    assert is_accepted or "cofit cannot obey" in said
+
+
+def test_a_client_may_have_a_certificate_of_version_1(server):
+    server.issue("client", "cofit", "root", None)
+    rules = server.folder / "data/pg_hba.conf"
+    former = rules.read_text()
+    rules.write_text("hostssl all all 127.0.0.1/32 cert\n")
+    try:
+        server.start("signed", more="-c ssl_ca_file=../root.crt")
+        query = f"{FULL}root.crt&sslcert=client.crt&sslkey="
+        theirs, ours, said = server.log_in(f"{query}client.key")
+        assert theirs and ours, said
+        assert server.log_in(f"{query}signed.key")[:2] == (False, False)
+    finally:
+        rules.write_text(former)

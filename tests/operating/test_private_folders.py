@@ -142,3 +142,59 @@ def test_a_worker_of_another_user_reads_only_the_store_through_its_group(cluster
                 until(lambda: "store already" in cofit("import", "--gateway", config).stdout, "it")
         finally:
             worker.kill()
+
+
+def set_acl(path, *options):
+    if subprocess.run(["setfacl", *options, path]).returncode:
+        pytest.skip("this file system has no access control lists")
+
+
+def has_acl(path):
+    return any("posix_acl" in it for it in os.listxattr(path))
+
+
+@pytest.mark.parametrize("is_inherited", [False, True])
+def test_a_gateway_makes_its_folders_closed_whenever_they_are_missing(
+    cluster, folder, is_inherited
+):
+    without("chown")
+    (project := folder / "project").mkdir()
+    if is_inherited:
+        set_acl(project, "-d", "-m", "g:61240:rX,o::-")
+    config, group, store = cluster.config(GATEWAY), STRANGER[1], project / "store"
+    own = {name: project / name for name in ("state_dir", "history_dir")}
+    cluster.kill(WORKER)
+    cluster.kill(GATEWAY)
+    amend(config, store=store, worker_group=str(group), **own)
+    amend(cluster.config(WORKER), store=store)
+    cluster.start(GATEWAY)
+    cluster.start(WORKER)
+
+    def assert_closed():
+        assert [it.stat().st_mode & 0o077 for it in (*own.values(), store)] == [0, 0, 0o050]
+        assert not any(map(has_acl, (*own.values(), store, store / "index")))
+        for path in store, store / "index":
+            assert path.stat().st_gid == group and path.stat().st_mode & 0o040
+
+    cluster.scan("--pheno", "height")
+    assert_closed()
+    shutil.rmtree(store)
+    restart(cluster, WORKER)
+    until((store / "index").exists, "the new import")
+    assert_closed()
+
+    for path in store, store / "index":
+        set_acl(path, "-m", "g:61240:rX")
+    assert "fail: other users can read" in doctor(config)["store"]
+    restart(cluster, GATEWAY)
+    assert_closed()
+
+
+def test_a_coordinator_makes_its_ledger_closed_below_a_default_acl(cluster, folder):
+    (project := folder / "project").mkdir()
+    set_acl(project, "-d", "-m", "g:61240:rX,o::-")
+    cluster.kill(COORDINATOR)
+    amend(cluster.config(COORDINATOR), ledger=project / "ledger")
+    cluster.start(COORDINATOR)
+    until(lambda: any(project.glob("ledger/*")), "the new ledger")
+    assert exposed(project) == []

@@ -225,7 +225,7 @@ fn run(command: Command, profile: &AnalystProfile, output: &Printer) -> Result<(
         Command::Panel(command) => output.print_value(&command.run()?),
         Command::Impute(args) => {
             output.keep_out_of(&args.out);
-            private_folders::close_new_files();
+            cofit_core::private_folder::keep_private(Vec::new());
             output.print_value(&args.run()?)
         }
         Command::Freeze(args) => block_on(genotypes::freeze(args, profile, output)),

@@ -1,20 +1,9 @@
-//! Keeps the folders that hold people's data or the ledger closed to the machine's other users.
-//!
-//! The rule is that only its owner may enter such a folder. It protects every file below, whichever
-//! release or command wrote it. The one exception is a store that the gateway's `worker_group` may read.
-//! A node applies the rule at each start, and then creates nothing that others can read, in case it has
-//! to make a folder again. See `journal/private-folders.md`.
+//! Lists the [private folders](cofit_core::private_folder) of each node and command, and closes them.
 
-use std::fs::{self, File, Metadata, Permissions};
-use std::io;
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use cofit_core::durable::folder_of;
-use cofit_core::pinned_path::{MissingFolders, PinnedPath};
-use rustix::fs::{Mode, OFlags};
-use rustix::process::umask;
+use cofit_core::private_folder::{self, PrivateFolder};
 
 use crate::config::{CoordinatorConfig, CustodianConfig, GatewayConfig, Loaded, WorkerConfig};
 
@@ -30,21 +19,6 @@ pub(crate) const GATEWAY_FOLDERS: [&str; 9] = [
     "logged-approvals",
     "requests",
 ];
-
-const GROUP_AND_OTHERS: u32 = 0o077;
-const GROUP_READS: u32 = 0o040;
-const GROUP_READS_AND_ENTERS: u32 = 0o050;
-const SET_GROUP_ID: u32 = 0o2000;
-const STICKY: u32 = 0o1000;
-
-/// A folder that other users must not enter.
-pub(crate) struct PrivateFolder {
-    /// The setting or the option that names it.
-    pub setting: &'static str,
-    pub path: PathBuf,
-    /// The id of the group that may read it.
-    readers: Option<u32>,
-}
 
 /// The private folders of one node or command.
 pub(crate) struct PrivateFolders(pub Vec<PrivateFolder>);
@@ -102,10 +76,14 @@ impl PrivateFolders {
         ])
     }
 
-    /// Closes the folders that exist, and has this process create everything closed.
+    /// Closes the folders that exist, and has this process create the others closed.
     pub(crate) fn close_for_node(&self) -> Result<()> {
-        close_new_files();
-        self.0.iter().try_for_each(|folder| folder.close(folder.readers.is_some()))
+        // A node always writes in these, so a fault of theirs shows at once.
+        let is_needed = |it: &PrivateFolder| {
+            it.readers.is_some() || ["state_dir", "history_dir"].contains(&it.setting)
+        };
+        private_folder::keep_private(self.0.clone());
+        self.0.iter().try_for_each(|folder| close(folder, is_needed(folder)))
     }
 
     /// Closes the folders, and creates those that no other one holds. The files in them keep the usual
@@ -114,102 +92,36 @@ impl PrivateFolders {
         self.0.iter().try_for_each(|folder| {
             let is_outer =
                 |it: &PrivateFolder| it.path != folder.path && folder.path.starts_with(&it.path);
-            folder.close(!self.0.iter().any(is_outer))
-        })
-    }
-}
-
-/// Has this process create files and folders that only their owner can use.
-pub(crate) fn close_new_files() {
-    umask(Mode::from_raw_mode(GROUP_AND_OTHERS as _));
-}
-
-impl PrivateFolder {
-    /// Returns whether a user whom the rule shuts out may be able to enter or list the folder.
-    pub(crate) fn is_exposed(&self) -> bool {
-        self.path.is_dir() && is_open_to_others(&self.path, self.readers)
-    }
-
-    /// Applies the rule. A failure that exposes nothing and shuts no worker out is left to whatever uses
-    /// the folder, so a node still starts on a full or failing disk.
-    fn close(&self, may_create: bool) -> Result<()> {
-        let (setting, path, outcome) =
-            (self.setting, self.path.display(), self.set_access(may_create));
-        if self.is_exposed() {
-            let cause =
-                outcome.err().map_or("its file system ignores modes".into(), |it| it.to_string());
-            bail!(
-                "other users can read {path}, and it cannot be closed: {cause}; give `{setting}` a \
-                 folder of its own that belongs to this user, on a file system that has permissions"
-            );
-        }
-        match self.readers {
-            Some(_) => outcome.with_context(|| {
-                format!("cannot open {path} to `worker_group`; this user must own it, and be in that group")
-            }),
-            None => Ok(()),
-        }
-    }
-
-    fn set_access(&self, may_create: bool) -> io::Result<()> {
-        let missing = if may_create { MissingFolders::Create } else { MissingFolders::Refuse };
-        // Pinning a name in the folder checks every link on the way, the last one included.
-        let pinned = PinnedPath::new(&self.path.join("entry"), missing)?;
-        let path = folder_of(&pinned);
-        let folder = open(path, OFlags::DIRECTORY)?;
-        let now = folder.metadata()?;
-        if is_shared(path, &now) {
-            return Err(io::Error::other("other users keep their own files there"));
-        }
-        let closed = now.mode() & !GROUP_AND_OTHERS;
-        let Some(group) = self.readers else {
-            return set_mode_and_group(&folder, closed, now.gid());
-        };
-        set_mode_and_group(&folder, closed | GROUP_READS_AND_ENTERS | SET_GROUP_ID, group)?;
-        // New files take the folder's group, and the umask must let that read them.
-        umask(Mode::from_raw_mode((GROUP_AND_OTHERS & !GROUP_READS_AND_ENTERS) as _));
-        for entry in fs::read_dir(path)?.flatten() {
-            // A link could lead root's changes elsewhere, and an import may be removing a file.
-            if let Ok(file) = open(&entry.path(), OFlags::NOFOLLOW | OFlags::NONBLOCK) {
-                set_mode_and_group(&file, file.metadata()?.mode() | GROUP_READS, group)?;
-            }
+            close(folder, !self.0.iter().any(is_outer))
+        })?;
+        if self.0.iter().any(|it| it.readers.is_some()) {
+            private_folder::set_umask(&self.0);
         }
         Ok(())
     }
 }
 
-/// Returns whether anybody but its owner and the group of `readers` may have access to `path`.
-pub(crate) fn is_open_to_others(path: &Path, readers: Option<u32>) -> bool {
-    let Ok(path) = path.canonicalize() else { return false };
-    let is_passable = |above: &Path| fs::metadata(above).is_ok_and(|it| it.mode() & 0o011 != 0);
-    let is_open = |own: Metadata| {
-        let allowed = if readers == Some(own.gid()) { GROUP_READS_AND_ENTERS } else { 0 };
-        own.mode() & GROUP_AND_OTHERS & !allowed != 0
-    };
-    fs::metadata(&path).is_ok_and(is_open) && path.ancestors().skip(1).all(is_passable)
-}
-
-/// Returns whether a folder is one like /tmp or /home, whose other users must not be locked out.
-fn is_shared(path: &Path, folder: &Metadata) -> bool {
-    let is_foreign = |entry: Metadata| entry.is_dir() && ![0, folder.uid()].contains(&entry.uid());
-    let mut entries = fs::read_dir(path).into_iter().flatten().flatten();
-    folder.mode() & STICKY != 0 || entries.any(|entry| entry.metadata().is_ok_and(is_foreign))
-}
-
-fn open(path: &Path, flags: OFlags) -> io::Result<File> {
-    let flags = flags | OFlags::RDONLY | OFlags::CLOEXEC;
-    Ok(rustix::fs::open(path, flags, Mode::empty())?.into())
-}
-
-fn set_mode_and_group(file: &File, mode: u32, group: u32) -> io::Result<()> {
-    let now = file.metadata()?;
-    if now.gid() != group {
-        fchown(file, None, Some(group))?;
+/// Closes a folder. A failure that exposes nothing and shuts no worker out is left to whatever uses
+/// the folder, so a node still starts on a full or failing disk.
+fn close(folder: &PrivateFolder, may_create: bool) -> Result<()> {
+    let (setting, path, outcome) =
+        (folder.setting, folder.path.display(), folder.close(may_create));
+    if folder.is_exposed() {
+        let cause =
+            outcome.err().map_or("its file system ignores modes".into(), |it| it.to_string());
+        bail!(
+            "other users can read {path}, and it cannot be closed: {cause}; give `{setting}` a \
+             folder of its own that belongs to this user, on a file system that has permissions"
+        );
     }
-    if now.mode() != mode {
-        file.set_permissions(Permissions::from_mode(mode))?;
+    match folder.readers {
+        Some(_) => outcome.with_context(|| {
+            format!(
+                "cannot open {path} to `worker_group`; this user must own it, and be in that group"
+            )
+        }),
+        None => Ok(()),
     }
-    Ok(())
 }
 
 /// Returns the id of the group with this name or number.

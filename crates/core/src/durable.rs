@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::{Condvar, Mutex, PoisonError};
 
@@ -14,7 +14,7 @@ use crate::pinned_path::{MissingFolders, PinnedPath, may_change};
 /// The most symbolic links that are followed in a row, which is Linux's own limit.
 pub(crate) const MAX_LINKS: usize = 40;
 /// The extended attribute that holds a file's POSIX access control list.
-const ACL_ATTRIBUTE: &str = "system.posix_acl_access";
+pub(crate) const ACL_ATTRIBUTE: &str = "system.posix_acl_access";
 /// Linux's limit on the size of an extended attribute.
 const MAX_ATTRIBUTE_BYTES: usize = 1 << 16;
 
@@ -128,7 +128,8 @@ fn replace(path: &Path, bytes: &[u8], set_access: impl FnOnce(&File, &Path)) -> 
 /// Fails if the file cannot be created.
 pub fn create_afresh(path: &Path) -> io::Result<File> {
     fs::remove_file(path).ok();
-    File::create_new(path)
+    let mode = crate::private_folder::file_mode();
+    File::options().read(true).write(true).create_new(true).mode(mode).open(path)
 }
 
 pub(crate) fn is_root() -> bool {

@@ -14,6 +14,7 @@ use rustix::fs::{AtFlags, CWD, Gid, Mode, OFlags, Uid, chownat, mkdirat, openat,
 use rustix::io::Errno;
 
 use crate::durable::{MAX_LINKS, folder_of, is_root};
+use crate::private_folder::prepare;
 
 /// What to do about a folder on the path that does not exist.
 #[derive(Clone, Copy, PartialEq)]
@@ -24,12 +25,6 @@ pub enum MissingFolders {
     Create,
     /// Create it closed to other users, and give it the owner of its parent.
     CreateForOwner,
-}
-
-impl MissingFolders {
-    fn mode(self) -> u32 {
-        if self == Self::CreateForOwner { 0o700 } else { 0o777 }
-    }
 }
 
 /// A name for a file that stays within the folder that was checked. It dereferences to that name, which
@@ -47,18 +42,25 @@ impl PinnedPath {
     /// Fails if a folder cannot be opened or created. For root it also fails if another user's link
     /// leads to a folder that this user may not change.
     pub fn new(path: &Path, missing: MissingFolders) -> io::Result<Self> {
+        let mode = match missing {
+            MissingFolders::Refuse => 0,
+            MissingFolders::Create => prepare(folder_of(path), 0o777)?,
+            MissingFolders::CreateForOwner => prepare(folder_of(path), 0o700)?,
+        };
+        Self::with_mode(path, missing, mode)
+    }
+
+    /// Does what [`Self::new`] does, and gives the folders that it creates this `mode`.
+    pub(crate) fn with_mode(path: &Path, missing: MissingFolders, mode: u32) -> io::Result<Self> {
         let unchanged = Self { path: path.into(), _folder: None };
         let Some(name) = path.file_name().filter(|_| is_root()) else {
             if missing != MissingFolders::Refuse {
-                fs::DirBuilder::new()
-                    .recursive(true)
-                    .mode(missing.mode())
-                    .create(folder_of(path))?;
+                fs::DirBuilder::new().recursive(true).mode(mode).create(folder_of(path))?;
             }
             return Ok(unchanged);
         };
         let folder = open_entry(CWD, Path::new(if path.is_absolute() { "/" } else { "." }))?;
-        let mut walk = Walk { folder, links: 0, is_exposed: false };
+        let mut walk = Walk { folder, mode, links: 0, is_exposed: false };
         if let Some(link) = walk.follow(folder_of(path), missing)?.first() {
             return Err(link.refusal());
         }
@@ -91,6 +93,8 @@ impl std::ops::Deref for PinnedPath {
 /// Root's way along a path.
 struct Walk {
     folder: File,
+    /// The mode of the folders that it creates.
+    mode: u32,
     links: usize,
     /// Whether another user could have replaced any entry so far.
     is_exposed: bool,
@@ -151,7 +155,7 @@ impl Walk {
     }
 
     fn create(&self, name: &Path, missing: MissingFolders, parent: &Metadata) -> io::Result<File> {
-        let made = mkdirat(&self.folder, name, Mode::from_raw_mode(missing.mode() as _));
+        let made = mkdirat(&self.folder, name, Mode::from_raw_mode(self.mode as _));
         made.or_else(|error| if error == Errno::EXIST { Ok(()) } else { Err(error) })?;
         if missing == MissingFolders::CreateForOwner && made.is_ok() && parent.uid() != 0 {
             let (user, group) = (Uid::from_raw(parent.uid()), Gid::from_raw(parent.gid()));

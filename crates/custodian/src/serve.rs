@@ -122,7 +122,8 @@ impl CustodianNode {
             return Ok(model);
         }
         tracing::info!(panel = %self.panel.display(), "building the model");
-        std::fs::create_dir_all(&self.state_dir).map_err(disk_error(&self.state_dir))?;
+        cofit_core::private_folder::create_dir_all(&self.state_dir)
+            .map_err(disk_error(&self.state_dir))?;
         let build = Build {
             panel: &self.panel,
             map: &self.map,

@@ -157,7 +157,7 @@ impl RoundFile {
     /// Replaces the file by a new one with these `records`. An earlier attempt that is still running
     /// then writes to a file without a name, so no two attempts ever mix their rounds.
     fn replace(&self, records: &[u8]) -> io::Result<File> {
-        fs::create_dir_all(cofit_core::durable::folder_of(&self.path))?;
+        cofit_core::private_folder::create_dir_all(cofit_core::durable::folder_of(&self.path))?;
         if Defence::UnmixedRounds.is_enabled() {
             self.delete();
         }

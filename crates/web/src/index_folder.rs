@@ -30,7 +30,7 @@ impl IndexFolder {
 
     /// Makes the folder. A failure is only logged, as in [`Self::save`].
     pub(crate) fn create(&self) {
-        if let Err(error) = std::fs::create_dir_all(&self.path) {
+        if let Err(error) = cofit_core::private_folder::create_dir_all(&self.path) {
             self.warn_of(&error);
         }
     }

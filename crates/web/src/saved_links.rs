@@ -25,7 +25,9 @@ impl SavedLinks {
 
     /// Saves what `token` stands for, and returns whether the disk took it.
     pub(crate) fn save(&self, token: &str, record: &str) -> bool {
-        fs::create_dir_all(&self.0).and_then(|()| fs::write(self.file(token), record)).is_ok()
+        cofit_core::private_folder::create_dir_all(&self.0)
+            .and_then(|()| fs::write(self.file(token), record))
+            .is_ok()
     }
 
     /// Returns what was saved for `token`.

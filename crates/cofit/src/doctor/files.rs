@@ -59,7 +59,7 @@ pub(crate) fn private(folders: &PrivateFolders, findings: &mut Findings) {
 
 /// Checks that only its owner can read a settings file that has a password.
 pub(crate) fn secret_settings(path: &Path, findings: &mut Findings) {
-    if crate::private_folders::is_open_to_others(path, None) {
+    if cofit_core::private_folder::is_open_to_others(path, None) {
         let (path, problem) = (path.display(), "other users can read the ledger's password in");
         findings.fail("settings", format!("{problem} {path}"), format!("chmod go= {path}"));
     }

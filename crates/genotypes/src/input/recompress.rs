@@ -28,7 +28,7 @@ impl InputFile {
             )
         };
         let damaged = |error: io::Error| ParseError::from(error).in_file(&self.path);
-        std::fs::create_dir_all(scratch).map_err(write_failed)?;
+        cofit_core::private_folder::create_dir_all(scratch).map_err(write_failed)?;
         let mut copy = BufWriter::new(tempfile::tempfile_in(scratch).map_err(write_failed)?);
         let mut stream = InputStream::sequential(self, compression);
         let mut batch = Vec::new();

@@ -58,7 +58,7 @@ impl Store {
         } else if spare_bytes(&rustix::fs::statvfs(&*self.dir)?) < chunk.size_bytes() {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        fs::create_dir_all(folder(&self.dir))?;
+        cofit_core::private_folder::create_dir_all(folder(&self.dir))?;
         let mut file = tempfile::NamedTempFile::new_in(folder(&self.dir))?;
         file.write_all(&chunk.table)?;
         file.write_all(&chunk.records)?;

@@ -132,7 +132,7 @@ impl ImputationScheduler {
         pinned: &str,
         has_changed: &dyn Fn() -> bool,
     ) -> Result<(), BoxError> {
-        std::fs::create_dir_all(store)?;
+        cofit_core::private_folder::create_dir_all(store)?;
         let digest = self.fetch_model(store, pinned)?;
         let model = Model::open(&model_path(store))?;
         let checked = ArrayGenotypes::read(array.path, &array.declared, &model, store)?;

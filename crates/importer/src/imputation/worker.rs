@@ -92,7 +92,7 @@ impl ImputingWorker {
     fn open_imputer(&self, inputs: &ImputationInputs) -> Result<Imputer, BoxError> {
         let (model, list) =
             (Model::open(&model_path(&self.store))?, VariantList::read_tsv(&self.variant_list)?);
-        std::fs::create_dir_all(&self.scratch)?;
+        cofit_core::private_folder::create_dir_all(&self.scratch)?;
         // The array is hashed before and after it is read, in case it is replaced meanwhile.
         let was_same = array_digest(&self.array)? == inputs.array;
         let array = ArrayGenotypes::read(&self.array, &inputs.declared, &model, &self.scratch)?;

@@ -3,12 +3,14 @@
 //! It differs from libpq in two ways. A server on another machine gets `verify-full` by default, and
 //! that mode uses the system's authorities if there is no file of roots.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustls::ClientConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use tokio_postgres::config::SslMode;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
@@ -26,23 +28,32 @@ pub(super) struct TlsOptions {
     key: Option<String>,
     /// `~/.postgresql/root.crt`, if it exists.
     default_roots: Option<PathBuf>,
-    /// The certificate revocation list that libpq would obey.
+    /// The certificate revocation list, or the folder of such lists, that libpq would obey.
     revocations: Option<PathBuf>,
 }
 
 impl TlsOptions {
-    /// Returns the options that libpq takes from environment variables and the home directory.
-    pub(super) fn from_environment(variable: impl Fn(&str) -> Option<String>) -> Self {
+    /// Returns the options that libpq takes from environment variables and the home directory. It fails
+    /// if a variable asks for protection that cofit does not give.
+    pub(super) fn from_environment(variables: &BTreeMap<String, String>) -> Result<Self, String> {
+        if let Some((name, _)) = variables.iter().find(|(name, value)| !is_obeyed(name, value)) {
+            return Err(format!(
+                "cofit cannot obey the environment variable {name}; unset it for cofit"
+            ));
+        }
+        let variable = |name: &str| variables.get(name).cloned();
         let in_home = |name| Some(Path::new(&variable("HOME")?).join(".postgresql").join(name));
-        let revocations = variable("PGSSLCRL").map(PathBuf::from).or_else(|| in_home("root.crl"));
-        Self {
+        let list = variable("PGSSLCRL").map(PathBuf::from).or_else(|| in_home("root.crl"));
+        Ok(Self {
             mode: variable("PGSSLMODE"),
             roots: variable("PGSSLROOTCERT"),
             certificate: variable("PGSSLCERT"),
             key: variable("PGSSLKEY"),
             default_roots: in_home("root.crt").filter(|path| path.exists()),
-            revocations: revocations.filter(|path| path.exists()),
-        }
+            revocations: variable("PGSSLCRLDIR")
+                .map(PathBuf::from)
+                .or(list.filter(|it| it.exists())),
+        })
     }
 
     /// Takes a parameter of the URL. Returns false if it is not one of these.
@@ -77,7 +88,7 @@ impl TlsOptions {
             check_name: asked == "verify-full",
             algorithms: provider.signature_verification_algorithms,
         };
-        let builder = ClientConfig::builder_with_provider(provider)
+        let builder = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()
             .map_err(|error| error.to_string())?
             .dangerous()
@@ -87,7 +98,13 @@ impl TlsOptions {
             (Some(certificate), Some(path)) => {
                 let key = PrivateKeyDer::from_pem_file(path).map_err(|e| format!("{path}: {e}"))?;
                 let chain = certificates(certificate.as_ref())?;
-                builder.with_client_auth_cert(chain, key).map_err(|e| format!("{path}: {e}"))?
+                let key = provider.key_provider.load_private_key(key);
+                let own = CertifiedKey::new(chain, key.map_err(|e| format!("{path}: {e}"))?);
+                // rustls cannot parse a certificate of version 1, which only the server has to.
+                if own.keys_match() == Err(rustls::InconsistentKeys::KeyMismatch.into()) {
+                    return Err(format!("{path} is not the key of {certificate}"));
+                }
+                builder.with_client_cert_resolver(Arc::new(SingleCertAndKey::from(own)))
             }
             _ => return Err("give sslcert and sslkey together".into()),
         };
@@ -99,9 +116,9 @@ impl TlsOptions {
     /// together with the server's name.
     fn trusted_roots(&self, mode: &str) -> Result<Option<Vec<CertificateDer<'static>>>, String> {
         let file = match (mode, self.roots.as_deref(), self.default_roots.as_deref()) {
-            ("verify-full", Some("system"), _) | ("verify-full", None, None) => {
-                return Ok(Some(rustls_native_certs::load_native_certs().certs));
-            }
+            // libpq reads no revocation list here.
+            ("verify-full", Some("system"), _) => return Ok(Some(system_roots())),
+            ("verify-full", None, None) => None,
             (_, Some("system"), _) => {
                 return Err("sslrootcert=system needs sslmode=verify-full".into());
             }
@@ -112,8 +129,8 @@ impl TlsOptions {
             }
             // Under `allow` and `prefer`, libpq goes on without TLS if the default file does not fit.
             ("disable", ..) | ("allow" | "prefer", None, _) | (_, None, None) => return Ok(None),
-            (_, Some(file), _) => Path::new(file),
-            (_, None, Some(file)) => file,
+            (_, Some(file), _) => Some(Path::new(file)),
+            (_, None, Some(file)) => Some(file),
         };
         if let Some(list) = &self.revocations {
             return Err(format!(
@@ -122,8 +139,32 @@ impl TlsOptions {
                 list.display()
             ));
         }
-        certificates(file).map(Some)
+        file.map_or_else(|| Ok(system_roots()), certificates).map(Some)
     }
+}
+
+/// Returns whether a connection is as well protected as an environment variable asks of libpq. One of libpq's
+/// variables for security that is not listed here, such as a later version's, is refused.
+fn is_obeyed(name: &str, value: &str) -> bool {
+    match name {
+        "PGSSLMODE" | "PGSSLROOTCERT" | "PGSSLCERT" | "PGSSLKEY" | "PGSSLCRL" | "PGSSLCRLDIR" => {
+            true
+        }
+        // These do not make a connection safer.
+        "PGSSLCOMPRESSION" | "PGSSLSNI" | "PGSSLMAXPROTOCOLVERSION" | "PGSSLKEYLOGFILE" => true,
+        "PGSSLMINPROTOCOLVERSION" => ["TLSv1", "TLSv1.1", "TLSv1.2"].contains(&value),
+        "PGSSLNEGOTIATION" => value == "postgres",
+        "PGSSLCERTMODE" => value == "allow",
+        "PGREQUIRESSL" => value == "0",
+        "PGGSSENCMODE" => value != "require",
+        // A service's entry can set any of the others.
+        "PGSERVICE" => false,
+        _ => !name.starts_with("PGSSL") && !name.starts_with("PGREQUIRE"),
+    }
+}
+
+fn system_roots() -> Vec<CertificateDer<'static>> {
+    rustls_native_certs::load_native_certs().certs
 }
 
 fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, String> {

@@ -4,6 +4,7 @@
 //! The driver's parser reads each host's URL. It lacks libpq's TLS parameters, and cannot say which
 //! host is the primary, so this module first takes out those parameters and separates the hosts.
 
+use std::collections::BTreeMap;
 use std::error::Error;
 use std::net::IpAddr;
 use std::{fmt, io};
@@ -44,7 +45,9 @@ impl PostgresHost {
 /// Returns the connection settings for each host in `url`. Errors quote no part of the URL that could
 /// be a piece of a password.
 pub(super) fn hosts(url: &str) -> Result<Vec<PostgresHost>> {
-    hosts_in_environment(url, |name| std::env::var(name).ok().filter(|value| !value.is_empty()))
+    let text = |it: std::ffi::OsString| it.to_string_lossy().into_owned();
+    let variables = std::env::vars_os().map(|(name, value)| (text(name), text(value)));
+    hosts_in_environment(url, &variables.filter(|(_, value)| !value.is_empty()).collect())
 }
 
 /// Returns whether `url` is that of a database, and has a password.
@@ -55,8 +58,9 @@ pub fn has_password(url: &str) -> bool {
 
 fn hosts_in_environment(
     url: &str,
-    variable: impl Fn(&str) -> Option<String>,
+    variables: &BTreeMap<String, String>,
 ) -> Result<Vec<PostgresHost>> {
+    let variable = |name: &str| variables.get(name).cloned();
     let (scheme, rest) = url.split_once("://").ok_or_else(|| invalid_url("it has no scheme"))?;
     let (login, rest) = split_login(rest);
     let (place, query) = rest.split_once('?').unwrap_or((rest, ""));
@@ -65,7 +69,7 @@ fn hosts_in_environment(
     }
     let (names, database) = place.split_at(place.find('/').unwrap_or(place.len()));
 
-    let mut options = TlsOptions::from_environment(&variable);
+    let mut options = TlsOptions::from_environment(variables).map_err(invalid_url)?;
     let binding = variable("PGCHANNELBINDING").map(|mode| format!("channel_binding={mode}"));
     let mut passed_on = Vec::from_iter(binding);
     for (number, parameter) in (1..).zip(query.split('&').filter(|it| !it.is_empty())) {
@@ -134,7 +138,7 @@ mod tests {
     use super::*;
 
     fn parse(rest: &str) -> Result<Vec<PostgresHost>> {
-        hosts_in_environment(&format!("postgres://{rest}"), |_| None)
+        hosts_in_environment(&format!("postgres://{rest}"), &BTreeMap::new())
     }
 
     #[test]

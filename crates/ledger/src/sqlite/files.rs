@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use cofit_core::LedgerPosition;
+use cofit_core::private_folder::PrivateFolder;
 use rusqlite::Connection;
 
 use super::queries;
@@ -69,7 +70,7 @@ pub(super) fn set_aside(directory: &Path, marks: Vec<String>) -> Result<PathBuf>
     let microseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros();
     let parent = directory.join(SET_ASIDE_FOLDER);
     let folder = parent.join(microseconds.to_string());
-    fs::create_dir_all(&parent)?;
+    cofit_core::private_folder::create_dir_all(&parent)?;
     fs::create_dir(&folder)?;
     fs::rename(draft, folder.join(REPLACEMENT_FILE))?;
     for changed in [&folder, &parent, directory] {
@@ -173,7 +174,9 @@ pub(super) fn lock_shared(directory: &Path) -> io::Result<File> {
 }
 
 fn lock(directory: &Path) -> io::Result<File> {
-    fs::create_dir_all(directory)?;
+    // This may run in a helper process, which has not registered the coordinator's folders.
+    PrivateFolder { setting: "ledger", path: directory.into(), readers: None }
+        .create_if_missing()?;
     let handle = File::open(directory)?;
     handle.lock()?;
     Ok(handle)

@@ -28,7 +28,7 @@ pub(super) fn close(directory: &Path, state: &mut WriterState) -> io::Result<()>
     }
     // The file may be archived as soon as it has moved, so the note must already say where it ends.
     state.note.write(directory)?.sync_all()?;
-    fs::create_dir_all(directory)?;
+    cofit_core::private_folder::create_dir_all(directory)?;
     let closed = directory.join(&state.note.file);
     match fs::rename(&path, &closed) {
         Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {

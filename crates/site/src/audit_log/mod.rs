@@ -259,7 +259,7 @@ impl AuditLog {
 impl OpenFile {
     /// Opens the file beside `directory`, and syncs their folder so that its name survives a power loss.
     fn open(directory: &Path) -> io::Result<Self> {
-        fs::create_dir_all(directory)?;
+        cofit_core::private_folder::create_dir_all(directory)?;
         let path = open_path(directory);
         let mut file = File::options().create(true).read(true).append(true).open(&path)?;
         File::open(folder_of(&path))?.sync_all()?;

@@ -148,7 +148,9 @@ pub(super) fn take_up(
     }
     for folder in folders.iter().filter(|folder| !folder.join(&name).exists()) {
         // Losing the notes can only make the site decline the request once it has expired.
-        std::fs::create_dir_all(folder).and_then(|()| std::fs::write(folder.join(&name), [])).ok();
+        cofit_core::private_folder::create_dir_all(folder)
+            .and_then(|()| std::fs::write(folder.join(&name), []))
+            .ok();
     }
     Ok(())
 }

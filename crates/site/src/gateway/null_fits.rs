@@ -39,7 +39,7 @@ impl NullFits {
     pub(super) fn remember(&self, inputs: Digest, fit: &NullFit) {
         let body = postcard::to_stdvec(fit).expect("our own types serialise");
         let bytes = [&checksum(inputs, &body).0, &body[..]].concat();
-        let written = fs::create_dir_all(&self.0)
+        let written = cofit_core::private_folder::create_dir_all(&self.0)
             .and_then(|()| fs::write(self.0.join(inputs.to_string()), bytes));
         if let Err(error) = written {
             tracing::warn!("cannot keep a null fit, so its model will be fitted again: {error}");

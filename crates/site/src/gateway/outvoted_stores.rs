@@ -35,7 +35,9 @@ impl OutvotedStores {
             self.names(site).insert(digest.to_string());
             for folder in folders(site) {
                 let write = |()| durable::write(&folder.join(digest.to_string()), &[]);
-                if let Err(error) = fs::create_dir_all(&folder).and_then(write) {
+                if let Err(error) =
+                    cofit_core::private_folder::create_dir_all(&folder).and_then(write)
+                {
                     tracing::warn!(
                         "cannot note outvoted genotypes in {}: {error}",
                         folder.display()

@@ -135,7 +135,7 @@ impl OpenFiles {
 /// Creates the folder of `database`, durably.
 pub(super) fn create_folder(database: &Path) -> io::Result<()> {
     let folder = folder_of(database);
-    fs::create_dir_all(folder)?;
+    cofit_core::private_folder::create_dir_all(folder)?;
     File::open(folder_of(folder))?.sync_all()
 }
 
@@ -170,7 +170,7 @@ pub(super) fn install_replacement(database: &Path) -> io::Result<()> {
     let aside = places.find(|place| !place.exists()).expect("the numbers do not end");
     for file in with_write_ahead_log(database) {
         if file.try_exists()? {
-            fs::create_dir_all(&aside)?;
+            cofit_core::private_folder::create_dir_all(&aside)?;
             fs::rename(&file, aside.join(file.file_name().unwrap_or_default()))?;
             tracing::warn!("moved {} to {}", file.display(), aside.display());
         }

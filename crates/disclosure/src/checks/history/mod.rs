@@ -110,7 +110,7 @@ impl History {
     ) -> Result<Self, HistoryError> {
         let values = ValueCache::new(directory);
         let directory = directory.join("records");
-        fs::create_dir_all(&directory).map_err(io_error(&directory))?;
+        cofit_core::private_folder::create_dir_all(&directory).map_err(io_error(&directory))?;
         let files = fs::read_dir(&directory).map_err(io_error(&directory))?;
         let (records, damaged) = Default::default();
         let mut history = Self { directory, secret, me, names, records, damaged, values };

@@ -217,7 +217,7 @@ impl ValueCache {
     pub(crate) fn open(&self, digester: &Digester) -> Result<Values<'_>, HistoryError> {
         self.adopt_earlier_sets()?;
         let directory = self.root.join(format!("v{FORMAT}-{:.32}", digester.people_digest()));
-        fs::create_dir_all(&directory).map_err(io_error(&directory))?;
+        cofit_core::private_folder::create_dir_all(&directory).map_err(io_error(&directory))?;
         let mut people = vec![Pseudonym::default(); digester.pseudonyms().len()];
         digester.pseudonyms().iter().for_each(|&(pseudonym, at)| people[at] = pseudonym);
         let path = directory.join(PEOPLE_FILE);

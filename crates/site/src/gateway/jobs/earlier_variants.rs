@@ -133,8 +133,8 @@ fn notes(site: &GatewayState, variants: &[NamedVariant]) -> PathBuf {
 /// Notes that the scan with this `id` will never open a product with its conditioning `variants`.
 pub(super) fn note_refusal(site: &GatewayState, id: &str, variants: &[NamedVariant]) {
     let folder = notes(site, variants);
-    if let Err(error) =
-        std::fs::create_dir_all(&folder).and_then(|()| durable::write(&folder.join(id), &[]))
+    if let Err(error) = cofit_core::private_folder::create_dir_all(&folder)
+        .and_then(|()| durable::write(&folder.join(id), &[]))
     {
         tracing::warn!("cannot note a refusal in {}: {error}", folder.display());
     }

@@ -22,7 +22,7 @@ pub(super) fn is_same(folder: &Path, subject: Digest, choice: Digest) -> Result<
     let earlier = stored.first_chunk().map(|&bytes| Digest(bytes)).filter(is_sound);
     let is_same = earlier.is_none_or(|earlier| earlier == choice);
     if is_same && stored != record(choice) {
-        std::fs::create_dir_all(folder).map_err(describe)?;
+        cofit_core::private_folder::create_dir_all(folder).map_err(describe)?;
         durable::write(&path, &record(choice)).map_err(describe)?;
     }
     Ok(is_same)

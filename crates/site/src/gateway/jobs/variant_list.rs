@@ -58,8 +58,8 @@ pub(super) async fn ask_once<T: Serialize + DeserializeOwned>(
         "no site has the file of the frozen variant list, which this scan needs; restore it where \
          `variants` in a gateway's settings names it",
     )?;
-    if let Err(error) =
-        std::fs::create_dir_all(folder).and_then(|()| cache_file::write(&path, &answer))
+    if let Err(error) = cofit_core::private_folder::create_dir_all(folder)
+        .and_then(|()| cache_file::write(&path, &answer))
     {
         tracing::warn!("cannot save {}: {error}", path.display());
     }
