@@ -32,6 +32,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A dry run admits a scan that is then refused](dry-run-admits-refused-scan.md)
 - [An earlier release's ledger with a damaged entry is not served](earlier-ledger-with-damaged-entry.md)
 - [A sound Cox scan can be held](early-leavers-hold-cox-scan.md)
+- [A start on empty disks forks the ledger against a complete backup](empty-start-forks-the-ledger.md)
 - [Exact results reveal counts, membership and withdrawals](exact-results-reveal.md)
 - [An excluded marker still decides its neighbours' dosages](excluded-marker-still-imputes.md)
 - [Rows that a check has found wrong still export as sound](failed-check-leaves-rows-sound.md)

@@ -148,6 +148,10 @@ impl RequestHandler<'_> {
             Request::PutListPart(part) => {
                 self.coordinator.check_room()?;
                 let key = keys::list_part(&keys::list_part_digest(&part));
+                // A ledger must begin with the charter, as one does that a coordinator begins by itself.
+                if view.head.borrow().sequence == 0 {
+                    self.coordinator.record_charter().await.map_err(request_error)?;
+                }
                 view.append(None, vec![Entry::Document { key, body: part.into_vec() }])
                     .await
                     .map_err(request_error)?;
