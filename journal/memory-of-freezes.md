@@ -17,6 +17,9 @@ Without checksums of the other variants, a site cannot tell a new variant from o
 A first design took any variant with a remembered checksum for missing. But two variants in perfect linkage have the same dosages, and all that a site does not carry have one checksum. So checksums that a sound variant shares are listed apart.
 In the same list their place decides. In another, the coordinator names them, and they are withheld. So are variants whose REF has changed, and those of a freeze of 0.5.0 or of a lost key, which cannot be compared.
 
+An outside test then wrote a site's file with its samples in another order, which changed every checksum, and six variants came back. Any batch or withdrawal does the same. So checksums are compared only while the samples stay.
+After that a variant stays missing, unless its commoner allele has turned. That test also showed that two reduced scans of different groupings differ by a part of a group, which is now tested too.
+
 A freeze of 0.5.0, followed at once by another build without lasting IDs, leaves nothing to follow the variants by. The upgrade therefore asks for one freeze before any change.
 
 ## Privacy groups

@@ -104,6 +104,16 @@ def test_merging_groups_opens_no_variant_that_a_site_dominates_in_one_that_was_l
         assert withheld(cluster) == ids(SPECIAL)
 
 
+def test_sites_that_move_to_another_group_must_share_a_variant_among_themselves(tmp_path):
+    study = Study(tmp_path, snps(200), sites=9, people=200)
+    study.dosages[lone := LISTED[3]][study.at("ef")] = np.nan
+    with consortium(study, tmp_path, groups=1) as cluster:
+        regroup(cluster, "abc", "defghi")
+        assert not withheld(cluster, "--sites", "a,b,c")
+        regroup(cluster, "abcdef", "ghi")
+        assert withheld(cluster, "--sites", "a,b,c,d,e,f") == ids([lone])
+
+
 def test_an_outvoted_site_stays_out_of_its_variants_in_another_build(tmp_path):
     """Half of the sites then share its error, so the vote alone would bring it back."""
     study = write_reversed(linked_study(tmp_path, sites=6))

@@ -71,7 +71,7 @@ pub struct ReversedVariants {
 /// Keyed checksums of one site's dosages, which only that site can compare.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize, minicbor::Encode, minicbor::Decode)]
 pub struct SetAsideDosages {
-    /// Identifies the key.
+    /// Identifies the key, and the samples in their order. Checksums are comparable only while this stays.
     #[n(0)]
     pub key: u64,
     /// Those that only missing variants have, or had before they left the list.
@@ -80,6 +80,9 @@ pub struct SetAsideDosages {
     /// Those of missing variants that others have too, and of those that are withheld since they may have been missing.
     #[n(2)]
     pub others: Vec<u64>,
+    /// For each missing variant whose frequency is not near one half, a checksum of its place and its commoner allele.
+    #[n(3)]
+    pub major_alleles: Vec<u64>,
 }
 
 impl ReversedVariants {

@@ -16,6 +16,8 @@ use crate::blocking::start_blocking;
 use crate::gateway::ReversalNote;
 use crate::gateway::worker_pool::SiteManifest;
 
+/// Other samples are taken never to turn a minor allele that is rarer than this into one as clearly the major. It is a choice.
+const MAX_TELLING_FREQUENCY: f64 = 0.4;
 const REMEDY: &str = "should put its genotype files on the forward strand, or set \
     `exclude_palindromic = true` under `[genotypes]` (if it imputes, name those SNPs in its \
     `exclude` file), and run `cofit import`; then run `cofit freeze` \
@@ -148,7 +150,15 @@ impl AlleleVote<'_> {
         };
         let all = site.pool.checksums(manifest.chunks());
         let all = all.map(|it| keyed(&it?.to_le_bytes()).try_into().ok());
-        let checksums = Checksums { key: keyed(&[]), of_variants: all.collect().await };
+        let of_variants = all.collect().await;
+        let alleles = |variant: VariantIndex| {
+            let frequency = self.frequencies[variant as usize]?;
+            let of = |is_alt: bool| keyed(&[&variant.to_le_bytes()[..], &[is_alt.into()]].concat());
+            (frequency.minor() < MAX_TELLING_FREQUENCY)
+                .then(|| [of(frequency.is_alt_major), of(!frequency.is_alt_major)])
+        };
+        let samples = Digest::of("cofit samples in order", &manifest.samples);
+        let checksums = Checksums { key: keyed(&samples.0), of_variants, alleles: &alleles };
         // A scan can still be submitted on an earlier freeze of the same genotypes.
         let may_have_rows = self.was_scanned || earlier.is_same_store;
         set_aside::decide(&outvoted.into_iter().collect(), &earlier, may_have_rows, &checksums)

@@ -45,6 +45,19 @@ impl<F: Fn(VariantIndex) -> f64 + Sync> EarlierRows<'_, F> {
         for group in groups {
             whole.extend(self.unshared(group, &undivided, true, sum).await?);
         }
+        // Two reduced scans of different groupings differ by parts of today's groups.
+        for (absent, was_open) in &earlier.open_without {
+            let doubted =
+                Vec::from_iter(all().filter(|&it| census.reducible(it) && was_open.contains(it)));
+            for group in groups.iter().filter(|it| !it.is_subset(absent) && !it.is_disjoint(absent))
+            {
+                let (outside, inside): (Vec<_>, Vec<_>) =
+                    group.iter().cloned().partition(|it| absent.contains(it));
+                for part in [outside, inside].map(SiteSet::from_iter) {
+                    whole.extend(self.unshared(&part, &doubted, false, sum).await?);
+                }
+            }
+        }
         let census = census.restricted(&whole, &[]);
 
         let mut closed = Vec::new();

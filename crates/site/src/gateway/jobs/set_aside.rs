@@ -2,7 +2,8 @@
 //!
 //! No variant may be opened both with and without a site whose dosages there are unchanged. So a variant that was
 //! missing stays missing until its dosages change, and one that the site may have been part of is withheld instead.
-//! The site recognises its dosages by their checksum, whatever list or build they are counted in.
+//! The site recognises its dosages by their checksum, whatever list or build they are counted in. Once its samples
+//! have changed, no checksum is the same, and only a frequency that has turned shows a correction.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,13 +25,15 @@ pub(super) struct EarlierDecision {
 }
 
 /// The site's keyed checksum of each variant's dosages, or `None` where it lacks the variant.
-pub(super) struct Checksums {
-    /// A checksum of nothing, which tells whether earlier ones have the same key.
+pub(super) struct Checksums<'a> {
+    /// A checksum of the samples, which tells whether earlier ones can be compared.
     pub key: u64,
     pub of_variants: Vec<Option<std::num::NonZeroU64>>,
+    /// Returns checksums of a variant's place with its commoner allele and with the other, unless they are about even.
+    pub alleles: &'a dyn Fn(VariantIndex) -> Option<[u64; 2]>,
 }
 
-impl Checksums {
+impl Checksums<'_> {
     fn get(&self, variant: VariantIndex) -> Option<u64> {
         Some((*self.of_variants.get(variant as usize)?)?.get())
     }
@@ -51,6 +54,8 @@ pub(super) fn decide(
     let [unique, others] = [known.map(|it| &it.unique), known.map(|it| &it.others)]
         .map(|list| BTreeSet::from_iter(list.into_iter().flatten().copied()));
     let (mut missing, mut doubted, mut absent) = (BTreeSet::new(), BTreeSet::new(), unique.clone());
+    let majors = earlier.variants.dosages.iter().flat_map(|it| it.major_alleles.iter().copied());
+    let (majors, mut unproven) = (BTreeSet::from_iter(majors), BTreeSet::new());
     if may_have_rows {
         for (variant, checksum) in checksums.iter().filter(|it| unique.contains(&it.1)) {
             missing.insert(variant);
@@ -64,9 +69,14 @@ pub(super) fn decide(
             let was_missing =
                 earlier.is_same_list && earlier.variants.missing.binary_search(&variant).is_ok();
             let is_same = others.contains(&checksum);
-            if was_missing && (is_same || earlier.is_same_store || outvoted.contains(&variant)) {
+            let has_turned = (checksums.alleles)(variant).is_some_and(|it| majors.contains(&it[1]));
+            let may_be_same = is_same || known.is_none() && !(was_missing && has_turned);
+            if was_missing && (earlier.is_same_store || outvoted.contains(&variant)) {
                 missing.insert(variant);
-            } else if (is_same || has_other_ref || known.is_none()) && !missing.contains(&variant) {
+            } else if was_missing && may_be_same {
+                missing.insert(variant);
+                unproven.insert(checksum);
+            } else if (may_be_same || has_other_ref) && !missing.contains(&variant) {
                 doubted.insert(variant);
             }
         }
@@ -74,14 +84,16 @@ pub(super) fn decide(
         (missing, absent) = (outvoted.clone(), BTreeSet::new());
     }
 
-    // A checksum that a sound variant has too cannot tell which of them was missing.
+    // A checksum that a sound variant has too cannot tell which of them was missing. Nor must one that may be
+    // of corrected dosages outlast the variant's absence, by which the site can end the doubt.
     let of_missing = BTreeSet::from_iter(missing.iter().filter_map(|&it| checksums.get(it)));
     let shared =
         checksums.iter().filter(|it| of_missing.contains(&it.1) && !missing.contains(&it.0));
-    let shared = BTreeSet::from_iter(shared.map(|it| it.1));
+    let shared = BTreeSet::from_iter(shared.map(|it| it.1).chain(unproven));
     let unique = of_missing.difference(&shared).chain(absent.iter().take(MAX_ABSENT_CHECKSUMS));
     let dosages = SetAsideDosages {
         key: checksums.key,
+        major_alleles: missing.iter().filter_map(|&it| Some((checksums.alleles)(it)?[0])).collect(),
         unique: unique.copied().collect(),
         others: doubted
             .iter()
@@ -104,8 +116,9 @@ pub(super) fn decide(
 mod tests {
     use super::*;
 
-    fn checksums(values: &[u64]) -> Checksums {
-        Checksums { key: 1, of_variants: values.iter().map(|&it| it.try_into().ok()).collect() }
+    fn checksums(values: &[u64]) -> Checksums<'static> {
+        let of_variants = values.iter().map(|&it| it.try_into().ok()).collect();
+        Checksums { key: 1, of_variants, alleles: &|variant| Some([variant.into(), 100]) }
     }
 
     fn first(outvoted: &[VariantIndex], values: &[u64]) -> ReversedVariants {
@@ -164,5 +177,17 @@ mod tests {
             assert_eq!([lists(&doubted), lists(&still)], [[&[][..], &[1]]; 2]);
             assert_eq!(lists(&next(still, None, &[], &[9, 20, 11])), [&[][..], &[]]);
         }
+    }
+
+    #[test]
+    fn with_other_samples_only_a_turned_frequency_brings_a_variant_back() {
+        let earlier = EarlierDecision {
+            variants: first(&[0, 1, 2], &[10, 11, 12]),
+            is_same_list: true,
+            ..Default::default()
+        };
+        let alleles = |variant: u32| [Some([0, 100]), Some([100, 1]), None][variant as usize];
+        let now = Checksums { key: 2, alleles: &alleles, ..checksums(&[20, 21, 22]) };
+        assert_eq!(lists(&decide(&BTreeSet::new(), &earlier, true, &now)), [&[0, 2][..], &[]]);
     }
 }
