@@ -155,6 +155,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [absent-variants](absent-variants.md) | Where is a variant that a sequenced file lacks homozygous REF? |
 | [gene-tests](gene-tests.md) | How can rare variants be tested by gene, when most of them may not be published? |
 | [strata](strata.md) | How are interactions tested, and outside cohorts added, without a new kernel? |
+| [meta-of-rare-traits](meta-of-rare-traits.md) | How are penalised fits and score tests of a rare trait combined without false positives? |
 | [ledger-tables](ledger-tables.md) | How is a variant published only once, even by a paused writer? |
 | [ledger-failover](ledger-failover.md) | How does nothing acknowledged get lost in a failover? |
 | [ledger damage](ledger-damage.md) | How is a damaged or rolled-back ledger found, repaired or given up? |

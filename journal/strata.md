@@ -64,7 +64,7 @@ A stratum in which more cases carry an allele has both a larger `BETA` and a sma
 | 100 of 100,000, and 1,000 of 2,000 | 1.1, 0.8 | 1.1, 1.0 | 1.1, 0.7 | 1.1, 0.9 |
 
 We chose the last column. `BETA`, `SE` and `CHISQ` fix a skewed curve for each input, which is exact for a Poisson count. At an odds ratio of 2.5 it had the pooled fit's power. Under the null, its `BETA` was 2.6 to 10 times nearer the pooled one than the weighted mean was.
-Cochran's Q is unchanged, and conservative. A file's p-values are not used, since rounding and genomic control would pass for skewness. So a file without `CHISQ` is as bold as its own Wald test.
+Cochran's Q is unchanged, and conservative. A file's p-values are not used, since rounding and genomic control would pass for skewness. So a file without `CHISQ` was as bold as its own Wald test, which [a later change](meta-of-rare-traits.md) mended.
 
 The same benchmark then gave these rows for `meta`. Those of the quantitative trait did not change. The times below are from before this change.
 

@@ -4,10 +4,8 @@ from collections.abc import Iterator
 
 import numpy as np
 from faults.history import Export
+from oracle.meta import Row, common_effect
 from scans import LEVELS, Inputs
-from scipy import optimize, special
-
-MAX_SKEWNESS = 2
 
 
 def groups_with_people(inputs: Inputs, stratum: str) -> list[list[str]]:
@@ -42,23 +40,13 @@ def _combination(parts: list[dict]) -> dict[str, float]:
     if not (parts := [part for part in parts if part["STATUS"] == "OK"]):
         return {"BETA": np.nan, "SE": np.nan}
     beta, se = (np.array([_number(part, name) for part in parts]) for name in ("BETA", "SE"))
-    if parts[0]["METHOD"] == "OLS" or beta.min() == beta.max():
+    if parts[0]["METHOD"] == "OLS" or len(parts) == 1:
         return {"BETA": np.average(beta, weights=se**-2), "SE": np.sum(se**-2) ** -0.5}
-    # Each stratum's log likelihood has the shape of a Poisson count's, and their sum is maximised.
-    skewness = np.array([*map(_skewness, parts)])
-    score = lambda at: np.sum((at - beta) * special.exprel(skewness * (at - beta)) / se**2)
-    peak = optimize.brentq(score, beta.min(), beta.max(), xtol=1e-15)
-    return {"BETA": peak, "SE": np.sum(np.exp(skewness * (peak - beta)) / se**2) ** -0.5}
+    return dict(zip(["BETA", "SE"], common_effect([*map(_estimate, parts)])))
 
 
-def _skewness(row: dict) -> float:
-    """That of the curve with this row's peak and curvature which gives its CHISQ at zero."""
-    beta, se, chisq = (_number(row, name) for name in ("BETA", "SE", "CHISQ"))
-    if beta == 0:
-        return 0
-    # This function is 2 (exp(t) - 1 - t) / t^2.
-    excess = lambda skewness: (beta / se) ** 2 * special.hyp1f1(1, 3, -skewness * beta) - chisq
-    ends = [-MAX_SKEWNESS, MAX_SKEWNESS]
-    if excess(ends[0]) * excess(ends[1]) > 0:
-        return min(ends, key=lambda end: abs(excess(end)))
-    return optimize.brentq(excess, *ends, xtol=1e-15)
+def _estimate(row: dict) -> Row:
+    beta, se, chisq, frequency, cases, people = (
+        _number(row, name) for name in ("BETA", "SE", "CHISQ", "ALT_FREQ", "N_CASES", "N")
+    )
+    return Row(beta, se, chisq, row["METHOD"], frequency, cases / people)

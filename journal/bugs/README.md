@@ -475,6 +475,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Repeating an interrupted `scan submit` can run the scan twice](interrupted-submit-runs-twice.md)
 - [A job of several batches was rejected, or ended its scan early](jobs-of-several-batches.md)
 - [A job never finished while sites kept restarting](jobs-outlast-epochs.md)
+- [A joined table was read under its first header](joined-table-read-under-first-header.md)
 - [After a site joined, every trait was held on the other group](joining-site-holds-group-scans.md)
 - [A site that joins a reduced scan skips the check of the trait's coding](joining-site-skips-coding-check.md)
 - [Sites that have yet to start block results](joining-sites-block-results.md)
@@ -565,7 +566,12 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A site that was lost for declining never rejoined](mended-site-never-rejoins.md)
 - [A merged batch that has only HDS in some records was missing there](merged-batch-loses-hds.md)
 - [Males of a merged batch without calls were halved on X](merged-batch-without-calls-halved.md)
+- [`meta` gave false positives for a rare trait](meta-inflates-rare-traits.md)
+- [PLINK 1.9 could not clump `meta`'s table](meta-lacks-p.md)
+- [`meta` misread a file with both `beta` and `odds_ratio`](meta-mixes-beta-and-ratio.md)
 - [`meta` lost two refusals beside a scan of a region](meta-of-region-skips-checks.md)
+- [`meta` took the `ADD` rows of an interaction model](meta-takes-interaction-model.md)
+- [`meta` combined a file with another scale or opposite signs](meta-takes-other-scale.md)
 - [-9 in a categorical covariate drops people with no warning](minus-nine-level-unreported.md)
 - [A later history passed for older than an accepted loss](misdated-histories.md)
 - [Stores that an earlier release got wrong stayed in use](misread-stores-stay-in-use.md)

@@ -8,13 +8,14 @@ import subprocess
 import numpy as np
 import pandas as pd
 import pytest
-from scipy import optimize, stats
+from oracle.meta import Row, common_effect
+from scipy import stats
 from statsmodels.stats.meta_analysis import combine_effects
 
 from . import outside_files as tools
 from .cluster import Cluster, Failed, synth
 
-COLUMNS = "CHROM POS ID REF ALT N BETA SE LOG10P Q LOG10P_HET N_STUDIES DIRECTION".split()
+COLUMNS = "CHROM POS ID REF ALT N BETA SE LOG10P Q LOG10P_HET N_STUDIES DIRECTION P".split()
 
 
 def read(path):
@@ -39,7 +40,7 @@ def cluster(tmp_path_factory):
 def cohort(cluster):
     """Another cohort's estimates for ALT. It lacks some variants, and has some that are withheld."""
     rows, random = cluster.exports[0], np.random.default_rng(3)
-    frequency = rows.ALT_FREQ.fillna(0.01).clip(0.001, 0.999)
+    frequency = rows.ALT_FREQ.fillna(cluster.exports[1].ALT_FREQ).fillna(0.01).clip(0.001, 0.999)
     se = 0.05 / np.sqrt(frequency * (1 - frequency))
     rows = rows.iloc[:, :5].assign(FREQ=frequency, SE=se, BETA=random.normal(0, se), N=5000)
     return rows[random.random(len(rows)) < 0.9]
@@ -56,42 +57,27 @@ def meta(cluster, folder, *files, scans=None):
     return read(folder / "meta.tsv"), done.stderr
 
 
-def common_effect(betas, errors, statistics):
-    """Returns BETA, SE and the statistic from the sum of the log likelihoods that the manual defines."""
-
-    def deviance(beta, peak, se, skewness):
-        t = skewness * (beta - peak)
-        return ((beta - peak) / se) ** 2 * (
-            2 * (np.expm1(t) - t) / t**2 if abs(t) > 1e-6 else 1 + t / 3
-        )
-
-    def curve(peak, se, chisq):
-        def mismatch(skewness):
-            return abs(deviance(0, peak, se, skewness) - chisq)
-
-        if np.isnan(chisq):
-            return peak, se, 0.0
-        if (deviance(0, peak, se, -2) - chisq) * (deviance(0, peak, se, 2) - chisq) > 0:
-            return peak, se, min([-2, 2], key=mismatch)
-        return peak, se, optimize.brentq(lambda it: deviance(0, peak, se, it) - chisq, -2, 2)
-
-    curves = list(map(curve, betas, errors, statistics))
-
-    def total(beta):
-        return sum(deviance(beta, *it) for it in curves)
-
-    beta = optimize.minimize_scalar(total, bracket=(min(betas), max(betas))).x
-    information = (total(beta - 1e-3) - 2 * total(beta) + total(beta + 1e-3)) / 2e-6
-    return beta, information**-0.5, total(0) - total(beta)
+def described(rows):
+    """Adds the least and the greatest share of cases, which a file's standard errors show."""
+    if "N_CASES" in rows:
+        return rows.assign(SHARES=[(it, it) for it in rows.N_CASES / rows.N])
+    information = rows.SE**-2 / (2 * rows.N * rows.FREQ * (1 - rows.FREQ))
+    products = information[rows.BETA.abs() <= 0.25].median() / np.array([1, 0.6])
+    shares = [0.5 - np.sqrt((0.25 - products).clip(0))] * len(rows)
+    return rows.assign(
+        SHARES=shares,
+        METHOD=rows.get("METHOD", "SCORE"),
+        ALT_FREQ=rows.FREQ,
+        CHISQ=rows.get("CHISQ", np.nan),
+    )
 
 
 def check(table, inputs, tolerance=1e-9):
     assert list(table) == COLUMNS and table.ID.equals(inputs[0].ID)
-    aligned = [
-        it.set_index("ID").reindex(index=table.ID, columns=["BETA", "SE", "N", "CHISQ"])
-        for it in inputs
-    ]
-    for row, (b, s, n, chisq) in zip(table.itertuples(), np.stack(aligned, axis=2), strict=True):
+    np.testing.assert_allclose(table.P, 10**-table.LOG10P)
+    aligned = [described(it).set_index("ID").reindex(table.ID).itertuples() for it in inputs]
+    for row, *parts in zip(table.itertuples(), *aligned, strict=True):
+        b, s, n = np.transpose([(it.BETA, it.SE, it.N) for it in parts])
         has = ~np.isnan(b)
         assert "".join("?" if np.isnan(x) else "0+-"[int(np.sign(x))] for x in b) == row.DIRECTION
         assert has.sum() == row.N_STUDIES and np.isnan(row.Q) == (has.sum() < 2)
@@ -100,10 +86,20 @@ def check(table, inputs, tolerance=1e-9):
             expected = [n[has].sum(), fit.q, -stats.chi2.logsf(fit.q, fit.df) / np.log(10)]
             found = [row.N, row.Q, row.LOG10P_HET]
             assert found == pytest.approx(expected, rel=tolerance, abs=tolerance)
-            beta, se, statistic = common_effect(b[has], s[has], chisq[has])
+            fitted = [it for it in parts if it.SE > 0]
+            fits = [
+                common_effect(
+                    [
+                        Row(it.BETA, it.SE, it.CHISQ, it.METHOD, it.ALT_FREQ, it.SHARES[end])
+                        for it in fitted
+                    ]
+                )
+                for end in (0, 1)
+            ]
+            beta, se, statistic = min(fits, key=lambda it: it[2])
             expected = [beta, se, -stats.chi2.logsf(statistic, 1) / np.log(10)]
-            # An export's CHISQ has six digits, which blurs the skewness of an effect near zero.
-            within = max(tolerance, min(1e-4 + 3e-5 * np.ptp(b[has]) / abs(b[has]).min(), 0.02))
+            # A file's CHISQ and frequencies are kept in single precision.
+            within = max(tolerance, 1e-4)
             assert [row.BETA, row.SE, row.LOG10P] == pytest.approx(expected, rel=within, abs=within)
         elif has.any():
             assert [row.N, row.BETA, row.SE] == pytest.approx(
@@ -132,44 +128,6 @@ def test_each_tools_file_is_aligned_in_either_order_and_on_either_strand(
     assert {0, 1, 2, 3} == set(table.N_STUDIES)
 
 
-def strata_and_pooled(cluster, folder, name, *words):
-    """Returns the meta-analysis of a trait in three bands of age, the bands' rows, and the pooled scan's."""
-    model = ("--pheno", name, *words)
-    submitted = cluster.run("scan", "submit", *model, "--by", "age:50,60", "--name", name, "--json")
-    scans = list(json.loads(submitted.stdout)["scans"].values())
-    cluster.run("study", "wait", name)
-    bands = [read(cluster.results(scan)) for scan in scans]
-    return meta(cluster, folder, scans=scans)[0], bands, read(cluster.scan(*model))
-
-
-def test_a_rare_trait_gets_the_pooled_test_and_a_quantitative_one_metals(tmp_path):
-    data, random = (
-        synth(tmp_path / "data", sites=3, people=9000, variants=1500),
-        np.random.default_rng(1),
-    )
-    for path in sorted(data.glob("sites/*/phenotypes.tsv")):
-        table = pd.read_csv(path, sep="\t")
-        table["rare"], table["level"] = (
-            1 * (random.random(len(table)) < 0.01),
-            random.normal(size=len(table)),
-        )
-        table.to_csv(path, sep="\t", index=False, na_rep="NA")
-    with Cluster(data, tmp_path / "state", policy="none") as cluster:
-        table, bands, pooled = strata_and_pooled(cluster, tmp_path, "rare")
-        check(table, bands)
-        excess = (table.LOG10P - pooled.LOG10P)[table.N_STUDIES == 3]
-        # Weights of 1 / SE² overstate several of these rows by over one.
-        assert len(excess) > 1000 and excess.max() < 0.5 and excess.abs().median() < 0.05
-
-        table, bands, _ = strata_and_pooled(cluster, tmp_path, "level")
-        weights, betas = np.array([it.SE**-2 for it in bands]), np.array([it.BETA for it in bands])
-        expected = [(weights * betas).sum(0) / weights.sum(0), weights.sum(0) ** -0.5]
-        has = table.N_STUDIES == 3
-        assert table[has][["BETA", "SE"]].to_numpy() == pytest.approx(
-            np.transpose(expected)[has], 1e-9
-        )
-
-
 @pytest.mark.skipif(not shutil.which("plink2"), reason="needs plink2")
 def test_plink2s_own_output_is_read_with_its_covariates_rows_and_odds_ratios(cluster, tmp_path):
     site = synth(tmp_path / "other", sites=1, people=3000, variants=900) / "sites/site01"
@@ -182,9 +140,14 @@ def test_plink2s_own_output_is_read_with_its_covariates_rows_and_odds_ratios(clu
     assert (rows.A1 == rows.ALT).all()
     table, _ = meta(cluster, tmp_path, tmp_path / "usual.disease.glm.logistic.hybrid.zst")
     common = cluster.exports[0].ALT_FREQ.between(0.05, 0.95)
+    frequency = rows.ID.map(cluster.exports[0].set_index("ID").ALT_FREQ)
     # plink2 fits in single precision, and to the minor allele unless it is told otherwise.
     inputs = [it[common].reset_index(drop=True) for it in (table, *cluster.exports)]
-    check(inputs[0], [*inputs[1:], rows.assign(N=rows.OBS_CT)], tolerance=5e-3)
+    check(
+        inputs[0],
+        [*inputs[1:], rows.assign(N=rows.OBS_CT, METHOD="ML", FREQ=frequency)],
+        tolerance=5e-3,
+    )
 
 
 def test_an_indel_in_a_file_that_keeps_the_lists_order_is_not_its_mirror(cluster, cohort, tmp_path):
@@ -222,7 +185,9 @@ def test_a_mixed_strand_without_frequencies_loses_only_its_ambiguous_snps(
 
 def by_hand(rows, **alleles):
     columns = {"CHR": rows.CHROM, "BP": rows.POS} | alleles
-    return pd.DataFrame(columns | {"BETA": rows.BETA, "SE": rows.SE, "N": rows.N}).to_csv(index=False)
+    return pd.DataFrame(columns | {"BETA": rows.BETA, "SE": rows.SE, "N": rows.N}).to_csv(
+        index=False
+    )
 
 
 @pytest.mark.parametrize("names", ["A1 A2 EFFECT_ALLELE", "REF ALT RISK_ALLELE"])
@@ -249,6 +214,26 @@ def test_a_scan_of_a_few_variants_does_not_count_twice(cluster, tmp_path):
         meta(cluster, tmp_path, cluster.results(scan).read_text(), scans=[scan])
 
 
+def with_own_p(rows, **replaced):
+    """Returns a table with the p-values of `rows`, in which some columns are then replaced."""
+    rows = rows.rename(columns={"FREQ": "ALT_FREQ"})
+    return rows.assign(P=2 * stats.norm.sf(abs(rows.BETA / rows.SE)), **replaced).to_csv(
+        index=False
+    )
+
+
+def test_each_row_has_its_effect_and_its_interval_on_either_scale(cluster, cohort, tmp_path):
+    ends = [cohort.BETA + it * stats.norm.isf(0.025) * cohort.SE for it in (-1, 1)]
+    kind = cohort.index % 4
+    lower, upper = (it.where(kind == 0, np.exp(it)) for it in ends)
+    cells = {
+        "BETA": cohort.BETA.where(kind != 1),
+        "odds_ratio": np.exp(cohort.BETA).where(kind % 2 == 1),
+    }
+    text = with_own_p(cohort, **cells, SE=np.nan, ci_lower=lower, ci_upper=upper)
+    check(meta(cluster, tmp_path, text)[0], [*cluster.exports, cohort])
+
+
 REFUSALS = {
     "A1 is nearly always REF": lambda it: by_hand(it, A1=it.REF, A2=it.ALT),
     "of the other allele at": lambda it: by_hand(it, A1=it.REF, A2=it.ALT, FRQ=it.FREQ),
@@ -267,6 +252,26 @@ REFUSALS = {
     "line 1: .* which allele": lambda it: tools.saige(it).replace("_Allele2", ""),
     "line 1: .* SCHEME STDERR": lambda it: tools.metal(it).replace("Effect", "Zscore"),
     "line 1: its effects are a linear": lambda _: "ID REF ALT A1 OBS_CT BETA SE T_STAT\n",
+    "line 1: BOLT-LMM fits a binary": lambda _: "SNP ALLELE1 ALLELE0 BETA SE P_BOLT_LMM_INF\n",
+    "too small for log odds ratios": lambda it: tools.regenie(
+        it.assign(BETA=it.BETA / 25, SE=it.SE / 25)
+    ),
+    "mostly near 1, as ratios are": lambda it: by_hand(
+        it.assign(BETA=np.exp(it.BETA)), EA=it.ALT, OA=it.REF
+    ),
+    "most of its rows .* their own p-value": lambda it: with_own_p(it, SE=it.SE / 1.96),
+    "up to here, .* their own p-value": lambda it: with_own_p(
+        it, BETA=it.BETA.where(it.index < 800, np.exp(it.BETA))
+    ),
+    "those of the ratios": lambda it: with_own_p(it, SE=it.SE * np.exp(it.BETA)),
+    "line 2: OR .* exponential of the row's BETA": lambda it: with_own_p(
+        it, OR=2 * np.exp(it.BETA)
+    ),
+    'term "ADDxsex"': lambda it: with_own_p(it, TEST=np.where(it.index % 2, "ADD", "ADDxsex")),
+    'term "DOMDEV"': lambda it: with_own_p(it, TEST=np.where(it.index % 2, "ADD", "DOMDEV")),
+    r"line \d+: it is a header": lambda it: (
+        tools.regenie(it[:400]) + tools.regenie(it[400:]).replace("BETA", "OR")
+    ),
     "line 1: it has no header": lambda it: tools.ssf(it).partition("\n")[2],
     'line 2: standard_error is "-1"': lambda it: tools.ssf(it.assign(SE=-1)),
     r"line 2: A1FREQ is \"\\u\{1b\}": lambda it: tools.regenie(it.assign(FREQ="\x1b[2J")),
@@ -294,7 +299,8 @@ def test_nobody_counts_twice(cluster, cohort, tmp_path):
     with pytest.raises(Failed, match="would count twice"):
         meta(cluster, tmp_path, cluster.results(men).read_text())
     table, notices = meta(cluster, tmp_path, cluster.results(men), scans=[women])
-    check(table, cluster.exports)
+    as_file = cluster.exports[1].drop(columns="N_CASES").rename(columns={"ALT_FREQ": "FREQ"})
+    check(table, [cluster.exports[0], as_file])
     assert "share people" not in notices
     everybody = cluster.scan("--pheno", "disease", "--site-intercepts").read_text()
     assert "seems to share people" in meta(cluster, tmp_path, everybody, scans=[women])[1]

@@ -196,7 +196,7 @@ impl<'a> TextTable<'a> {
     ///
     /// # Errors
     ///
-    /// Fails if the file cannot be read, or if the row has more or fewer cells than the header.
+    /// Fails if the file cannot be read, if the row has more or fewer cells than the header, or at another header.
     pub fn advance(&mut self) -> Result<bool, InputError> {
         while self.lines.advance()? {
             let (line, width) = (self.lines.line(), self.header.names.len());
@@ -207,6 +207,15 @@ impl<'a> TextTable<'a> {
             split(line, self.separator, &mut self.cells);
             while self.cells.len() > width && self.cells.pop_if(|it| Range::is_empty(it)).is_some()
             {
+            }
+            if self.is_like_header() {
+                let keys = self.cells.iter().map(|cell| key(&line[cell.clone()]));
+                if keys.eq(self.header.keys.iter().map(String::as_str)) {
+                    continue;
+                }
+                return Err(self.lines.error(
+                    "it is a header, but not the file's first; join only parts that have the same columns",
+                ));
             }
             let is_numbered = |first: &Range<usize>| line[first.clone()].parse::<u64>().is_ok();
             let looks_named = || line.starts_with('"') || is_numbered(&self.cells[0]);
@@ -224,6 +233,17 @@ impl<'a> TextTable<'a> {
             return Ok(true);
         }
         Ok(false)
+    }
+
+    /// Returns whether most cells of the present line are the names of columns.
+    fn is_like_header(&self) -> bool {
+        let is_name = |cell: &&Range<usize>| {
+            let cell = &self.lines.line()[(*cell).clone()];
+            !cell.is_empty() && self.header.names.iter().any(|name| name == cell)
+        };
+        // Another header nearly always shares a first or last name, which spares other lines the count.
+        self.cells.iter().take(2).chain(self.cells.last()).any(|cell| is_name(&cell))
+            && 2 * self.cells.iter().filter(is_name).count() > self.cells.len()
     }
 
     /// Returns a cell of the present row, without quotes and outer spaces.
@@ -330,6 +350,7 @@ mod tests {
         let error = |text| read(text).unwrap_err().to_string();
         assert!(error("ID BETA\r\na 1\r\nb 0,5").starts_with("table: line 3: BETA is \"0,5\""));
         assert!(error("ID BETA\na 1\nb").starts_with("table: line 3: it has 1 cells"));
+        assert!(error("ID BETA SE\na 1 1\nID OR SE").starts_with("table: line 3: it is a header"));
         assert!(error("ID,BETA\na,0,5").starts_with("table: line 2: it has 3 cells"));
     }
 }

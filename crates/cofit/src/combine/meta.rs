@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, anyhow, ensure};
 use cofit_client::strata::{Stratum, check_combinable};
 use cofit_client::{Analyst, snapshot};
-use cofit_core::{Coding, Family};
+use cofit_core::Coding;
 use cofit_report::combine::{MetaAnalysis, SummaryFile, Target};
 use cofit_report::exported_scans;
 use serde_json::json;
@@ -45,7 +45,8 @@ pub(crate) async fn run(args: MetaArgs, profile: &AnalystProfile, output: &Print
     let exported = exported_strata(analyst, &paths).await?;
     check_combinable(strata.iter().chain(&exported)).map_err(|problem| anyhow!(problem))?;
     let analysis = strata[0].request.analysis.clone();
-    let (is_linear, coding) = (strata[0].family == Family::Linear, analysis.options.coding);
+    let coding = analysis.options.coding;
+    let model = analysis.model_kind(strata[0].family);
     ensure!(
         coding == Coding::Additive || files.is_empty(),
         "a {coding} effect cannot be turned to the other allele, so --with takes only additive scans"
@@ -53,12 +54,12 @@ pub(crate) async fn run(args: MetaArgs, profile: &AnalystProfile, output: &Print
     let scans = Vec::from_iter(strata.into_iter().map(|scan| (scan.name.clone(), scan)));
     let Fetched { list, inputs, mut notices } = args.fetch(analyst, &scans).await?;
 
-    let mut meta = MetaAnalysis { list: list.clone(), inputs, scans: scans.len(), is_linear };
+    let mut meta = MetaAnalysis { list: list.clone(), inputs, scans: scans.len(), model, coding };
     let frequencies = if files.is_empty() { Vec::new() } else { meta.frequencies()? };
     let mut reports = Vec::new();
     for file in files {
         let (input, report) =
-            file.align(&Target { list: &list, frequencies: &frequencies, is_linear })?;
+            file.align(&Target { list: &list, frequencies: &frequencies, model })?;
         meta.inputs.push(input);
         notices.extend(report.notices.iter().cloned());
         reports.push(report);

@@ -112,6 +112,13 @@ fn slope(rows: &[InputRow], levels: &[f64]) -> Effect {
     Effect { beta, se: information.sqrt().recip() }
 }
 
+/// Returns the median of the positive `values`, if there are at least `min_count`.
+pub(super) fn median(values: impl Iterator<Item = f64>, min_count: usize) -> Option<f64> {
+    let mut values = Vec::from_iter(values.filter(|it| *it > 0.0 && it.is_finite()));
+    let middle = (values.len() >= min_count).then_some(values.len() / 2)?;
+    Some(*values.select_nth_unstable_by(middle, f64::total_cmp).1)
+}
+
 /// Returns -log10 of the upper tail of a chi-square statistic. It sums the finite series of Abramowitz and
 /// Stegun 26.4.4 and 26.4.5 in logarithms, so it is right far beyond where p underflows.
 pub fn chi_square_log10p(statistic: f64, freedom: u32) -> f64 {

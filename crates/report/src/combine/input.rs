@@ -5,10 +5,48 @@ use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use cofit_core::VariantIndex;
+use cofit_core::{Method, VariantIndex};
 
 use super::Effect;
 use crate::{Results, VariantStatus};
+
+/// A test statistic within this share of the square of `BETA` / `SE` is Wald's, rounded.
+const MAX_WALD_ROUNDING: f64 = 1e-4;
+
+/// What a row's estimate maximises.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Estimator {
+    /// The file does not say. The estimate may be a fit's, or the single step of a score test.
+    #[default]
+    Unstated,
+    /// The likelihood.
+    MaximumLikelihood,
+    /// The likelihood with Firth's penalty.
+    Firth,
+    /// The likelihood with the log-F(1,1) penalty.
+    LogF,
+}
+
+impl Estimator {
+    const ALL: [Self; 4] = [Self::Unstated, Self::MaximumLikelihood, Self::Firth, Self::LogF];
+
+    pub(super) fn of(method: Method) -> Self {
+        match method {
+            Method::MaximumLikelihood | Method::LeastSquares => Self::MaximumLikelihood,
+            Method::Firth => Self::Firth,
+            Method::LogF => Self::LogF,
+        }
+    }
+}
+
+/// What is known of the people behind an input's log odds or hazard ratios.
+#[derive(Clone, Copy)]
+pub(super) struct Sample {
+    /// The least and the greatest share of cases that they may have. Both are zero for a Cox model.
+    pub case_shares: [f64; 2],
+    /// The information at an effect of zero for each unit of a row's [size](InputRow::size), or NaN.
+    pub unit_information: f64,
+}
 
 /// One variant in one input. Whatever is unknown is NaN, and effects and frequencies are those of ALT.
 #[derive(Clone, Copy, Debug)]
@@ -25,14 +63,18 @@ pub struct InputRow {
     pub chisq: f64,
     /// A scan's -log10 p.
     pub log10p: f64,
+    /// A file's imputation quality, which is 1 unless it says.
+    pub quality: f32,
+    /// How the effect was estimated.
+    pub estimator: Estimator,
 }
 
-type StoredRow = [f64; 6];
+type StoredRow = [f64; 8];
 
 impl InputRow {
     /// The row of a variant that is outside the input.
     pub const UNASKED: Self =
-        Self::from_stored([-1.0, f64::NAN, f64::NAN, f64::NAN, f64::NAN, f64::NAN]);
+        Self::from_stored([-1.0, f64::NAN, f64::NAN, f64::NAN, f64::NAN, f64::NAN, 1.0, 0.0]);
 
     /// Returns the row of a variant with this status in a scan.
     pub fn of(status: VariantStatus) -> Self {
@@ -44,8 +86,8 @@ impl InputRow {
 
     /// Returns the row with this estimate.
     pub fn with_estimate(self, estimate: cofit_core::Estimate) -> Self {
-        let cofit_core::Estimate { beta, se, chisq, log10p, .. } = estimate;
-        Self { beta, se, chisq, log10p, ..self }
+        let cofit_core::Estimate { beta, se, chisq, log10p, method } = estimate;
+        Self { beta, se, chisq, log10p, estimator: Estimator::of(method), ..self }
     }
 
     /// Returns the estimate, if there is one.
@@ -53,16 +95,29 @@ impl InputRow {
         (self.se > 0.0).then_some(Effect { beta: self.beta, se: self.se })
     }
 
+    /// Returns whether the row has a test other than Wald's.
+    pub(super) fn has_own_test(&self) -> bool {
+        (self.chisq * (self.se / self.beta).powi(2) - 1.0).abs() > MAX_WALD_ROUNDING
+    }
+
+    /// Returns the dosages' expected sum of squares at this frequency, or their variance if the people are unknown.
+    pub(super) fn size(&self, frequency: f64) -> f64 {
+        2.0 * frequency * (1.0 - frequency) * f64::from(self.quality) * self.people.max(1.0)
+    }
+
     pub(super) fn is_asked(&self) -> bool {
         self.people.is_nan() || self.people >= 0.0
     }
 
-    const fn from_stored([people, frequency, beta, se, chisq, log10p]: StoredRow) -> Self {
-        Self { people, frequency, beta, se, chisq, log10p }
+    const fn from_stored(stored: StoredRow) -> Self {
+        let [people, frequency, beta, se, chisq, log10p, quality, estimator] = stored;
+        let (quality, estimator) = (quality as f32, Estimator::ALL[estimator as usize]);
+        Self { people, frequency, beta, se, chisq, log10p, quality, estimator }
     }
 
     fn to_stored(self) -> StoredRow {
-        [self.people, self.frequency, self.beta, self.se, self.chisq, self.log10p]
+        let Self { people, frequency, beta, se, chisq, log10p, quality, estimator } = self;
+        [people, frequency, beta, se, chisq, log10p, quality.into(), f64::from(estimator as u8)]
     }
 }
 
@@ -74,6 +129,7 @@ pub struct Input {
     pub people: Option<u64>,
     /// The number of rows that have an estimate.
     pub estimates: u64,
+    pub(super) sample: Sample,
     file: File,
 }
 
@@ -84,10 +140,22 @@ impl Input {
     ///
     /// Fails if the temporary folder has no room for them.
     pub fn of_scan(label: String, results: &Results) -> io::Result<Self> {
-        Self::of_rows(label, (0..results.list.len()).map(|at| InputRow::of(results.get(at))))
+        let is_cox = results.provenance.field("model") == Some("cox");
+        let largest = results.site_sets().iter().max_by_key(|it| it.people).filter(|_| !is_cox);
+        let share = largest.and_then(|it| Some(f64::from(it.cases?) / f64::from(it.people)));
+        let sample = Sample { case_shares: [share.unwrap_or(0.0); 2], unit_information: f64::NAN };
+        Self::of_rows(
+            label,
+            sample,
+            (0..results.list.len()).map(|at| InputRow::of(results.get(at))),
+        )
     }
 
-    pub(super) fn of_rows(label: String, rows: impl Iterator<Item = InputRow>) -> io::Result<Self> {
+    pub(super) fn of_rows(
+        label: String,
+        sample: Sample,
+        rows: impl Iterator<Item = InputRow>,
+    ) -> io::Result<Self> {
         let (mut people, mut estimates) = (0.0_f64, 0);
         let write = || {
             let mut file = BufWriter::with_capacity(1 << 20, tempfile::tempfile()?);
@@ -99,13 +167,13 @@ impl Input {
             file.into_inner().map_err(io::Error::from)
         };
         let file = write().map_err(|error: io::Error| {
-            let advice = "set TMPDIR to a folder with 48 bytes of room for each variant and input";
+            let advice = "set TMPDIR to a folder with 64 bytes of room for each variant and input";
             io::Error::new(
                 error.kind(),
                 format!("cannot keep the rows of {label}: {error}; {advice}"),
             )
         })?;
-        Ok(Self { label, people: (people > 0.0).then_some(people as u64), estimates, file })
+        Ok(Self { label, people: (people > 0.0).then_some(people as u64), estimates, sample, file })
     }
 
     /// Returns the rows of consecutive variants.

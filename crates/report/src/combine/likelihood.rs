@@ -1,27 +1,23 @@
 //! Combines estimates by adding up their log likelihoods, as a fit of all their people together does.
 //!
 //! Weighting by inverse variances takes each log likelihood for a parabola. Where few cases carry an allele it
-//! is skewed, and that gives false positives. An input's `BETA`, `SE` and likelihood-ratio statistic fix the
-//! peak, the curvature and the skewness of a curve that has the shape of a Poisson count's log likelihood.
-//! Schuemie et al. (2022, Stat Methods Med Res 31:438) combine such curves too. An input that has only a Wald
-//! test gets a parabola, so those inputs alone give METAL's result.
+//! is skewed, and that gives false positives. Each input therefore gives a skewed [`Curve`].
 
+use cofit_core::Coding;
 use cofit_regression::normal_log10p;
-use libm::{exp, expm1};
 
-use super::{Effect, InputRow};
+use super::curve::{Curve, Design, MAX_EFFECT, increasing_root, log_f_penalty};
+use super::{Effect, Estimator, FixedEffects, InputRow, Sample};
 
-/// Derived: the third derivative of a logistic or Cox log likelihood is at most the range of the dosages times
-/// the second. Beyond that, rounding has decided the skewness of an effect near zero.
-const MAX_SKEWNESS: f64 = 2.0;
-/// Below this, a series replaces a difference that would lose its digits.
-const MAX_SERIES_ARGUMENT: f64 = 0.01;
-/// A search ends at a step of this share of its starting scale.
-const TOLERANCE: f64 = 1e-10;
-/// This many halvings suffice for the widest range of effects that a file may have.
-const MAX_STEPS: usize = 500;
+/// The weighted mean of k estimates is biased by up to (k − 1) SE / 2 of its standard error, and by SE / 2 more for
+/// each of Firth's. It is given while that share is within this, so that ordinary rows have METAL's estimate. The
+/// value is a choice.
+const MAX_BIAS: f64 = 0.25;
+/// With less information, which is about the number of cases that carry the allele, the sum gets the penalty that a
+/// scan gives a separated variant. The value lies between no case and one.
+const MIN_UNPENALISED_INFORMATION: f64 = 0.75;
 
-/// The one effect that best explains all inputs, and the likelihood-ratio test that it is zero.
+/// The one effect that best explains all inputs, and the test that it is zero.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct CommonEffect {
     pub effect: Effect,
@@ -29,151 +25,170 @@ pub(super) struct CommonEffect {
 }
 
 impl CommonEffect {
-    /// Combines the `rows` that have an estimate. Returns `None` if none has.
-    pub(super) fn of(rows: &[InputRow], is_linear: bool) -> Option<Self> {
-        let curves = Vec::from_iter(rows.iter().filter_map(|row| Curve::of(row, is_linear)));
-        let first = curves.first()?.peak;
-        let sum = |term: &dyn Fn(&Curve) -> f64| curves.iter().map(term).sum::<f64>();
-        let information = |beta| sum(&|it| it.information(beta));
-        let effect = if curves.len() == 1 {
-            first
-        } else {
-            let peaks = || curves.iter().map(|it| it.peak.beta);
-            let weight = sum(&|it| it.peak.weight());
-            let beta = increasing_root(
-                |beta| [sum(&|it| it.descent(beta)), information(beta)],
-                [peaks().fold(first.beta, f64::min), peaks().fold(first.beta, f64::max)],
-                sum(&|it| it.peak.weight() * it.peak.beta) / weight,
-                weight.sqrt().recip(),
-            );
-            Effect { beta, se: information(beta).sqrt().recip() }
-        };
-        let chisq = if curves.iter().all(|it| it.skewness == 0.0) {
-            (effect.beta / effect.se).powi(2)
-        } else {
-            sum(&|it| it.deviance(0.0) - it.deviance(effect.beta))
-        };
-        Some(Self { effect, log10p: normal_log10p(chisq.clamp(0.0, f64::INFINITY).sqrt()) })
+    /// Combines the estimates of linear regressions. Returns `None` if no row has one.
+    pub(super) fn of_linear(rows: &[InputRow]) -> Option<Self> {
+        FixedEffects::of(rows).map(|it| Self { effect: it.effect, log10p: it.effect.log10p() })
     }
-}
 
-/// One input's log likelihood, as a function of the effect.
-struct Curve {
-    peak: Effect,
-    /// The ratio of its third derivative to its second.
-    skewness: f64,
-}
-
-impl Curve {
-    fn of(row: &InputRow, is_linear: bool) -> Option<Self> {
-        let peak = row.effect()?;
-        let ratio = row.chisq / (peak.weight() * peak.beta * peak.beta);
-        if is_linear || !ratio.is_finite() {
-            return Some(Self { peak, skewness: 0.0 });
+    /// Combines the log odds or hazard ratios of `rows`, which come from these `samples`.
+    pub(super) fn of_ratios(rows: &[InputRow], samples: &[Sample], coding: Coding) -> Option<Self> {
+        let FixedEffects { effect: mean, count, .. } = FixedEffects::of(rows)?;
+        let only = rows.iter().find(|row| count == 1 && row.effect().is_some());
+        if let Some(row) = only.filter(|row| row.has_own_test()) {
+            return Some(Self { effect: mean, log10p: normal_log10p(row.chisq.sqrt()) });
         }
-        let mismatch = |at| {
-            let [value, slope] = over_parabola(at);
-            [value - ratio, slope]
+        let listed = rows.iter().map(|row| row.frequency).find(|it| !it.is_nan());
+        let fit = |end: usize| {
+            let curves = rows.iter().zip(samples).filter_map(|(row, sample)| {
+                let frequency = Some(row.frequency).filter(|it| !it.is_nan()).or(listed);
+                let design = Design {
+                    rarity: frequency.map_or(0.0, |it| 1.0 - 2.0 * share_with_effect(it, coding)),
+                    case_share: sample.case_shares[end],
+                    null_information: sample.unit_information
+                        * row.size(frequency.unwrap_or(f64::NAN)),
+                };
+                Curve::of(row, design)
+            });
+            Self::of_curves(&Vec::from_iter(curves), mean)
         };
-        let limit = MAX_SKEWNESS * peak.beta.abs();
-        let at_zero = increasing_root(mismatch, [-limit, limit], 3.0 * (ratio - 1.0), 1.0);
-        Some(Self { peak, skewness: -at_zero / peak.beta })
+        // Where a share of cases is known only within a range, the weaker result counts.
+        let is_uncertain = samples.iter().any(|it| it.case_shares[0] != it.case_shares[1]);
+        let fits = (0..=usize::from(is_uncertain)).map(fit);
+        let Self { effect, log10p } = fits.min_by(|a, b| a.log10p.total_cmp(&b.log10p))?;
+        let firths = rows.iter().filter(|row| row.estimator == Estimator::Firth).count() as u32;
+        let is_unbiased = count == 1 || 0.5 * f64::from(count - 1 + firths) * mean.se <= MAX_BIAS;
+        let log10p = if only.is_some() { log10p.min(mean.log10p()) } else { log10p };
+        Some(Self { effect: if is_unbiased { mean } else { effect }, log10p })
     }
 
-    /// Returns twice the fall from the peak to `beta`.
-    fn deviance(&self, beta: f64) -> f64 {
-        let away = beta - self.peak.beta;
-        self.peak.weight() * away * away * over_parabola(self.skewness * away)[0]
-    }
-
-    /// Returns minus the first derivative.
-    fn descent(&self, beta: f64) -> f64 {
-        let (away, skewness) = (beta - self.peak.beta, self.skewness);
-        self.peak.weight() * if skewness == 0.0 { away } else { expm1(skewness * away) / skewness }
-    }
-
-    /// Returns minus the second derivative.
-    fn information(&self, beta: f64) -> f64 {
-        self.peak.weight() * exp(self.skewness * (beta - self.peak.beta))
+    /// Maximises the sum of `curves`, starting from the weighted `mean`, and tests by the likelihood ratio.
+    fn of_curves(curves: &[Curve], mean: Effect) -> Self {
+        let fit = |penalty: fn(f64) -> [f64; 3]| {
+            let add = |a: [f64; 3], b: [f64; 3]| [a[0] + b[0], a[1] + b[1], a[2] + b[2]];
+            let sum = |beta| curves.iter().map(|it| it.at(beta)).fold(penalty(beta), add);
+            let descent = |beta| {
+                let [_, slope, information] = sum(beta);
+                [-slope, information]
+            };
+            let beta =
+                increasing_root(descent, [-MAX_EFFECT, MAX_EFFECT], mean.beta, mean.se.min(1.0));
+            let [rise, _, information] = sum(beta);
+            let effect = Effect { beta, se: information.sqrt().recip() };
+            Self { effect, log10p: normal_log10p((2.0 * rise).max(0.0).sqrt()) }
+        };
+        Some(fit(|_| [0.0; 3]))
+            .filter(|it| it.effect.weight() >= MIN_UNPENALISED_INFORMATION)
+            .unwrap_or_else(|| fit(log_f_penalty))
     }
 }
 
-/// Returns the ratio of `exp(t) - 1 - t` to its parabola `t² / 2`, and that ratio's derivative.
-fn over_parabola(t: f64) -> [f64; 2] {
-    if t.abs() < MAX_SERIES_ARGUMENT {
-        let value = 1.0 + t / 3.0 * (1.0 + t / 4.0 * (1.0 + t / 5.0 * (1.0 + t / 6.0)));
-        return [value, 1.0 / 3.0 + t / 6.0];
+/// Returns the share of the alleles, or else of the people, that have the effect of an allele of this frequency.
+fn share_with_effect(frequency: f64, coding: Coding) -> f64 {
+    match coding {
+        Coding::Additive => frequency,
+        Coding::Dominant => frequency * (2.0 - frequency),
+        Coding::Recessive => frequency * frequency,
     }
-    let rise = expm1(t) / t;
-    let value = 2.0 * (rise - 1.0) / t;
-    [value, 2.0 * (rise - value) / t]
-}
-
-/// Returns the point of a range that is nearest to the root of an increasing function, which also gives its
-/// derivative. It takes Newton's steps from `start`, and bisects where those leave the range or stall.
-fn increasing_root(
-    function: impl Fn(f64) -> [f64; 2],
-    [mut low, mut high]: [f64; 2],
-    start: f64,
-    scale: f64,
-) -> f64 {
-    let (mut at, mut last_step) = (start.clamp(low, high), f64::INFINITY);
-    for _ in 0..MAX_STEPS {
-        let [value, slope] = function(at);
-        *(if value < 0.0 { &mut low } else { &mut high }) = at;
-        let newton = at - value / slope;
-        let is_useful = (low..=high).contains(&newton) && (newton - at).abs() <= 0.5 * last_step;
-        let next = if is_useful { newton } else { f64::midpoint(low, high) };
-        (last_step, at) = ((next - at).abs(), next);
-        if last_step <= TOLERANCE * scale {
-            break;
-        }
-    }
-    at
 }
 
 #[cfg(test)]
 mod tests {
-    use libm::log;
+    use libm::{exp, log};
 
     use super::*;
 
-    /// The row of a Poisson count, whose curve is exact.
-    fn counted(observed: f64, expected: f64) -> InputRow {
-        let beta = log(observed / expected);
-        let chisq = 2.0 * (observed * beta - observed + expected);
-        InputRow { beta, se: observed.sqrt().recip(), chisq, ..InputRow::UNASKED }
+    /// A frequency so small that the carriers' cases are a Poisson count.
+    const RARE: f64 = 1e-9;
+
+    fn deviance(observed: f64, expected: f64) -> f64 {
+        2.0 * (observed * log(observed.max(1e-300) / expected) - observed + expected)
+    }
+
+    /// Returns the row that a method gives for a Poisson count. One in 1,000 of its people is expected in it.
+    fn counted(method: &str, observed: f64, expected: f64) -> InputRow {
+        let (half, step) = (observed + 0.5, observed / expected - 1.0);
+        let fit = |count: f64| (log(count / expected), count, deviance(count, expected));
+        let (estimator, (beta, weight, chisq)) = match method {
+            "ML" => (Estimator::MaximumLikelihood, fit(observed)),
+            "Firth" => (Estimator::Firth, fit(half)),
+            "plink2" => (Estimator::Firth, (fit(half).0, half, f64::NAN)),
+            "Wald" => (Estimator::Unstated, (fit(observed).0, observed, f64::NAN)),
+            "REGENIE" if step > 2.0 => (Estimator::Unstated, fit(half)),
+            "REGENIE" => (Estimator::Unstated, (step, expected, f64::NAN)),
+            "SAIGE" => {
+                let weight = deviance(observed, expected) / (step * step);
+                (Estimator::Unstated, (step, weight, f64::NAN))
+            }
+            _ => {
+                let descent = |beta| {
+                    let ([_, slope, information], mean) =
+                        (log_f_penalty(beta), expected * exp(beta));
+                    [mean - observed - slope, mean + information]
+                };
+                let beta = increasing_root(descent, [-9.0, 9.0], 0.0, 1.0);
+                let rise = observed * beta - expected * (exp(beta) - 1.0) + log_f_penalty(beta)[0];
+                (Estimator::LogF, (beta, descent(beta)[1], 2.0 * rise))
+            }
+        };
+        let (se, people) = (weight.sqrt().recip(), 1e3 * expected);
+        InputRow { beta, se, chisq, estimator, people, frequency: RARE, ..InputRow::UNASKED }
+    }
+
+    fn combined(rows: &[InputRow]) -> CommonEffect {
+        let sample = Sample { case_shares: [0.0; 2], unit_information: 0.5e-3 / RARE };
+        CommonEffect::of_ratios(rows, &vec![sample; rows.len()], Coding::Additive).unwrap()
+    }
+
+    fn assert_is_fit_of(found: CommonEffect, row: InputRow) {
+        let errors = [found.effect.beta - row.beta, found.effect.se - row.se];
+        assert!(errors.iter().all(|it| it.abs() < 1e-4), "{found:?} for {row:?}");
+        assert!((found.log10p - normal_log10p(row.chisq.sqrt())).abs() < 1e-4);
     }
 
     #[test]
-    fn counts_combine_to_the_fit_of_their_total_for_either_allele() {
-        let pooled = counted(11.0, 5.8);
-        for sign in [1.0, -1.0] {
-            let rows = [counted(5.0, 0.3), counted(1.0, 2.5), counted(5.0, 3.0), InputRow::UNASKED];
-            let rows = rows.map(|row| InputRow { beta: sign * row.beta, ..row });
-            let found = CommonEffect::of(&rows, false).unwrap();
-            assert!((found.effect.beta - sign * pooled.beta).abs() < 1e-8);
-            assert!((found.effect.se - pooled.se).abs() < 1e-8);
-            assert!((found.log10p - normal_log10p(pooled.chisq.sqrt())).abs() < 1e-8);
+    fn counts_combine_to_the_fit_of_their_total_by_any_method_and_for_either_allele() {
+        for method in ["ML", "Wald", "Firth", "plink2", "REGENIE", "SAIGE", "log-F"] {
+            let none = if ["ML", "Wald"].contains(&method) { "log-F" } else { method };
+            let counts = [(method, 5.0, 0.3), (method, 1.0, 2.5), (method, 5.0, 3.0)];
+            let counts = counts.into_iter().chain([(none, 0.0, 0.2), (none, 0.0, 1.0)]);
+            let mut rows = Vec::from_iter(counts.map(|it| counted(it.0, it.1, it.2)));
+            rows.push(InputRow::UNASKED);
+            let pooled = counted("ML", 11.0, 7.0);
+            assert_is_fit_of(combined(&rows), pooled);
+            let turn = |it: InputRow| InputRow { beta: -it.beta, frequency: 1.0 - RARE, ..it };
+            assert_is_fit_of(combined(&Vec::from_iter(rows.into_iter().map(turn))), turn(pooled));
         }
     }
 
     #[test]
-    fn one_input_keeps_its_own_test() {
-        let row = counted(4.0, 0.1);
-        let found = CommonEffect::of(&[row], false).unwrap();
-        assert_eq!(Some(found.effect), row.effect());
-        assert!((found.log10p - normal_log10p(row.chisq.sqrt())).abs() < 1e-8);
+    fn a_penalty_counts_once() {
+        for method in ["Firth", "plink2", "REGENIE", "SAIGE", "log-F"] {
+            let found = combined(&[counted(method, 0.0, 0.06); 12]);
+            assert_is_fit_of(found, counted("log-F", 0.0, 0.72));
+        }
+    }
+
+    #[test]
+    fn one_input_keeps_its_own_test_unless_that_is_a_bolder_wald_test() {
+        let row = counted("Firth", 4.0, 0.1);
+        assert_is_fit_of(combined(&[row]), row);
+        assert_is_fit_of(combined(&[counted("Wald", 4.0, 0.1)]), counted("ML", 4.0, 0.1));
+    }
+
+    #[test]
+    fn many_cases_give_the_weighted_mean() {
+        let rows = [counted("ML", 50.0, 30.0), counted("ML", 20.0, 25.0)];
+        assert_eq!(combined(&rows).effect, FixedEffects::of(&rows).unwrap().effect);
     }
 
     #[test]
     fn a_wild_estimate_without_weight_changes_nothing() {
-        let row = counted(4.0, 0.5);
-        for (beta, chisq) in [(1e30, f64::NAN), (-1e30, 0.0), (900.0, 1e-90), (0.0, 0.0)] {
-            let wild = InputRow { beta, se: 1e45, chisq, ..row };
-            let found = CommonEffect::of(&[row, wild], false).unwrap();
-            assert!((found.effect.beta - row.beta).abs() < 1e-8, "{found:?} beside {beta}");
-            assert!((found.log10p - normal_log10p(row.chisq.sqrt())).abs() < 1e-8);
+        let row = counted("ML", 4.0, 0.5);
+        for estimator in [Estimator::MaximumLikelihood, Estimator::Firth, Estimator::Unstated] {
+            for (beta, chisq) in [(1e30, f64::NAN), (-1e30, 0.0), (900.0, 1e-90), (0.0, 0.0)] {
+                let wild = InputRow { beta, se: 1e45, chisq, estimator, ..row };
+                assert_is_fit_of(combined(&[row, wild]), row);
+            }
         }
     }
 }

@@ -4,15 +4,17 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use cofit_core::{Coding, ModelKind};
 use cofit_genotypes::VariantList;
 
 use super::likelihood::CommonEffect;
 use super::page::{Test, write_page};
 use super::rows::SideBySide;
 use super::{FixedEffects, Input, InputRow};
+use crate::export::p_text;
 
-const HEADINGS: [&str; 8] =
-    ["N", "BETA", "SE", "LOG10P", "Q", "LOG10P_HET", "N_STUDIES", "DIRECTION"];
+const HEADINGS: [&str; 9] =
+    ["N", "BETA", "SE", "LOG10P", "Q", "LOG10P_HET", "N_STUDIES", "DIRECTION", "P"];
 
 /// One trait's estimates in disjoint sets of people.
 pub struct MetaAnalysis {
@@ -22,13 +24,26 @@ pub struct MetaAnalysis {
     pub inputs: Vec<Input>,
     /// How many of the inputs are scans.
     pub scans: usize,
-    /// Whether the effects are those of linear regressions.
-    pub is_linear: bool,
+    /// The scans' kind of regression.
+    pub model: ModelKind,
+    /// How the scans count a person's alleles.
+    pub coding: Coding,
 }
 
 impl MetaAnalysis {
     pub(super) fn side_by_side(&self) -> SideBySide<'_> {
         SideBySide { list: &self.list, inputs: &self.inputs, scans: self.scans }
+    }
+
+    /// Returns the function that combines a variant's rows.
+    fn combiner(&self) -> impl Fn(&[InputRow]) -> Option<CommonEffect> + Sync {
+        let samples = Vec::from_iter(self.inputs.iter().map(|input| input.sample));
+        move |rows| match self.model {
+            ModelKind::Linear => CommonEffect::of_linear(rows),
+            ModelKind::Logistic | ModelKind::Cox => {
+                CommonEffect::of_ratios(rows, &samples, self.coding)
+            }
+        }
     }
 
     /// Returns the frequency of ALT in the first scan that has one for each variant, or else NaN.
@@ -54,9 +69,9 @@ impl MetaAnalysis {
     ///
     /// Fails if the file cannot be written. An earlier file at `path` is then as it was.
     pub fn write_table(&self, path: &Path) -> io::Result<u64> {
+        let combine = self.combiner();
         self.side_by_side().write(path, &HEADINGS.map(String::from), |rows, cells| {
-            let (common, combined) =
-                (CommonEffect::of(rows, self.is_linear), FixedEffects::of(rows));
+            let (common, combined) = (combine(rows), FixedEffects::of(rows));
             let people = rows.iter().filter(|row| row.effect().is_some()).map(|row| row.people);
             cells.count(people.reduce(|a, b| a + b).unwrap_or(f64::NAN));
             cells.real(common.map(|it| it.effect.beta));
@@ -66,6 +81,7 @@ impl MetaAnalysis {
             cells.real(combined.and_then(|it| it.heterogeneity_log10p()));
             cells.count(combined.map_or(0, |it| it.count));
             cells.text(&String::from_iter(rows.iter().map(direction)));
+            cells.text(&common.map_or("NA".into(), |it| p_text(it.log10p)));
         })
     }
 
@@ -75,11 +91,12 @@ impl MetaAnalysis {
     ///
     /// Fails if the file cannot be written.
     pub fn write_report(&self, path: &Path, title: &str, notices: &[String]) -> io::Result<()> {
+        let combine = self.combiner();
         let tests = [
             Test {
                 title: "Fixed effects",
                 meaning: "This tests the one effect that best explains all inputs.",
-                log10p: &|rows| Some(CommonEffect::of(rows, self.is_linear)?.log10p),
+                log10p: &|rows| Some(combine(rows)?.log10p),
             },
             Test {
                 title: "Heterogeneity",

@@ -6,6 +6,8 @@
 
 mod arithmetic;
 mod compare;
+mod curve;
+mod hits;
 mod input;
 mod likelihood;
 mod meta;
@@ -16,6 +18,7 @@ mod summary_file;
 
 pub use arithmetic::{Effect, FixedEffects, StrataTests, chi_square_log10p};
 pub use compare::Comparison;
-pub use input::{Input, InputRow};
+use input::Sample;
+pub use input::{Estimator, Input, InputRow};
 pub use meta::MetaAnalysis;
 pub use summary_file::{FileReport, SummaryFile, Target};

@@ -1,10 +1,14 @@
-//! Looks for signs that a file shares people with another input, or has the trait on another scale.
+//! Looks for signs that a file shares people with another input, or has its effects on another scale or reversed.
 //!
-//! Neither can be proved from estimates, so these give notices. They use evenly spaced common variants among
-//! those that the inputs have, which may be a small part of the list.
+//! Overlap and scale are judged at evenly spaced common variants among those that the inputs have, which may be a
+//! small part of the list.
 
 use std::io;
 
+use cofit_core::ModelKind;
+
+use super::arithmetic::median;
+use super::hits::SharedLoci;
 use super::{Input, InputRow, MetaAnalysis};
 
 /// The most variants that are read. In a genome they are 150 kb apart.
@@ -25,21 +29,31 @@ const MAX_SUSPECT_MEAN: f64 = 0.9;
 const MIN_SUSPECT_SHORTFALL: f64 = 5.0;
 /// A mean below this is of nearly the same people, since no genomic control explains it.
 const MAX_COPY_MEAN: f64 = 0.1;
-/// The most that two cohorts' residual deviations may differ by without a notice. It is a choice.
+/// The most that two cohorts' residual deviations may differ by, unless their effects agree. It is a choice.
 const MAX_SCALE_RATIO: f64 = 2.0;
+/// Derived: the deviation is at least 2 for a log odds ratio, 1 for a log hazard ratio, and at most a half for a
+/// linear fit of a 0/1 trait.
+const MIN_RATIO_SCALE: f64 = 0.7;
+const MIN_SCALE_VARIANTS: usize = 3;
 
 impl MetaAnalysis {
     /// Returns a notice for each file whose estimates do not fit the others'.
     ///
     /// # Errors
     ///
-    /// Fails if a file nearly copies another input, or if a temporary file cannot be read.
+    /// Fails if a file nearly copies another input, if its signs or its scale are systematically not the scans', or
+    /// if a temporary file cannot be read.
     pub fn doubts(&self) -> io::Result<Vec<String>> {
         let (mut usable, mut notices) = (Vec::new(), Vec::new());
         for input in self.inputs.iter().filter(|_| self.scans < self.inputs.len()) {
             usable.push(usable_variants(input, self.list.len())?);
         }
-        for (place, own) in usable.iter().enumerate().skip(self.scans) {
+        let mut scans_scales = Vec::new();
+        for (input, own) in self.inputs.iter().zip(&usable).take(self.scans) {
+            scans_scales.extend(scale(&sample(input, own, own)?));
+        }
+        let files = usable.iter().enumerate().skip(self.scans);
+        for ((place, own), loci) in files.zip(self.shared_loci()?) {
             let (input, label) = (&self.inputs[place], &self.inputs[place].label);
             for (other, theirs) in self.inputs.iter().zip(&usable[..place]) {
                 let [sample, earlier] = [input, other].map(|it| sample(it, own, theirs));
@@ -61,25 +75,57 @@ impl MetaAnalysis {
                     )
                 }));
             }
-            let first = sample(&self.inputs[0], &usable[0], &usable[0])?;
-            match (scale(&sample(input, own, own)?), scale(&first)) {
-                (Some(own), Some(other)) if self.is_linear && (own / other).max(other / own) > MAX_SCALE_RATIO => {
-                    notices.push(format!(
-                        "the trait's deviation in {label} seems {:.2} times that in {}; if its unit or \
-                         transformation differs, the combined rows are wrong",
-                        own / other,
-                        self.inputs[0].label
-                    ));
-                }
-                // That scale is at least 2 for a log odds ratio, and at most a half for a 0/1 trait.
-                (Some(own), _) if !self.is_linear && own < 1.0 => notices.push(format!(
-                    "{label} has standard errors too small for log odds ratios; if it is a linear fit, \
-                     as by BOLT-LMM, convert it first"
-                )),
-                _ => {}
+            let own_scale = scale(&sample(input, own, own)?);
+            for verdict in [loci.check_signs(), self.check_scale(own_scale, &scans_scales, &loci)] {
+                let labelled = |finding| format!("{label}: {finding}");
+                notices.extend(verdict.map_err(|it| io::Error::other(labelled(it)))?.map(labelled));
             }
         }
         Ok(notices)
+    }
+
+    /// Fails if a file with this `own` [`scale`] has another than the scans, and returns a notice if that is open.
+    fn check_scale(
+        &self,
+        own: Option<f64>,
+        of_scans: &[f64],
+        loci: &SharedLoci,
+    ) -> Result<Option<String>, String> {
+        let is_linear = self.model == ModelKind::Linear;
+        let advice = if is_linear {
+            "convert BETA and SE to the scans' unit and transformation"
+        } else {
+            "if it is a linear fit, as by BOLT-LMM, convert BETA and SE to log odds ratios"
+        };
+        let factor = |ratio: f64| ratio.max(ratio.recip());
+        let ratios = own.into_iter().flat_map(|own| of_scans.iter().map(move |it| own / it));
+        let nearest = ratios.min_by(|a, b| factor(*a).total_cmp(&factor(*b)));
+        // This is the fault that the standard errors show, if they can show one.
+        let by_errors = if is_linear {
+            nearest.map(|ratio| {
+                (factor(ratio) > MAX_SCALE_RATIO).then(|| {
+                    format!("the trait's deviation seems {ratio:.3} times that in the scans")
+                })
+            })
+        } else {
+            let fault = "its standard errors are too small for log odds ratios";
+            own.map(|own| (own < MIN_RATIO_SCALE).then(|| fault.into()))
+        };
+        let by_effects = loci.median_ratio().map(|ratio| {
+            format!("where both have an effect, its own is typically {ratio:.3} times the scans'")
+        });
+        match (by_errors, by_effects) {
+            _ if loci.show_same_scale() => Ok(None),
+            (Some(Some(fault)), _) => Err(format!("{fault}; {advice}, or correct its N")),
+            (None, Some(fault)) if loci.show_other_scale() => Err(format!(
+                "{fault}; {advice}, or give it a column N if the cohorts truly differ so"
+            )),
+            (Some(None), finding) => Ok(finding.filter(|_| loci.show_other_scale())),
+            (None, finding) => Ok(Some(format!(
+                "its scale is unchecked, since that needs a column N and common variants, or three loci{}",
+                finding.map(|it| format!("; {it}")).unwrap_or_default()
+            ))),
+        }
     }
 }
 
@@ -138,8 +184,5 @@ fn deflation(one: &[InputRow], other: &[InputRow]) -> Option<f64> {
 fn scale(rows: &[InputRow]) -> Option<f64> {
     let of_row =
         |it: &InputRow| it.se * (2.0 * it.people * it.frequency * (1.0 - it.frequency)).sqrt();
-    let scales = rows.iter().map(of_row);
-    let mut scales = Vec::from_iter(scales.filter(|scale| *scale > 0.0));
-    scales.sort_unstable_by(f64::total_cmp);
-    (scales.len() >= RUNS).then(|| scales[scales.len() / 2])
+    median(rows.iter().map(of_row), MIN_SCALE_VARIANTS)
 }

@@ -4,10 +4,12 @@
 //! rows may come in any order.
 
 mod columns;
+mod own_tests;
 mod rows;
 
 use std::path::{Path, PathBuf};
 
+use cofit_core::ModelKind;
 use cofit_genotypes::{
     EffectAllele, InputError, Mismatch, OnOtherBuild, OutsideRow, TableMatcher, TextLines,
     TextTable, VariantColumns, VariantList,
@@ -15,8 +17,9 @@ use cofit_genotypes::{
 use serde::Serialize;
 
 use self::columns::{Columns, Reported};
+use self::own_tests::OwnTests;
 use self::rows::ListedRows;
-use super::{Input, InputRow};
+use super::Input;
 
 /// The largest share of a file's variants that may have two different rows. A file with more holds several analyses.
 const MAX_CONTRADICTED_SHARE: f64 = 0.2;
@@ -27,8 +30,8 @@ pub struct Target<'a> {
     pub list: &'a VariantList,
     /// The frequency of each variant's ALT, or NaN.
     pub frequencies: &'a [f32],
-    /// Whether they are linear regressions.
-    pub is_linear: bool,
+    /// Their kind of regression.
+    pub model: ModelKind,
 }
 
 /// What became of a file's rows.
@@ -71,7 +74,7 @@ impl SummaryFile {
                 )
             })?;
         let refusal = |problem: String| table.lines.error(problem);
-        let mut columns = Columns::of(&table.header).map_err(refusal)?;
+        let mut columns = Columns::of(&table.header, path).map_err(refusal)?;
         let variants = VariantColumns::of(&table.header).map_err(refusal)?;
         columns.frequency = variants.frequency;
         if !variants.has_other_allele() {
@@ -84,22 +87,27 @@ impl SummaryFile {
     ///
     /// # Errors
     ///
-    /// Fails on a malformed row, and if the file does not fit the `target` in its model, its genome build or its
-    /// frequencies.
+    /// Fails on a malformed row, if the estimates contradict their own p-values, and if the file does not fit the `target`
+    /// in its model, its genome build or its frequencies.
     pub fn align(mut self, target: &Target) -> Result<(Input, FileReport), InputError> {
-        if self.columns.is_linear.is_some_and(|is_linear| is_linear != target.is_linear) {
+        let is_linear = target.model == ModelKind::Linear;
+        if self.columns.is_linear == Some(!is_linear) {
             let kinds = ["a binary trait's", "a linear regression's"];
-            let [own, other] =
-                [!target.is_linear, target.is_linear].map(|it| kinds[usize::from(it)]);
+            let [own, other] = [!is_linear, is_linear].map(|it| kinds[usize::from(it)]);
             let problem = format!(
                 "its effects are {own}, and the scans' are {other}; give the same trait's file"
             );
             return Err(self.table.lines.error(problem));
+        } else if self.columns.is_bolts && !is_linear && self.columns.people.is_empty() {
+            return Err(self.table.lines.error(
+                "BOLT-LMM fits a binary trait linearly; divide BETA and SE by the product of the shares of \
+                 cases and controls, and add a column N, by which that is checked",
+            ));
         }
         let mut matcher =
             TableMatcher::new(target.list, Some(target.frequencies), OnOtherBuild::Refuse);
         let mut rows = ListedRows::new(target.list.len());
-        let mut report = self.read(&mut matcher, &mut rows)?;
+        let mut report = self.read(&mut matcher, &mut rows, is_linear)?;
         let refusal = |problem: String| InputError::new(&self.path, problem);
         if report.rows == report.without_estimate {
             return Err(refusal(
@@ -131,6 +139,14 @@ impl SummaryFile {
             }
             notices.push(format!("{problem}, and are left out"));
         }
+        let sample = rows.sample(target);
+        if let selected @ 1.. = rows.remove_selected(target, sample) {
+            report.used = rows.used();
+            notices.push(format!(
+                "it has no estimate where no case carries an allele, which biases its other rare alleles, so \
+                 {selected} are left out; ask for a run with Firth's fallback"
+            ));
+        }
         notices.extend(findings.notices());
         if self.columns.frequency.is_none() && !findings.has_left_out(Mismatch::UnknownStrand) {
             notices.push(
@@ -143,7 +159,7 @@ impl SummaryFile {
         }
         let label = self.path.display().to_string();
         report.notices = notices.iter().map(|notice| format!("{label}: {notice}")).collect();
-        let input = Input::of_rows(label, rows.estimates.into_iter().map(input_row));
+        let input = Input::of_rows(label, sample, rows.input_rows(target));
         Ok((input.map_err(|error| refusal(error.to_string()))?, report))
     }
 
@@ -152,22 +168,29 @@ impl SummaryFile {
         &mut self,
         matcher: &mut TableMatcher<Reported>,
         rows: &mut ListedRows,
+        is_linear: bool,
     ) -> Result<FileReport, InputError> {
         let (mut report, mut coded) = (FileReport::default(), None::<(u64, _)>);
+        let mut own_tests = OwnTests::default();
         let must_be_risk =
             self.variants.kind == EffectAllele::Risk && self.variants.has_both_alleles();
         while self.table.advance()? {
             let (table, columns) = (&self.table, &self.columns);
-            if !columns.is_additive(table) {
+            if !columns.is_additive(table)? {
                 continue;
             }
             report.rows += 1;
-            let estimate = columns.estimate(table)?;
+            let estimate = columns.estimate(table, is_linear)?;
             let row = if estimate.is_some() { self.variants.row(table)? } else { None };
-            let Some((estimate, row)) = estimate.zip(row.filter(|it| !it.has_lone_allele())) else {
+            let Some(((estimate, stated), row)) =
+                estimate.zip(row.filter(|it| !it.has_lone_allele()))
+            else {
                 report.without_estimate += 1;
                 continue;
             };
+            own_tests
+                .add([estimate.beta, estimate.se, stated], is_linear)
+                .map_err(|problem| table.lines.error(problem))?;
             if must_be_risk && estimate.beta < 0.0 {
                 return Err(table.lines.error(
                     "its risk allele lowers the risk, so the columns do not show which allele the effect \
@@ -182,16 +205,10 @@ impl SummaryFile {
                 coded.get_or_insert_with(|| (0, first())).0 += 1;
             }
         }
+        own_tests.finish().map_err(|problem| InputError::new(&self.path, problem))?;
         report.notices.extend(coded.map(|(count, first)| {
             format!("{count} rows are left out for alleles that are not bases, such as {first}")
         }));
         Ok(report)
     }
-}
-
-fn input_row(Reported { beta, se, chisq, frequency, people }: Reported) -> InputRow {
-    let people = if people == 0 { f64::NAN } else { people.into() };
-    let (frequency, chisq) = (frequency.into(), chisq.map_or(f64::NAN, f64::from));
-    let row = InputRow { people, frequency, beta, se, chisq, ..InputRow::UNASKED };
-    if se > 0.0 { row } else { InputRow::UNASKED }
 }

@@ -1,11 +1,31 @@
 //! Keeps a file's estimate for each listed variant.
 
+use std::ops::Range;
+
+use cofit_core::ModelKind;
 use cofit_genotypes::{Mismatch, RowMatch, RowOutcome};
 
+use super::Target;
 use super::columns::Reported;
+use crate::combine::arithmetic::median;
+use crate::combine::{InputRow, Sample};
 
 /// The standard error that marks a variant with two different rows.
 const CONTRADICTED: f64 = -1.0;
+
+/// Up to this effect, all methods give nearly the same standard error. A file's information is measured at such rows
+/// if it has so many. The values are choices.
+const MAX_SMALL_EFFECT: f64 = 0.25;
+const MIN_SMALL_EFFECTS: usize = 10;
+/// The least share of a person's information that covariates and relatives are taken to leave. It is a choice.
+const MIN_KEPT_INFORMATION: f64 = 0.6;
+
+/// Where this many cases are expected to carry an allele, none does at over a third of the variants, and just those
+/// have a negative effect, even by Firth's fit.
+const TELLING_CASES: Range<f64> = 0.5..1.0;
+const MIN_TELLING_ROWS: usize = 20;
+/// With fewer expected cases, over 2% of the variants have none.
+const MIN_UNSELECTED_CASES: f64 = 4.0;
 
 /// The rows of a file, by listed variant.
 pub(super) struct ListedRows {
@@ -37,6 +57,58 @@ impl ListedRows {
             row.se = CONTRADICTED;
             self.contradicted = (self.contradicted.0 + 1, self.contradicted.1.or(Some(variant)));
         }
+    }
+
+    /// Returns each listed variant's row. One without a frequency has the scans'.
+    pub(super) fn input_rows(&self, target: &Target) -> impl Iterator<Item = InputRow> {
+        self.estimates.iter().zip(target.frequencies).map(|(row, &scanned)| {
+            let Reported { beta, se, chisq, frequency, people, quality, estimator } = *row;
+            let people = if people == 0 { f64::NAN } else { people.into() };
+            let frequency = if frequency.is_nan() { scanned } else { frequency }.into();
+            let (chisq, log10p) = (chisq.map_or(f64::NAN, f64::from), f64::NAN);
+            let row = InputRow { people, frequency, beta, se, chisq, log10p, quality, estimator };
+            if se > 0.0 { row } else { InputRow::UNASKED }
+        })
+    }
+
+    /// Returns what the standard errors show of the file's people. With a share c of cases, each has an information
+    /// of at most c (1 − c). Cases are taken for the minority.
+    pub(super) fn sample(&self, target: &Target) -> Sample {
+        let typical = |max_effect, min_count| {
+            let rows = self.input_rows(target).filter(|row| row.beta.abs() <= max_effect);
+            median(rows.map(|row| row.se.powi(-2) / row.size(row.frequency)), min_count)
+        };
+        let unit = typical(MAX_SMALL_EFFECT, MIN_SMALL_EFFECTS).or_else(|| typical(f64::MAX, 1));
+        let share = |product: f64| 0.5 - (0.25 - product).max(0.0).sqrt();
+        let case_shares = match unit.filter(|_| self.estimates.iter().any(|row| row.people > 0)) {
+            _ if target.model != ModelKind::Logistic => [0.0; 2],
+            Some(unit) => [unit, unit / MIN_KEPT_INFORMATION].map(share),
+            None => [0.0, 0.5],
+        };
+        Sample { case_shares, unit_information: unit.unwrap_or(f64::NAN) }
+    }
+
+    /// If the file lacks the alleles that no case carries, as maximum likelihood without a fallback does, its other
+    /// rare alleles are selected for having cases. This removes them, and returns their number.
+    pub(super) fn remove_selected(&mut self, target: &Target, sample: Sample) -> usize {
+        let expected = |row: &InputRow| sample.unit_information * row.size(row.frequency);
+        let (mut telling, mut protective) = (0, 0);
+        for row in self.input_rows(target).filter(|row| TELLING_CASES.contains(&expected(row))) {
+            telling += 1;
+            protective += usize::from(row.beta * (0.5 - row.frequency) <= 0.0);
+        }
+        if target.model == ModelKind::Linear
+            || telling < MIN_TELLING_ROWS
+            || 10 * protective > telling
+        {
+            return 0;
+        }
+        let rows = self.input_rows(target).enumerate();
+        let rare =
+            rows.filter_map(|(at, row)| (expected(&row) < MIN_UNSELECTED_CASES).then_some(at));
+        let rare = Vec::from_iter(rare);
+        rare.iter().for_each(|&at| self.estimates[at].se = 0.0);
+        rare.len()
     }
 
     /// Returns the number of variants that have an estimate.
