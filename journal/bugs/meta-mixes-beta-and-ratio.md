@@ -9,6 +9,7 @@
 **Cause.** The header alone chose the scale, and nothing compared a row with its own p-value.
 
 **Fix.** Each row chooses its column, and an interval has the scale on which it is centred. A file is refused if most rows, or a run of them, contradict their p-values.
+A file without any is compared with the other inputs instead.
 
 **Cost.** Each row's p-value is parsed.
 

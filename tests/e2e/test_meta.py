@@ -194,7 +194,9 @@ def by_hand(rows, **alleles):
 def test_a_third_column_names_the_effect_allele(cluster, cohort, tmp_path, names):
     risks = tools.turned(cohort, cohort.BETA < 0)
     alleles = dict(zip(names.split(), [cohort.REF, cohort.ALT, risks.ALT]))
-    check(meta(cluster, tmp_path, by_hand(risks, **alleles))[0], [*cluster.exports, cohort])
+    table, notices = meta(cluster, tmp_path, by_hand(risks, **alleles))
+    check(table, [*cluster.exports, cohort])
+    assert "no column P" in notices
 
 
 def test_an_indel_whose_name_states_the_other_ref_is_left_out(cluster, cohort, tmp_path):
@@ -217,8 +219,10 @@ def test_a_scan_of_a_few_variants_does_not_count_twice(cluster, tmp_path):
 def with_own_p(rows, **replaced):
     """Returns a table with the p-values of `rows`, in which some columns are then replaced."""
     rows = rows.rename(columns={"FREQ": "ALT_FREQ"})
-    return rows.assign(P=2 * stats.norm.sf(abs(rows.BETA / rows.SE)), **replaced).to_csv(
-        index=False
+    return (
+        rows.assign(P=2 * stats.norm.sf(abs(rows.BETA / rows.SE)))
+        .assign(**replaced)
+        .to_csv(index=False)
     )
 
 
@@ -262,6 +266,13 @@ REFUSALS = {
     "most of its rows .* their own p-value": lambda it: with_own_p(it, SE=it.SE / 1.96),
     "up to here, .* their own p-value": lambda it: with_own_p(
         it, BETA=it.BETA.where(it.index < 800, np.exp(it.BETA))
+    ),
+    "of its rows .* contradict": lambda it: with_own_p(
+        it, P=np.nan, CHISQ=(1.96 * it.BETA / it.SE) ** 2
+    ),
+    "over a long run, most": lambda it: with_own_p(it, P=np.nan, BETA=it.BETA / it.SE),
+    "holds no ratios or Z": lambda it: with_own_p(
+        it, P=np.nan, BETA=it.BETA.where(it.index < 700, np.exp(it.BETA))
     ),
     "those of the ratios": lambda it: with_own_p(it, SE=it.SE * np.exp(it.BETA)),
     "line 2: OR .* exponential of the row's BETA": lambda it: with_own_p(

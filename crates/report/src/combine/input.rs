@@ -130,6 +130,8 @@ pub struct Input {
     /// The number of rows that have an estimate.
     pub estimates: u64,
     pub(super) sample: Sample,
+    /// Whether it is a file that has no p-values by which to check its estimates.
+    pub(super) is_unchecked: bool,
     file: File,
 }
 
@@ -173,7 +175,14 @@ impl Input {
                 format!("cannot keep the rows of {label}: {error}; {advice}"),
             )
         })?;
-        Ok(Self { label, people: (people > 0.0).then_some(people as u64), estimates, sample, file })
+        Ok(Self {
+            label,
+            people: (people > 0.0).then_some(people as u64),
+            estimates,
+            sample,
+            is_unchecked: false,
+            file,
+        })
     }
 
     /// Returns the rows of consecutive variants.

@@ -35,6 +35,9 @@ const MAX_SCALE_RATIO: f64 = 2.0;
 /// linear fit of a 0/1 trait.
 const MIN_RATIO_SCALE: f64 = 0.7;
 const MIN_SCALE_VARIANTS: usize = 3;
+/// A file without p-values is misread if, in some run, the variants at which it differs from a scan outnumber the
+/// others by this many. In a genome, that takes 6 Mb. The value is a choice.
+const MIN_DIFFERING_EXCESS: usize = 40;
 
 impl MetaAnalysis {
     /// Returns a notice for each file whose estimates do not fit the others'.
@@ -62,6 +65,16 @@ impl MetaAnalysis {
                 if mean.is_some_and(|mean| mean < MAX_COPY_MEAN) || are_copies(&sample, &earlier) {
                     return Err(io::Error::other(format!(
                         "{label} has nearly the estimates of {}, so its people would count twice; leave one out",
+                        other.label
+                    )));
+                }
+                if input.is_unchecked
+                    && !other.is_unchecked
+                    && differ_throughout_a_run(&sample, &earlier)
+                {
+                    return Err(io::Error::other(format!(
+                        "{label}: over a long run, most of its effects differ from those of {}; check that \
+                         BETA holds no ratios or Z scores, and give it a column P if it is right",
                         other.label
                     )));
                 }
@@ -165,11 +178,25 @@ fn are_copies(one: &[InputRow], other: &[InputRow]) -> bool {
     one.len() >= MIN_COPIED_VARIANTS && one.iter().zip(other).all(is_same)
 }
 
+fn differ_throughout_a_run(one: &[InputRow], other: &[InputRow]) -> bool {
+    let mut excess = 0_usize;
+    one.iter().zip(other).any(|(a, b)| {
+        let differs = squared_difference(a, b) > MAX_SQUARED_Z;
+        excess = if differs { excess + 1 } else { excess.saturating_sub(1) };
+        excess >= MIN_DIFFERING_EXCESS
+    })
+}
+
+/// Returns the squared Z of two rows' difference.
+fn squared_difference(one: &InputRow, other: &InputRow) -> f64 {
+    ((one.beta - other.beta) / one.se.hypot(other.se)).powi(2)
+}
+
 /// Returns the mean squared Z of two inputs' differences, if it is clearly below one. Shared people lower it,
 /// and effects that are shared or differ cannot (Chen et al. 2017, Eur J Hum Genet 25:137).
 fn deflation(one: &[InputRow], other: &[InputRow]) -> Option<f64> {
     let pairs = one.iter().zip(other);
-    let squares = pairs.map(|(a, b)| ((a.beta - b.beta) / a.se.hypot(b.se)).powi(2));
+    let squares = pairs.map(|(a, b)| squared_difference(a, b));
     let squares = Vec::from_iter(squares.map(|square| square.min(MAX_SQUARED_Z)));
     let length = Some(squares.len() / RUNS).filter(|&length| length >= MIN_RUN_VARIANTS)?;
     let mean_of = |values: &[f64]| values.iter().sum::<f64>() / values.len() as f64;

@@ -145,8 +145,8 @@ impl Columns {
         Ok(test.eq_ignore_ascii_case("ADD"))
     }
 
-    /// Returns the row's estimate for its effect allele unless it has none, and the absolute Z of its p-value or
-    /// interval, or NaN. The scans are linear regressions if `is_linear`.
+    /// Returns the row's estimate for its effect allele unless it has none, and the absolute Z of its p-value,
+    /// interval or `CHISQ`, or NaN. The scans are linear regressions if `is_linear`.
     pub(super) fn estimate(
         &self,
         table: &TextTable,
@@ -177,6 +177,7 @@ impl Columns {
             && stated > MIN_OWN_TEST_Z
             && (stated * se / beta.abs() - 1.0).abs() > MIN_OWN_TEST_DIFFERENCE;
         let chisq = number(self.chisq, (0.0, f64::INFINITY), "positive")?;
+        let stated = if stated.is_nan() { chisq.sqrt() } else { stated };
         let chisq = [chisq as f32, if is_own_test { stated.powi(2) as f32 } else { f32::NAN }];
         let chisq = chisq.into_iter().find(|it| it.is_finite());
         let quality =

@@ -107,8 +107,10 @@ impl SummaryFile {
         let mut matcher =
             TableMatcher::new(target.list, Some(target.frequencies), OnOtherBuild::Refuse);
         let mut rows = ListedRows::new(target.list.len());
-        let mut report = self.read(&mut matcher, &mut rows, is_linear)?;
+        let mut own_tests = OwnTests::default();
+        let mut report = self.read(&mut matcher, &mut rows, &mut own_tests, is_linear)?;
         let refusal = |problem: String| InputError::new(&self.path, problem);
+        let is_unchecked = !own_tests.finish().map_err(refusal)?;
         if report.rows == report.without_estimate {
             return Err(refusal(
                 "it has no estimate of a variant's additive effect; is it the right file?".into(),
@@ -153,6 +155,9 @@ impl SummaryFile {
                 "it has no frequencies, so A/T and C/G SNPs are taken as forward unchecked".into(),
             );
         }
+        if is_unchecked {
+            notices.push("it has no column P by which to check BETA and SE".into());
+        }
         if self.columns.people.is_empty() {
             notices
                 .push("it has no column N, so N is NA in the rows to which it contributes".into());
@@ -160,18 +165,20 @@ impl SummaryFile {
         let label = self.path.display().to_string();
         report.notices = notices.iter().map(|notice| format!("{label}: {notice}")).collect();
         let input = Input::of_rows(label, sample, rows.input_rows(target));
-        Ok((input.map_err(|error| refusal(error.to_string()))?, report))
+        let mut input = input.map_err(|error| refusal(error.to_string()))?;
+        input.is_unchecked = is_unchecked;
+        Ok((input, report))
     }
 
-    /// Gives `matcher` every row, and `rows` those that it settles at once.
+    /// Gives `matcher` and `own_tests` every row, and `rows` those that it settles at once.
     fn read(
         &mut self,
         matcher: &mut TableMatcher<Reported>,
         rows: &mut ListedRows,
+        own_tests: &mut OwnTests,
         is_linear: bool,
     ) -> Result<FileReport, InputError> {
         let (mut report, mut coded) = (FileReport::default(), None::<(u64, _)>);
-        let mut own_tests = OwnTests::default();
         let must_be_risk =
             self.variants.kind == EffectAllele::Risk && self.variants.has_both_alleles();
         while self.table.advance()? {
@@ -205,7 +212,6 @@ impl SummaryFile {
                 coded.get_or_insert_with(|| (0, first())).0 += 1;
             }
         }
-        own_tests.finish().map_err(|problem| InputError::new(&self.path, problem))?;
         report.notices.extend(coded.map(|(count, first)| {
             format!("{count} rows are left out for alleles that are not bases, such as {first}")
         }));

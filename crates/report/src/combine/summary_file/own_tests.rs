@@ -45,6 +45,7 @@ pub(super) struct OwnTests {
     with_ratios_error: Votes,
     like_ratios: Votes,
     has_negative_effect: bool,
+    has_tests: bool,
     /// By how many the gross rows outnumber the agreeing ones, in the run up to here where that is most.
     gross_run: u64,
 }
@@ -58,6 +59,7 @@ impl OwnTests {
     ) -> Result<(), String> {
         let wald = beta.abs() / se;
         self.has_negative_effect |= beta <= 0.0 || is_linear;
+        self.has_tests |= !stated.is_nan();
         self.like_ratios.add(USUAL_RATIOS.contains(&beta));
         let (low, high) = (wald.min(stated), wald.max(stated));
         if stated.is_nan() || high < TELLING_Z[0] || low > TELLING_Z[1] {
@@ -77,8 +79,8 @@ impl OwnTests {
         Err(format!("up to here, most rows of a run {CONTRADICT}"))
     }
 
-    /// Checks the whole file, after its last row.
-    pub(super) fn finish(&self) -> Result<(), String> {
+    /// Checks the whole file, after its last row. Returns whether any row had a test.
+    pub(super) fn finish(&self) -> Result<bool, String> {
         if self.with_ratios_error.is_carried(MIN_RATIO_ROWS) {
             return Err(
                 "by its p-values, its standard errors are those of the ratios and not of their \
@@ -90,7 +92,7 @@ impl OwnTests {
         } else if self.disagreeing.is_carried(MIN_ROWS) {
             return Err(format!("most of its rows {CONTRADICT}"));
         }
-        Ok(())
+        Ok(self.has_tests)
     }
 }
 
