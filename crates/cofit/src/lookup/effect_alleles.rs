@@ -7,8 +7,8 @@ use anyhow::{Result, ensure};
 use cofit_client::Analyst;
 use cofit_core::Digest;
 use cofit_genotypes::{
-    ListExcerpt, Mismatch, OnOtherBuild, OutsideRow, TableFindings, TableMatcher, TextLines,
-    TextTable, Variant, VariantColumns, VariantNames, VariantQuery, chromosome_key,
+    EffectAllele, ListExcerpt, Mismatch, OnOtherBuild, OutsideRow, TableFindings, TableMatcher,
+    TextLines, TextTable, Variant, VariantColumns, VariantNames, VariantQuery, chromosome_key,
 };
 
 use super::names::Named;
@@ -18,6 +18,7 @@ use crate::output::print_notice;
 pub(super) struct PublishedTable<'a> {
     path: &'a Path,
     text: &'a str,
+    kind: EffectAllele,
     /// Each row's line, and its ID or else its position.
     rows: Vec<(u64, String)>,
     /// Asks for every variant that a row may mean.
@@ -45,11 +46,15 @@ struct Meant {
 
 type Outcomes = Vec<Result<Meant, Mismatch>>;
 
-/// Calls `visit` with each row and its line. Returns whether `text` has a header with a column of effect alleles.
-fn read(path: &Path, text: &str, mut visit: impl FnMut(&OutsideRow, u64)) -> Result<bool> {
+/// Calls `visit` with each row and its line. Returns the kind of the column of effect alleles, if `text` has one.
+fn read(
+    path: &Path,
+    text: &str,
+    mut visit: impl FnMut(&OutsideRow, u64),
+) -> Result<Option<EffectAllele>> {
     let lines = TextLines::new(path, text.as_bytes());
     let Some(mut table) = TextTable::find(lines, VariantColumns::names_effect_allele)? else {
-        return Ok(false);
+        return Ok(None);
     };
     let mut columns = VariantColumns::of(&table.header).map_err(|it| table.lines.error(it))?;
     while table.advance()? {
@@ -59,14 +64,16 @@ fn read(path: &Path, text: &str, mut visit: impl FnMut(&OutsideRow, u64)) -> Res
         visit(&row, table.lines.number());
     }
     let rival = columns.check_no_rival(&table.header);
-    rival.map(|()| true).map_err(|problem| anyhow::anyhow!("{}: {problem}", path.display()))
+    rival
+        .map(|()| Some(columns.kind))
+        .map_err(|problem| anyhow::anyhow!("{}: {problem}", path.display()))
 }
 
 impl<'a> PublishedTable<'a> {
     /// Parses `text`, or returns `None` if it has no header with a column of effect alleles.
     pub(super) fn parse(path: &'a Path, text: &'a str) -> Result<Option<Self>> {
         let (mut rows, mut query) = (Vec::new(), VariantQuery::default());
-        let is_table = read(path, text, |row, line| {
+        let kind = read(path, text, |row, line| {
             let place = row.position().map(|(name, position)| format!("{name}:{position}"));
             rows.push((line, row.id.map(String::from).or(place).unwrap_or_default()));
             query.ids.extend(row.id.map(String::from));
@@ -76,7 +83,7 @@ impl<'a> PublishedTable<'a> {
                 ((chromosome_key(name), first), (chromosome_key(name), last))
             }));
         })?;
-        Ok(is_table.then_some(Self { path, text, rows, query }))
+        Ok(kind.map(|kind| Self { path, text, kind, rows, query }))
     }
 
     pub(super) fn len(&self) -> usize {
@@ -145,7 +152,7 @@ impl<'a> PublishedTable<'a> {
             matches.extend(matcher.add(row, count));
             count += 1;
         })?;
-        let findings = matcher.finish(|outcome, row| matches.push((outcome, row)));
+        let findings = matcher.finish(self.kind, |outcome, row| matches.push((outcome, row)));
         let findings = findings.map_err(|it| anyhow::anyhow!("{}: {it}", self.path.display()))?;
         matches.sort_by_key(|it| it.1);
         let meant = |found: cofit_genotypes::RowMatch| {

@@ -6,8 +6,8 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use cofit_core::VariantIndex;
 use cofit_genotypes::{
-    ChromosomeKey, Header, OnOtherBuild, OutsideRow, RowMatch, RowOutcome, TableMatcher, TextLines,
-    TextTable, VariantList, Weight, chromosome_key, usual_build_name,
+    ChromosomeKey, EffectAllele, Header, OnOtherBuild, OutsideRow, RowMatch, RowOutcome,
+    TableMatcher, TextLines, TextTable, VariantList, Weight, chromosome_key, usual_build_name,
 };
 
 use crate::output::print_notice;
@@ -110,7 +110,9 @@ impl PublicScore {
                 "{name} has {variants} variants, and its head says {stated}; download it again"
             );
         }
-        let findings = matcher.finish(add).map_err(|problem| anyhow!("{name}: {problem}"))?;
+        let findings = matcher
+            .finish(EffectAllele::Named, add)
+            .map_err(|problem| anyhow!("{name}: {problem}"))?;
         let repeats = matched - weights.len();
         let repeats = (repeats > 0)
             .then(|| format!("{repeats} rows repeat a variant, whose weights are added up"));

@@ -67,8 +67,6 @@ pub enum OnOtherBuild {
 pub struct TableFindings {
     /// Why its positions were not used, if they were not.
     pub other_build: Option<String>,
-    /// Whether the effect allele is nearly always the listed REF, and no frequency confirms that.
-    pub may_name_ref_first: bool,
     /// The number of SNPs that are on the other strand.
     pub other_strand: u64,
     left_out: BTreeMap<Mismatch, u64>,
@@ -168,9 +166,13 @@ impl<'a, T> TableMatcher<'a, T> {
     ///
     /// # Errors
     ///
-    /// Fails, with a message for the analyst, if the table is on another genome build and that is to be refused, or if
-    /// its frequencies contradict its alleles.
-    pub fn finish(mut self, mut sink: impl FnMut(RowOutcome, T)) -> Result<TableFindings, String> {
+    /// Fails, with a message for the analyst, if the table is on another genome build and that is to be refused, if
+    /// its frequencies contradict its alleles, or if a column of this `kind` may not be its effect allele.
+    pub fn finish(
+        mut self,
+        kind: EffectAllele,
+        mut sink: impl FnMut(RowOutcome, T),
+    ) -> Result<TableFindings, String> {
         let expected = (0..self.list.len()).filter(|&it| self.is_expected(it)).count() as u64;
         let other_build = self.evidence.other_build(expected, self.on_other_build);
         if let Some(why) =
@@ -185,12 +187,18 @@ impl<'a, T> TableMatcher<'a, T> {
         };
         held_back.iter().for_each(|(reading, _)| self.note(fit_of(reading), reading));
         self.evidence.check_frequencies(self.list)?;
+        if kind == EffectAllele::First && self.evidence.may_name_ref_first() {
+            return Err(
+                "its A1 is nearly always REF, so its columns do not show which allele the effect belongs \
+                 to. MungeSumstats means A2, and most tools A1; name that column EFFECT_ALLELE"
+                    .into(),
+            );
+        }
         for (reading, value) in held_back {
             sink(self.settle(fit_of(&reading), &reading), value);
         }
         Ok(TableFindings {
             other_build,
-            may_name_ref_first: self.evidence.may_name_ref_first(),
             other_strand: self.evidence.complemented,
             left_out: self.left_out,
         })

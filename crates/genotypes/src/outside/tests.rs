@@ -32,7 +32,7 @@ fn outcomes(
         all.extend(matcher.add(&row, table.lines.number()));
     }
     columns.check_no_rival(&table.header)?;
-    matcher.finish(|outcome, line| all.push((outcome, line)))?;
+    matcher.finish(columns.kind, |outcome, line| all.push((outcome, line)))?;
     all.sort_by_key(|it| it.1);
     let name =
         |it: RowMatch| "-".repeat(it.is_turned.into()) + &list.get(it.variant).positional_id();
@@ -168,4 +168,14 @@ fn the_overlap_is_judged_where_the_scans_are() {
     };
     assert!(read(0, 2).is_ok());
     assert!(read(3, 300).unwrap_err().contains("another genome build"));
+}
+
+#[test]
+fn a_table_whose_a1_is_always_ref_is_refused_unless_a_column_is_named() {
+    let rows = snps(|at| format!("rs{at} 1 {at} A G"));
+    for policy in [OnOtherBuild::Refuse, OnOtherBuild::UseIds] {
+        let read = |header| outcomes(&list(&[]), &format!("{header}\n{rows}"), None, policy);
+        assert!(read("SNP CHR BP A1 A2").unwrap_err().contains("MungeSumstats"));
+        assert_eq!(read("SNP CHR BP EA A2").unwrap()[0], Ok("-1:100:A:G".into()));
+    }
 }

@@ -122,14 +122,9 @@ impl SummaryFile {
             )));
         }
         self.variants.check_no_rival(&self.table.header).map_err(refusal)?;
-        let findings = matcher.finish(|outcome, row| rows.add(outcome, row)).map_err(refusal)?;
-        if findings.may_name_ref_first && self.variants.kind == EffectAllele::First {
-            return Err(refusal(
-                "its A1 is nearly always REF, so its columns do not show which allele the effect belongs \
-                 to. MungeSumstats means A2, and most tools A1; name that column EFFECT_ALLELE"
-                    .into(),
-            ));
-        }
+        let findings = matcher
+            .finish(self.variants.kind, |outcome, row| rows.add(outcome, row))
+            .map_err(refusal)?;
         let mut notices = std::mem::take(&mut report.notices);
         (report.used, report.unlisted) = (rows.used(), rows.unlisted);
         if let (contradicted, Some(example)) = rows.contradicted {
