@@ -30,11 +30,25 @@ In one simulation of five sound genome sites, in batches of 1 to 1,000 people wi
 
 The importer's revision rose to 10. A store of revision 9 is confirmed without its files if the site declares neither `absent = "ref"` nor annotations. Any other is [compared with its files](earlier-stores.md).
 
+## One absent variant
+
+The first rule also left a batch missing at any variant for which the list or the site's other files predicted 20 alleles. That [erased variants that only cases carry](bugs/variant-of-cases-erased.md), and [showed the carriers of another ancestry](bugs/other-ancestry-shows-carriers.md).
+The files cannot tell a variant without carriers from one that quality control removed. Only the last option was built.
+
+| option | outcome |
+|---|---|
+| Always give a zero within the targets | Filters remove common variants from single batches, and each would be a false hit. |
+| Stay missing, with a notice | The strongest signals still get `BETA` 0. To show no carrier, the controls' few real ones would have to go too. |
+| Always stop | Batches of two ancestries could never be imported without a waiver. |
+| **Let only a listed frequency of 5% make a batch missing. Stop if the variant may be that common or the kit is unknown, and otherwise give a zero and a notice** | Chosen. |
+
 ## What the rule cannot see
 
-The limits are choices, and were tried only on synthetic files.
+The limits are choices, and were tried only on synthetic files. Those that give zeros are [a known issue](bugs/removed-variant-is-zero.md).
 
-- A rare variant that quality control removed from a file, or that lies in a short stretch within the declared targets that was not read, is a zero.
+- A variant that only cases carry is missing in the controls, with a notice, if the list gives it a frequency of 5%. So is a gene under `targets = "genes"`, if the controls should have 20 records there and have none.
+- One rare record of a common variant can split a run of lacking ones into two that are too short for a gap. Finding those would take a further reading of the files.
+- A variant under 5% that quality control removed from a file, or that lies in a short stretch within the declared targets that was not read, is a zero.
 - A pool counts as covered if its batch lacks only a small part of the gene, or a part that all the site's batches lack. So it does if the batch has no file of indels.
 - Under `targets = "genes"`, a small batch has too few records to show that it lacks a small gene.
 - In a file of merged batches, a listed variant without any record is a zero for everybody, even for those whose calls around it are missing.

@@ -63,6 +63,8 @@ pub enum Omission {
     OppositeInBatch,
     /// Few people carry it, and its file is not known to have been sequenced there.
     OutsideTargets,
+    /// Few people in a sequenced file carry it although the list calls it common, so that its absence would be missing.
+    RarerThanListed,
 }
 
 impl Omission {
@@ -96,6 +98,7 @@ impl Omission {
             Self::SwappedByLiftover => "left out as a liftover exchanged their alleles",
             Self::OppositeInBatch => "left out as their frequency is opposite in one batch",
             Self::OutsideTargets => "left out as they are rare and outside the known targets",
+            Self::RarerThanListed => "left out as they are rare here but common on the list",
         }
     }
 
@@ -199,6 +202,13 @@ impl Omission {
                 "rare variants were left out where its people are not known to have been sequenced; \
                  the site should declare `targets = \"genome\"`, or the BED file of all the regions \
                  that it called as `targets = \"FILE\"`, and import again",
+            ),
+            Self::RarerThanListed => (
+                "rarer than listed",
+                10,
+                "variants that the list calls common were left out where few of its sequenced people carry them, \
+                 as those that nobody carries are; that is expected if its ancestry is not that of the list's \
+                 frequencies, and the site should otherwise check its calls",
             ),
             Self::OppositeInBatch => (
                 "alleles of batches",

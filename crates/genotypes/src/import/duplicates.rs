@@ -29,25 +29,48 @@ impl Concordance {
 }
 
 /// The dosages of several records. Each person has the first, or none if another differs from it.
+///
+/// Imputation misses many carriers of a rare variant, so only another sequenced call can undo a sequenced one.
 pub(super) struct MergedRecords {
     first: Vec<f64>,
+    /// Whether each person's first dosage is from a sequenced file.
+    is_sequenced: Vec<bool>,
     discordant: Vec<usize>,
+}
+
+/// The outcome of comparing two dosages of one person, of which at least one has ALT.
+#[derive(Clone, Copy)]
+pub(super) struct Comparison {
+    pub differs: bool,
+    /// Whether the first dosage stays whatever the outcome.
+    pub is_overruled: bool,
 }
 
 impl MergedRecords {
     pub(super) fn new(people: usize) -> Self {
-        Self { first: vec![f64::NAN; people], discordant: Vec::new() }
+        Self {
+            first: vec![f64::NAN; people],
+            is_sequenced: vec![false; people],
+            discordant: Vec::new(),
+        }
     }
 
-    /// Adds a record. `compared` is told the person and the outcome of each comparison with ALT.
-    pub(super) fn add(&mut self, values: &[f64], mut compared: impl FnMut(usize, bool)) {
+    /// Adds a record. Those of sequenced files must come first. `compared` is told the person and the outcome of
+    /// each comparison with ALT.
+    pub(super) fn add(
+        &mut self,
+        values: &[f64],
+        is_sequenced: bool,
+        mut compared: impl FnMut(usize, Comparison),
+    ) {
         for (person, (first, &value)) in self.first.iter_mut().zip(values).enumerate() {
             if first.is_nan() {
-                *first = value;
+                (*first, self.is_sequenced[person]) = (value, is_sequenced);
             } else if !value.is_nan() && first.max(value) > MAX_DIFFERENCE {
                 let differs = (*first - value).abs() > MAX_DIFFERENCE;
-                self.discordant.extend(differs.then_some(person));
-                compared(person, differs);
+                let is_overruled = self.is_sequenced[person] && !is_sequenced;
+                self.discordant.extend((differs && !is_overruled).then_some(person));
+                compared(person, Comparison { differs, is_overruled });
             }
         }
     }

@@ -9,7 +9,9 @@ use super::failures::RecordFaults;
 use super::matching::SourceRecord;
 use super::record_reader::RecordReader;
 use super::report::OmittedRecords;
-use super::sequenced::{file_that_shows_carriers, pool_dosages, shown_records, with_reference};
+use super::sequenced::{
+    Doubts, doubt_of_listed, file_that_shows_carriers, pool_dosages, shown_records, with_reference,
+};
 use super::site_files::SiteFiles;
 use super::warnings::within;
 use crate::store::EncodedChunk;
@@ -32,6 +34,7 @@ pub(super) struct ChunkFindings {
     pub faults: RecordFaults,
     /// The variants that fail the test `absent`, each with a file that has it.
     pub showing_carriers: BTreeMap<u32, usize>,
+    pub doubts: Doubts,
     /// The chunks that added to these counts.
     chunks: BTreeSet<u32>,
 }
@@ -80,12 +83,12 @@ impl<'a> ChunkEncoder<'a> {
                 encoded.push_absent();
                 continue;
             }
-            let (site, merged) = (self.site, &mut None);
+            let (site, merged, mut doubt) = (self.site, &mut None, None);
             let records = &*shown_records(site, &mut reader, variant, sources)?;
             let is_pool = self.list.genes().is_some() && self.list.get(variant).is_pool();
             let read = match records {
                 _ if is_pool => {
-                    *merged = pool_dosages(site, &mut reader, variant)?;
+                    *merged = pool_dosages(site, &mut reader, variant, &mut doubt)?;
                     merged.as_ref().map(Ok)
                 }
                 [] => None,
@@ -104,6 +107,13 @@ impl<'a> ChunkEncoder<'a> {
                     site.files[file as usize].error_at(at, why)
                 })?,
                 None => encoded.push_absent(),
+            }
+            let listed = dosages.filter(|_| !is_pool);
+            if let Some(doubt) = doubt.or_else(|| doubt_of_listed(site, variant, records, listed?))
+            {
+                let mut findings = self.findings.lock().expect("no thread panicked");
+                findings.doubts.0.insert(variant, doubt);
+                findings.chunks.insert(chunk);
             }
             let is_lost = filled.is_none() && dosages.is_none() && !is_pool;
             if is_lost && let Some(file) = file_that_shows_carriers(site, &mut reader, variant)? {

@@ -161,7 +161,8 @@ impl<'a> Import<'a> {
         site: &SiteFiles,
         findings: &ChunkFindings,
     ) -> Result<ImportCheck, InputError> {
-        let ChunkFindings { left_out, empty_variants, faults, showing_carriers, .. } = findings;
+        let ChunkFindings { left_out, empty_variants, faults, showing_carriers, doubts, .. } =
+            findings;
         let variants = site.sources.chunk_by(|a, b| a.variant == b.variant);
         let variants_read =
             variants.filter(|v| self.shard.holds(v[0].variant / CHUNK_VARIANTS)).count() as u64;
@@ -174,6 +175,9 @@ impl<'a> Import<'a> {
         warnings.warnings.clone_from(&site.warnings);
         warnings.check_left_out(left_out.iter(), variants_read, "of the variants");
         missing_stretches::check(site, &mut warnings)?;
+        doubts.warning(self.list).into_iter().for_each(|it| warnings.add(it, []));
+        report.doubted_absences =
+            doubts.undecided().map(|it| self.list.get(it).to_string()).collect();
         report.showing_carriers =
             showing_carriers.keys().map(|&it| self.list.get(it).to_string()).collect();
         let failing = std::collections::BTreeSet::from_iter(showing_carriers.values());
@@ -191,6 +195,7 @@ impl<'a> Import<'a> {
                 .cloned()
                 .chain(faults.failures(self))
                 .chain(of_absent)
+                .chain(doubts.failures(self))
                 .collect(),
             has_haploid_failure: site.surveys.iter().any(|survey| !survey.failures.is_empty()),
             evidence: (0..site.files.len()).map(|file| FileEvidence::of(site, file)).collect(),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::batch_strands::frequency;
 use super::calls;
-use super::duplicates::{Concordance, MergedRecords};
+use super::duplicates::{Comparison, Concordance, MergedRecords};
 use super::failures::RecordFault;
 use super::haploid::Region;
 use super::matching::{NamedRecord, SourceRecord};
@@ -204,7 +204,11 @@ impl<'a> RecordReader<'a> {
         let mut merged = MergedRecords::new(self.site.samples.ids.len());
         let (site, mut frequencies) = (self.site, Vec::new());
         let (mut values, mut lost) = (Vec::new(), Vec::new());
-        for record in records {
+        let is_sequenced =
+            |record: &&SourceRecord| site.import.declared(record.file as usize).is_sequenced();
+        for record in
+            records.iter().filter(is_sequenced).chain(records.iter().filter(|it| !is_sequenced(it)))
+        {
             match self.read(record)? {
                 Ok(dosages) => dosages.to_f64(&mut values),
                 Err(reason) => {
@@ -217,11 +221,17 @@ impl<'a> RecordReader<'a> {
                 frequencies.extend(frequency(&values, people).map(|it| (record.file, it)));
             }
             let mut concordance = Concordance::default();
-            merged.add(&values, |person, differs| {
-                concordance.add(differs);
-                compared(record.file, person, differs);
-                self.partial_losses.extend(differs.then_some(Omission::Conflicting));
-            });
+            merged.add(
+                &values,
+                is_sequenced(&record),
+                |person, Comparison { differs, is_overruled }| {
+                    compared(record.file, person, differs);
+                    if !is_overruled {
+                        concordance.add(differs);
+                        self.partial_losses.extend(differs.then_some(Omission::Conflicting));
+                    }
+                },
+            );
             if concordance.is_too_low() {
                 self.note(record.file, RecordFault::DiscordantDuplicates);
             }

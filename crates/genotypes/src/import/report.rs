@@ -90,6 +90,9 @@ pub struct ImportReport {
     /// All variants that fail the test `absent`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub showing_carriers: Vec<String>,
+    /// The listed variants whose absence from a file fails the test `targets`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub doubted_absences: Vec<String>,
 }
 
 impl ImportReport {
@@ -126,6 +129,9 @@ impl fmt::Display for ImportReport {
         }
         if self.pooled > 0 {
             write!(f, "; {} unlisted variants are in pools", self.pooled)?;
+        }
+        if !self.doubted_absences.is_empty() {
+            write!(f, "; these fail the test `targets`: {}", self.doubted_absences.join(" "))?;
         }
         if !self.showing_carriers.is_empty() {
             write!(f, "; these fail the test `absent`: {}", self.showing_carriers.join(" "))?;

@@ -5,10 +5,10 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use cofit_genotypes::{
-    Absent, Declarations, GeneFiles, Import, ImportError, Store, Targets, VariantList,
+    Absent, Declarations, GeneFiles, Import, ImportError, ImportTest, Store, Targets, VariantList,
 };
 
-use crate::support::{Folder, assert_says, import, list_of, rows_of_store, small_vcf};
+use crate::support::{Folder, assert_says, import, list_of, rows, rows_of_store, small_vcf};
 
 /// The number of people in a batch.
 const PEOPLE: usize = 100;
@@ -22,6 +22,8 @@ const GENES: u32 = 4;
 struct Site {
     folder: Folder,
     list: VariantList,
+    /// The number of people in the next file.
+    people: usize,
     files: Vec<PathBuf>,
     declarations: Vec<Declarations>,
 }
@@ -46,15 +48,20 @@ fn annotations(records: &[(u32, usize)], class: &str) -> String {
 
 impl Site {
     fn new(has_frequencies: bool) -> Self {
+        Self::listing(|_, carriers| has_frequencies.then_some(carriers as f64 / 200.0))
+    }
+
+    /// Gives the list a `frequency` by each variant's position and its carriers in the [`spectrum`].
+    fn listing(frequency: impl Fn(u32, usize) -> Option<f64>) -> Self {
         let (folder, mut text) =
             (Folder::new(), "CHROM\tPOS\tID\tREF\tALT\tSHIFT\tAF\n".to_owned());
         for (at, carriers) in spectrum(1..=100) {
-            let frequency = has_frequencies.then(|| (carriers as f64 / 200.0).to_string());
+            let frequency = frequency(at, carriers).map(|it| it.to_string());
             writeln!(text, "1\t{at}\t.\tA\tC\t0\t{}", frequency.as_deref().unwrap_or("NA"))
                 .unwrap();
         }
         let list = VariantList::read_tsv(&folder.write("list.tsv", text)).unwrap();
-        Self { folder, list, files: Vec::new(), declarations: Vec::new() }
+        Self { folder, list, people: PEOPLE, files: Vec::new(), declarations: Vec::new() }
     }
 
     /// Returns the files that define the genes, with these further `annotations` and all these `frequencies`.
@@ -80,18 +87,24 @@ impl Site {
         self
     }
 
+    fn with_people(self, people: usize) -> Self {
+        Self { people, ..self }
+    }
+
     /// Adds a file of one batch's people, which has `records` of a position and a number of carriers.
     fn with_file(self, batch: usize, records: &[(u32, usize)], declared: Declarations) -> Self {
         let line = |&(at, carriers): &(u32, usize)| {
-            let call =
-                |person| if (person + at as usize) % PEOPLE < carriers { " 0/1" } else { " 0/0" };
-            format!("1 {at} A C GT{}", String::from_iter((0..PEOPLE).map(call)))
+            let call = |person| {
+                if (37 * person + at as usize) % self.people < carriers { " 0/1" } else { " 0/0" }
+            };
+            format!("1 {at} A C GT{}", String::from_iter((0..self.people).map(call)))
         };
-        self.with_lines(batch, &Vec::from_iter(records.iter().map(line)), declared)
+        let lines = Vec::from_iter(records.iter().map(line));
+        self.with_lines(batch, &lines, declared)
     }
 
     fn with_lines(mut self, batch: usize, lines: &[String], declared: Declarations) -> Self {
-        let ids = Vec::from_iter((0..PEOPLE).map(|person| format!("p{batch}-{person}")));
+        let ids = Vec::from_iter((0..self.people).map(|person| format!("p{batch}-{person}")));
         let text = small_vcf(&ids.join(" "), &Vec::from_iter(lines.iter().map(String::as_str)));
         self.files.push(self.folder.write(&format!("{}.vcf", self.files.len()), text));
         self.declarations.push(declared);
@@ -117,12 +130,30 @@ impl Site {
         Some(Targets::File(self.folder.write("targets.bed", text)))
     }
 
-    /// Imports the files, and returns the number of people with a dosage at each of the list's variants.
-    fn called(&self) -> Result<Vec<usize>, ImportError> {
+    fn import(&self) -> Result<Store, ImportError> {
         let (store, declarations) = (self.folder.path("store"), &self.declarations[..]);
         Import { declarations, ..import(&self.files, &self.list, &store) }.run()?;
-        let rows = rows_of_store(&Store::open(&store).unwrap());
+        Ok(Store::open(&store).unwrap())
+    }
+
+    /// Imports the files, and returns the number of people with a dosage at each of the list's variants.
+    fn called(&self) -> Result<Vec<usize>, ImportError> {
+        let rows = rows_of_store(&self.import()?);
         Ok(Vec::from_iter(rows.iter().map(|row| row.iter().flatten().count())))
+    }
+
+    /// Returns that number, and the sum of those people's dosages.
+    fn called_and_alleles(&self) -> Vec<(usize, f64)> {
+        let rows = rows_of_store(&self.import().unwrap());
+        Vec::from_iter(
+            rows.iter().map(|it| (it.iter().flatten().count(), it.iter().flatten().sum())),
+        )
+    }
+
+    /// Returns the detail of the warning about variants that only some batches have.
+    fn doubted(&self) -> Option<String> {
+        let warnings = self.import().unwrap().inventory().warnings.clone();
+        warnings.into_iter().find(|it| it.check == "variants of some batches").map(|it| it.detail)
     }
 
     /// Returns the positions up to 100 at which somebody has no dosage.
@@ -153,18 +184,90 @@ fn a_genome_is_homozygous_where_it_lacks_a_rare_variant() {
     let genome = spectrum((1..=100).filter(|at| at % 4 != 1));
     for (has_frequencies, targets) in [(true, None), (false, Some(Targets::Genome))] {
         let site = Site::new(has_frequencies).with_sequenced(0, &genome, targets);
-        assert_eq!(site.called().unwrap(), [PEOPLE; 100]);
+        let alleles = |at| genome.iter().find(|it| it.0 == at).map_or(0.0, |it| it.1 as f64);
+        assert_eq!(
+            site.called_and_alleles(),
+            Vec::from_iter((1..=100).map(|at| (PEOPLE, alleles(at))))
+        );
+    }
+}
+
+/// Returns the [`spectrum`] with this many `carriers` at the position 40, and no record if there are none.
+fn with_40(carriers: usize) -> Vec<(u32, usize)> {
+    let all = spectrum(1..=100).into_iter().map(|it| if it.0 == 40 { (40, carriers) } else { it });
+    Vec::from_iter(all.filter(|it| it.1 > 0))
+}
+
+#[test]
+fn a_batch_is_missing_at_a_common_variant_whether_it_has_no_carrier_or_few() {
+    for (people, carriers, missing) in
+        [(100, 0, &[40][..]), (100, 9, &[40]), (100, 10, &[]), (50, 7, &[])]
+    {
+        let site = Site::new(true).with_people(people);
+        let site = site.with_sequenced(0, &with_40(carriers), Some(Targets::Genome));
+        assert_eq!(site.positions_with_missing(), missing);
+        let site =
+            site.with_people(PEOPLE).with_sequenced(1, &with_40(COMMON), Some(Targets::Genome));
+        assert_eq!(site.positions_with_missing(), missing);
+        assert_eq!(site.doubted().is_some(), !missing.is_empty());
     }
 }
 
 #[test]
-fn a_batch_is_missing_at_a_variant_that_it_must_carry() {
-    let without_40 = spectrum((1..=100).filter(|at| ![40, 61].contains(at)));
-    let genome = || Some(Targets::Genome);
-    let by_list = Site::new(true).with_sequenced(0, &without_40, genome());
-    let by_batch = Site::new(false).with_sequenced(0, &without_40, genome());
-    let by_batch = by_batch.with_sequenced(1, &spectrum(1..=100), genome());
-    assert_eq!([by_list, by_batch].map(|it| it.positions_with_missing()), [[40], [40]]);
+fn controls_are_homozygous_at_a_variant_that_only_cases_carry() {
+    for (frequency, carriers) in [(None, 40), (Some(0.01), 40), (Some(1e-4), 400)] {
+        let site = Site::listing(|at, _| frequency.filter(|_| at == 40)).with_people(1000);
+        let site = site.with_sequenced(0, &with_40(0), Some(Targets::Genome));
+        let site = site.with_sequenced(1, &with_40(carriers), Some(Targets::Genome));
+        assert_eq!(site.called_and_alleles()[39], (2000, carriers as f64));
+        assert_eq!(site.doubted().unwrap(), "1 variants, such as 1:40:A:C");
+    }
+}
+
+#[test]
+fn a_batch_that_lacks_a_variant_which_may_be_common_stops_the_import() {
+    let site = Site::new(false).with_sequenced(0, &with_40(0), Some(Targets::Genome));
+    let mut site = site.with_sequenced(1, &with_40(COMMON), Some(Targets::Genome));
+    assert_says(site.called().unwrap_err(), &["0.vcf", "test `targets`", "`exclude`"]);
+    site.declarations[0].accept.push(ImportTest::Targets);
+    assert_eq!(site.called_and_alleles()[39], (2 * PEOPLE, COMMON as f64));
+}
+
+#[test]
+fn controls_are_homozygous_in_a_gene_that_only_cases_carry() {
+    let site = |targets: Targets, cases: Vec<(u32, usize)>| {
+        let others = in_genes(1..GENES, 0..10);
+        let site = Site::new(false).with_genes().with_people(1000);
+        let site = site.with_sequenced(
+            0,
+            &[spectrum(1..=100), others.clone()].concat(),
+            Some(targets.clone()),
+        );
+        site.with_sequenced(1, &[spectrum(1..=100), cases, others].concat(), Some(targets))
+    };
+    for cases in [vec![(1000, 40)], in_genes(0..1, 0..GENE_VARIANTS)] {
+        let site = site(Targets::Genome, cases);
+        assert_eq!(site.called_and_alleles()[100], (2000, 40.0));
+        assert!(site.doubted().is_some());
+    }
+    // A kit of unknown regions may lack the gene.
+    assert_says(
+        site(Targets::Genes, vec![(1000, 40)]).called().unwrap_err(),
+        &["0.vcf", "BED file"],
+    );
+}
+
+#[test]
+fn a_genome_of_another_ancestry_is_homozygous_at_variants_of_low_frequency() {
+    let site = Site::listing(|at, _| Some(if at % 5 == 0 { 0.25 } else { 0.02 })).with_people(1000);
+    let carriers =
+        |at: u32| if at.is_multiple_of(5) { 400 + at as usize } else { usize::from(at % 20 == 1) };
+    let records = Vec::from_iter((1..=100).map(|at| (at, carriers(at))).filter(|it| it.1 > 0));
+    let site = site.with_sequenced(0, &records, Some(Targets::Genome));
+    assert_eq!(
+        site.called_and_alleles(),
+        Vec::from_iter((1..=100).map(|at| (1000, carriers(at) as f64)))
+    );
 }
 
 #[test]
@@ -213,8 +316,67 @@ fn an_exome_beside_an_imputed_file_fills_only_the_pools_of_its_own_people() {
     let site = Site::new(false).with_genes();
     let shared = Declarations { absent: None, ..site.sequenced(None) };
     let site = site.with_file(0, &imputed, shared.clone()).with_file(1, &imputed, shared);
-    let called = site.with_sequenced(0, &in_genes(0..GENES, 0..30), None).called().unwrap();
-    assert_eq!(called[98..], [2 * PEOPLE, 0, PEOPLE, PEOPLE, PEOPLE, PEOPLE]);
+    let found = site.with_sequenced(0, &in_genes(0..GENES, 0..30), None).called_and_alleles();
+    assert_eq!(found[98..100], [(2 * PEOPLE, 2.0), (0, 0.0)]);
+    assert_eq!(found[100..], [(PEOPLE, 30.0); 4]);
+}
+
+#[test]
+fn two_files_of_an_exome_are_homozygous_only_in_genes_and_their_targets() {
+    let mut site = Site::new(false).with_people(2);
+    let lines = Vec::from_iter((1..=12).map(|at| format!("1 {at} . A C")));
+    let files = GeneFiles {
+        annotations: site
+            .folder
+            .write("annotations.txt", "1:10:A:C G lof\n1:11:A:C G synonymous\n1:20:A:C G lof\n"),
+        sets: site.folder.write("sets.txt", "G 1 20 1:10:A:C,1:11:A:C,1:20:A:C\n"),
+        masks: site.folder.write("masks.txt", "M1 lof\n"),
+        frequencies: site.folder.write("frequencies.txt", "1:20:A:C 0\n"),
+    };
+    let list = list_of(&Vec::from_iter(lines.iter().map(String::as_str)));
+    site.list = list.with_pools(&files, 100).unwrap().0;
+    let records = |at: &[u32]| Vec::from_iter(at.iter().map(|at| format!("1 {at} A C GT 0/1 0/0")));
+    let (bed, imputed) = (site.bed("1 9 11\n1 19 20\n"), records(&[1, 2, 3, 4, 5, 6, 7, 8, 9]));
+    let site = site.with_lines(0, &imputed, Declarations::default());
+    let site = site.with_lines(0, &records(&[1, 2]), Declarations::default());
+    let mut site = site.with_lines(0, &records(&[3, 20]), Declarations::default());
+    // Nobody has a record of the unit at 10, the other annotated variant at 11, or the one at 12.
+    for (targets, expected) in [
+        (Some(Targets::Genes), ["0 0", ". .", ". .", "1 0"]),
+        (bed, ["0 0", "0 0", ". .", "1 0"]),
+        (Some(Targets::Genome), ["0 0", "0 0", "0 0", "1 0"]),
+    ] {
+        let declared = site.sequenced(targets);
+        site.declarations[1..].fill(declared);
+        let found = rows_of_store(&site.import().unwrap());
+        assert_eq!((&found[..9], &found[9..]), (&rows(&["1 0"; 9])[..], &rows(&expected)[..]));
+    }
+}
+
+#[test]
+fn files_of_the_same_people_are_judged_together() {
+    let genome = spectrum((1..=100).filter(|at| at % 4 != 1));
+    let (first, second): (Vec<_>, Vec<_>) = genome.iter().partition(|it| it.0 % 10 == 0);
+    let site = Site::new(true).with_sequenced(0, &first, None);
+    assert!(site.positions_with_missing().contains(&97));
+    let expected =
+        spectrum(1..=100).into_iter().map(|(at, it)| (PEOPLE, f64::from(at % 4 != 1) * it as f64));
+    assert_eq!(
+        site.with_sequenced(0, &second, None).called_and_alleles(),
+        Vec::from_iter(expected)
+    );
+}
+
+#[test]
+fn an_exome_keeps_the_carriers_that_imputation_missed() {
+    let site = Site::new(false).with_file(0, &with_40(12), Declarations::default());
+    let bed = site.bed("1 39 40\n");
+    let site = site.with_sequenced(0, &[(40, 30)], bed.clone());
+    assert_eq!(site.called_and_alleles()[39], (PEOPLE, 30.0));
+    assert_eq!(
+        site.with_sequenced(0, &[(40, 29)], bed).called_and_alleles()[39],
+        (PEOPLE - 1, 29.0)
+    );
 }
 
 #[test]
@@ -298,6 +460,28 @@ fn annotations_that_miss_records_stop_the_import() {
     }
     site.folder.write("annotations.txt", annotations(&both, "lof"));
     assert_eq!(site.called().unwrap()[100..], [2 * PEOPLE; 4]);
+}
+
+#[test]
+fn a_small_batch_of_genomes_beside_exomes_needs_few_variants_of_its_own() {
+    let [shared, own, introns] = [0..5, 5..GENE_VARIANTS, GENE_VARIANTS..2 * GENE_VARIANTS - 2]
+        .map(|it| in_genes(0..GENES, it));
+    let site = |carriers: usize| {
+        let mut exomes =
+            Vec::from_iter(shared.iter().copied().chain(own.iter().map(|it| (it.0, carriers))));
+        let mut genomes = [spectrum(1..=100), shared.clone(), introns.clone()].concat();
+        exomes.extend(spectrum(1..=100));
+        exomes.sort_unstable();
+        genomes.sort_unstable();
+        let site = Site::new(false).with_genes().with_people(400).with_sequenced(
+            0,
+            &exomes,
+            Some(Targets::Genes),
+        );
+        site.with_people(PEOPLE).with_sequenced(1, &genomes, Some(Targets::Genome))
+    };
+    assert_eq!(site(2).called().unwrap()[100..], [500; 4]);
+    assert_says(site(1).called().unwrap_err(), &["1.vcf", "Annotate the variants of every batch"]);
 }
 
 #[test]

@@ -7,8 +7,11 @@ use super::batch::Batch;
 use super::genes::GeneRecords;
 use super::{MIN_EXPECTED, MIN_TELLING};
 use crate::import::TestFailure;
+use crate::import::matching::SourceRecord;
+use crate::import::record_reader::RecordReader;
 use crate::import::site_files::SiteFiles;
-use crate::{ChromosomeKey, ImportTest, chromosome_key};
+use crate::import::warnings::within;
+use crate::{ChromosomeKey, ImportTest, InputError, chromosome_key};
 
 /// Annotations on a file's build name more than one in this many of the records that they could. Most of a genome's
 /// records in a gene are in its introns.
@@ -17,6 +20,8 @@ const MAX_POSSIBLE_PER_MATCH: usize = 500;
 const MAX_VARIANTS_IN_SPARSE_GENE: u32 = 2;
 /// It then leaves up to this many genes without one for each of those. It is a choice, which allows for a few people.
 const MAX_UNNAMED_PER_SPARSE_GENE: usize = 5;
+/// About this many records are read to see how many carriers a batch's own variants have.
+const SAMPLED_RECORDS: usize = 200;
 
 /// Counts one batch's records on one chromosome.
 #[derive(Clone, Copy, Default)]
@@ -30,8 +35,17 @@ struct Tally {
 }
 
 /// Returns the failures of the annotations themselves, and of each batch that they do not fit.
-pub(super) fn check(site: &SiteFiles, batches: &[Batch], genes: &GeneRecords) -> Vec<TestFailure> {
-    let tallies = tallies(site, batches, genes);
+pub(super) fn check(
+    site: &SiteFiles,
+    batches: &[Batch],
+    genes: &GeneRecords,
+) -> Result<Vec<TestFailure>, InputError> {
+    let mut holders = vec![0_u8; genes.members.list.len() as usize];
+    for member in genes.held.iter().flatten().map(|it| it.variant as usize) {
+        holders[member] = holders[member].saturating_add(1);
+    }
+    let is_private = |record: &SourceRecord| holders[record.variant as usize] == 1;
+    let tallies = tallies(site, batches, genes, &is_private);
     let private = |&batch: &usize| tallies[batch].values().map(|it| it.private).sum::<usize>();
     let best = (0..batches.len()).max_by_key(private).unwrap_or_default();
     let shares_people = shares_people(site, batches);
@@ -43,7 +57,13 @@ pub(super) fn check(site: &SiteFiles, batches: &[Batch], genes: &GeneRecords) ->
             let possible = tally.unlisted.min(members.get(key).map_or(0, |it| it.len()));
             possible >= MIN_TELLING && MAX_POSSIBLE_PER_MATCH * tally.pooled < possible
         };
-        let scale = batch.people as f64 / batches[best].people as f64;
+        let mut scale = batch.people as f64 / batches[best].people as f64;
+        let targets = |batch: &Batch| &site.import.declared(batch.files[0] as usize).targets;
+        // Under other targets, a batch has unannotated records anyway, so its own variants must decide alone.
+        if scale < 1.0 && targets(batch) != targets(&batches[best]) {
+            let private = Vec::from_iter(genes.held[best].iter().copied().filter(is_private));
+            scale = private_scale(site, genes, &private, scale)?;
+        }
         let problem = if let Some((key, _)) = own.iter().find(misses) {
             format!(
                 "the annotations name hardly any of its records in the genes on {key}, so their carriers would \
@@ -62,7 +82,27 @@ pub(super) fn check(site: &SiteFiles, batches: &[Batch], genes: &GeneRecords) ->
     }
     let failure =
         |(file, problem)| site.import.failure(file as usize, ImportTest::Annotations, problem);
-    problems.into_iter().filter_map(failure).collect()
+    Ok(problems.into_iter().filter_map(failure).collect())
+}
+
+/// Returns how many variants of its own a batch should have for each `private` record of another, if it has `scale`
+/// times the people. A variant's k carriers are all in it `scale` to the power of k times as often as all in the other.
+fn private_scale(
+    site: &SiteFiles,
+    genes: &GeneRecords,
+    private: &[SourceRecord],
+    scale: f64,
+) -> Result<f64, InputError> {
+    let (mut reader, mut values, mut ratios) = (RecordReader::new(site), Vec::new(), Vec::new());
+    for &record in private.iter().step_by(private.len().div_ceil(SAMPLED_RECORDS).max(1)) {
+        let variant = genes.members.pools[record.variant as usize];
+        if let Ok(dosages) = reader.read(&SourceRecord { variant, ..record })? {
+            dosages.to_f64(&mut values);
+            let carriers = values.iter().filter(|&&it| it >= 0.5).count();
+            ratios.push(scale.powi(carriers.max(1) as i32));
+        }
+    }
+    Ok(ratios.iter().sum::<f64>() / ratios.len().max(1) as f64)
 }
 
 /// Says which of the list's classes or genes the annotations seem to spell differently or to leave out, if any.
@@ -96,8 +136,8 @@ fn unnamed(site: &SiteFiles, GeneRecords { members, .. }: &GeneRecords) -> Optio
     })
 }
 
-/// Returns whether the annotations seem to have been made without a batch that has the tallies `own`. It has `scale`
-/// times the people of the batch that has `best`.
+/// Returns whether the annotations seem to have been made without a batch that has the tallies `own`. It should have
+/// `scale` times as many variants of its own as the batch that has `best`.
 ///
 /// It then has too few annotated variants of its own, and has records without annotation in their place. Ancestry
 /// alone can cause the first, and a genome beside an exome the second.
@@ -140,12 +180,9 @@ fn tallies(
     site: &SiteFiles,
     batches: &[Batch],
     genes: &GeneRecords,
+    is_private: &dyn Fn(&SourceRecord) -> bool,
 ) -> Vec<BTreeMap<ChromosomeKey, Tally>> {
     let (list, members) = (site.import.list, genes.members.list.chromosomes_by_key());
-    let mut holders = vec![0_u8; genes.members.list.len() as usize];
-    for &member in genes.held.iter().flatten() {
-        holders[member as usize] = holders[member as usize].saturating_add(1);
-    }
     let mut spans = BTreeMap::<_, Vec<RangeInclusive<u32>>>::new();
     for (gene, named) in list.genes().into_iter().flat_map(|it| &it.genes).zip(&genes.members.genes)
     {
@@ -154,12 +191,11 @@ fn tallies(
         let widened = start.saturating_sub(end - start)..=end.saturating_add(end - start);
         spans.entry(chromosome_key(list.get(gene.place()).chromosome)).or_default().push(widened);
     }
-    let of_batch = |(batch, held): (&Batch, &Vec<u32>)| {
+    let of_batch = |(batch, held): (&Batch, &Vec<SourceRecord>)| {
         let mut tallies = BTreeMap::new();
         for chromosome in &batch.chromosomes {
             let range = members.get(&chromosome.key).cloned().unwrap_or_default();
-            let held = &held[held.partition_point(|&it| it < range.start)
-                ..held.partition_point(|&it| it < range.end)];
+            let held = within(held, &range);
             let is_unlisted = |&position: &u32| {
                 list.at_position(&chromosome.variants, position).all(|it| list.get(it).is_pool())
             };
@@ -175,7 +211,7 @@ fn tallies(
             }
             positions.sort_unstable();
             positions.dedup();
-            let private = held.iter().filter(|&&it| holders[it as usize] == 1).count();
+            let private = held.iter().filter(|it| is_private(it)).count();
             tallies.insert(
                 chromosome.key.clone(),
                 Tally { unlisted: positions.len(), pooled: held.len(), private },

@@ -10,6 +10,12 @@ use super::{MIN_EXPECTED, MIN_SHOWN_CARRIERS, Sequenced};
 use crate::import::site_files::SiteFiles;
 use crate::{AlleleKind, ChromosomeKey, Dosages, Variant};
 
+/// A lower frequency in one population predicts nothing about another, or about controls, however many people they
+/// have. It is the usual bound of common variants.
+pub(super) const MIN_COMMON_FREQUENCY: f64 = 0.05;
+/// Chance leaves a common variant with under this share of its predicted alleles in at most one batch of 50,000.
+const MIN_SHARE_OF_PREDICTED: f64 = 0.25;
+
 /// The sequenced files that have the same people and declare the same targets, as a cohort's chromosomes do.
 pub(super) struct Batch {
     /// The files, of which there is at least one.
@@ -116,8 +122,14 @@ impl Batch {
         self.files_at(variant).iter().any(|&it| site.matches[it as usize].has_record_of(variant))
     }
 
-    /// Returns whether the people are known to have been sequenced at `variant`, if they were on its chromosome.
+    /// Returns whether the absence of `variant` makes the people homozygous REF. A common variant that they lack
+    /// has more likely been removed by quality control.
     pub(super) fn covers(&self, site: &SiteFiles, all: &Sequenced, variant: VariantIndex) -> bool {
+        self.reaches(site, all, variant) && !self.must_carry(site, variant)
+    }
+
+    /// Returns whether the people are known to have been sequenced at `variant`, if they were on its chromosome.
+    pub(super) fn reaches(&self, site: &SiteFiles, all: &Sequenced, variant: VariantIndex) -> bool {
         let is_reached = match &self.reach {
             Reach::Nowhere => false,
             Reach::Genes => all.genes_of(variant).next().is_some(),
@@ -138,15 +150,29 @@ impl Batch {
             && all.genes_of(variant).all(|gene| !self.lacking_genes.contains(&gene))
     }
 
-    /// Returns whether the list's frequency shows that these people must carry `variant`, or `None` if it has none.
-    pub(super) fn must_carry(&self, site: &SiteFiles, variant: VariantIndex) -> Option<bool> {
-        let frequency = f64::from(site.import.list.alt_frequency(variant)?);
-        Some(2.0 * self.people as f64 * frequency >= MIN_EXPECTED)
+    /// Returns the number of ALT alleles that the list's frequency of `variant` predicts, if it has one.
+    pub(super) fn predicted_alleles(&self, site: &SiteFiles, variant: VariantIndex) -> Option<f64> {
+        Some(2.0 * self.people as f64 * f64::from(site.import.list.alt_frequency(variant)?))
+    }
+
+    /// Returns whether the list's frequency shows that these people must carry `variant`.
+    pub(super) fn must_carry(&self, site: &SiteFiles, variant: VariantIndex) -> bool {
+        let least = MIN_EXPECTED.max(2.0 * self.people as f64 * MIN_COMMON_FREQUENCY);
+        self.predicted_alleles(site, variant).is_some_and(|it| it >= least)
     }
 
     /// Returns whether these people must have carriers, given the share of carriers in the site's other files.
     pub(super) fn must_have_carriers(&self, share: f64) -> bool {
-        self.people as f64 * share >= MIN_EXPECTED
+        share >= 2.0 * MIN_COMMON_FREQUENCY && self.people as f64 * share >= MIN_EXPECTED
+    }
+
+    /// Returns whether a record with this many `carriers` must count as absent where the batch does not cover
+    /// `variant`. A small batch has few carriers even of a common variant, and those show nobody's rare one.
+    pub(super) fn is_rare(&self, site: &SiteFiles, variant: VariantIndex, carriers: usize) -> bool {
+        let predicted =
+            self.predicted_alleles(site, variant).filter(|_| self.must_carry(site, variant));
+        carriers < MIN_SHOWN_CARRIERS
+            && predicted.is_none_or(|it| (carriers as f64) < MIN_SHARE_OF_PREDICTED * it)
     }
 }
 

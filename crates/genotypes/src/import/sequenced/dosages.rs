@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use cofit_core::VariantIndex;
 
 use super::MIN_SHOWN_CARRIERS;
-use super::batch::share_of_carriers;
+use super::batch::Batch;
+use super::doubts::Doubt;
 use crate::import::matching::SourceRecord;
 use crate::import::record_reader::RecordReader;
 use crate::import::site_files::SiteFiles;
@@ -23,10 +24,10 @@ pub(in crate::import) const SHOWS_CARRIERS: &str = "some listed variants that un
     this site has a carrier. `cofit site check` lists them. Correct those records, or remove them \
     from the file and from `exclude`, so that their carriers count as homozygous REF";
 
-/// Returns whether `file` is sequenced, but is not known to have been sequenced at `variant`.
-fn is_outside(site: &SiteFiles, file: u32, variant: VariantIndex) -> bool {
+/// Returns the batch of `file`, if it is sequenced but would be missing without a record of `variant`.
+fn uncovered<'a>(site: &'a SiteFiles, file: u32, variant: VariantIndex) -> Option<&'a Batch> {
     let all = &site.sequenced;
-    all.batch_of[file as usize].is_some_and(|it| !all.batches[it].covers(site, all, variant))
+    Some(&all.batches[all.batch_of[file as usize]?]).filter(|it| !it.covers(site, all, variant))
 }
 
 /// Returns the records that supply a listed variant.
@@ -41,10 +42,15 @@ pub(in crate::import) fn shown_records<'a>(
 ) -> Result<Cow<'a, [SourceRecord]>, InputError> {
     let all = within(sources, &(variant..variant + 1));
     let mut shown = Cow::Borrowed(all);
-    for file in all.iter().map(|it| it.file).filter(|&it| is_outside(site, it, variant)) {
-        if reader.carriers_in(file as usize, variant)? < MIN_SHOWN_CARRIERS {
+    for file in all.iter().map(|it| it.file) {
+        if let Some(batch) = uncovered(site, file, variant)
+            && batch.is_rare(site, variant, reader.carriers_in(file as usize, variant)?)
+        {
             shown.to_mut().retain(|it| it.file != file);
-            reader.partial_losses.insert(Omission::OutsideTargets);
+            let is_reached = batch.reaches(site, &site.sequenced, variant);
+            let reason =
+                if is_reached { Omission::RarerThanListed } else { Omission::OutsideTargets };
+            reader.partial_losses.insert(reason);
         }
     }
     Ok(shown)
@@ -89,29 +95,23 @@ fn stored_form(values: Vec<f64>) -> Dosages {
 
 /// Returns a listed variant's dosages: any that were `read` from its shown `records`, and zero for the people who
 /// are only in batches that cover it and lack it. It is `None` if there is no such batch.
-///
-/// A batch that lacks a variant which its people must carry was not sequenced there, whatever it declares.
 pub(in crate::import) fn with_reference(
     site: &SiteFiles,
     variant: VariantIndex,
     records: &[SourceRecord],
     read: Option<&Dosages>,
 ) -> Option<Dosages> {
-    let share =
-        std::cell::LazyCell::new(|| read.map_or(0.0, |it| share_of_carriers(it, records.len())));
-    let lacking = site.sequenced.covering(site, variant).filter(|(batch, _)| {
-        !batch.has_record_of(site, variant)
-            && !site.import.excludes(variant)
-            && batch.must_carry(site, variant) != Some(true)
-            && !batch.must_have_carriers(*share)
-    });
+    let lacking = site.sequenced.covering(site, variant);
+    let lacking =
+        lacking.filter(|it| !it.0.has_record_of(site, variant) && !site.import.excludes(variant));
     let mut lacking = lacking.peekable();
     lacking.peek()?;
     let mut values = vec![f64::NAN; site.samples.ids.len()];
     lacking.for_each(|(_, file)| fill_with_reference(site, variant, file as usize, &mut values));
     let decides = |&file: &u32| {
         site.matches[file as usize].has_record_of(variant)
-            && (!is_outside(site, file, variant) || records.iter().any(|it| it.file == file))
+            && (uncovered(site, file, variant).is_none()
+                || records.iter().any(|it| it.file == file))
     };
     let held = site.samples.held_by((0..site.files.len() as u32).filter(decides));
     for (person, _) in held.into_iter().enumerate().filter(|it| it.1) {
@@ -120,14 +120,30 @@ pub(in crate::import) fn with_reference(
     Some(stored_form(values))
 }
 
-/// Returns a pool's dosages, or `None` if no batch covers it.
+/// Returns the doubt about a listed variant whose shown `records` gave the dosages `read`, if a batch lacks it.
+pub(in crate::import) fn doubt_of_listed(
+    site: &SiteFiles,
+    variant: VariantIndex,
+    records: &[SourceRecord],
+    read: &Dosages,
+) -> Option<Doubt> {
+    let lacking = site.sequenced.reaching(site, variant).filter(|(batch, _)| {
+        !records.iter().any(|it| batch.files_at(variant).contains(&it.file))
+            && (batch.must_carry(site, variant) || !batch.has_record_of(site, variant))
+    });
+    Doubt::find(site, variant, lacking, (read, records.len()))
+}
+
+/// Returns a pool's dosages, or `None` if no batch covers it. It sets `doubt` if a batch has no record in the gene
+/// although many of the site's other people carry the pool.
 ///
-/// A person's dosage is their largest among its records, with a missing call as zero. They have none if their batch
-/// has no record in the gene although other batches show that it must have carriers, or if they have no calls in it.
+/// A person's dosage is their largest among its records, with a missing call as zero. They have none if they have no
+/// calls in the gene.
 pub(in crate::import) fn pool_dosages(
     site: &SiteFiles,
     reader: &mut RecordReader,
     pool: VariantIndex,
+    doubt: &mut Option<Doubt>,
 ) -> Result<Option<Dosages>, InputError> {
     let all = &site.sequenced;
     let Some(gene) = all.genes_of(pool).next() else { return Ok(None) };
@@ -137,7 +153,8 @@ pub(in crate::import) fn pool_dosages(
         return Ok(None);
     }
     let (mut largest, mut values) = (vec![f64::NAN; site.samples.ids.len()], Vec::new());
-    for record in all.records_in(pool).iter().filter(|it| !is_outside(site, it.file, pool)) {
+    for record in all.records_in(pool).iter().filter(|it| uncovered(site, it.file, pool).is_none())
+    {
         match reader.read(record)? {
             Ok(dosages) => dosages.to_f64(&mut values),
             Err(reason) => {
@@ -155,8 +172,9 @@ pub(in crate::import) fn pool_dosages(
         kept.into_iter().for_each(|(person, value)| largest[person] = value);
     }
     if !empty.is_empty() {
-        let share = share_of_carriers(&Dosages::Float(largest.clone()), with_records.len());
-        for (_, file) in empty.into_iter().filter(|it| !it.0.must_have_carriers(share)) {
+        let read = (&Dosages::Float(largest.clone()), with_records.len());
+        *doubt = Doubt::find(site, pool, empty.iter().copied(), read);
+        for (_, file) in empty {
             fill_with_reference(site, pool, file as usize, &mut largest);
         }
     }

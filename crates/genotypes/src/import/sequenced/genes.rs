@@ -6,6 +6,7 @@ use cofit_core::SiteWarning;
 
 use super::batch::{Batch, Reach};
 use super::{MIN_EXPECTED, MIN_SHOWN_CARRIERS, Sequenced};
+use crate::import::matching::SourceRecord;
 use crate::import::site_files::SiteFiles;
 use crate::import::warnings::ImportWarnings;
 use crate::variants::PoolMembers;
@@ -21,8 +22,8 @@ const MAX_GAP_PROBABILITY: f64 = 1e-6;
 /// Counts each batch's records in each gene.
 pub(super) struct GeneRecords {
     pub members: PoolMembers,
-    /// For each batch, the pools' variants that it has records of, in ascending order.
-    pub held: Vec<Vec<u32>>,
+    /// For each batch, one record of each of the pools' variants that it has, in ascending order of those.
+    pub held: Vec<Vec<SourceRecord>>,
     /// The number of each gene's variants, listed or pooled.
     sizes: Vec<u32>,
     /// For each batch, the number of each gene's variants that it has records of.
@@ -40,7 +41,7 @@ impl GeneRecords {
         site: &SiteFiles,
         all: &Sequenced,
         members: PoolMembers,
-        mut held: Vec<Vec<u32>>,
+        mut held: Vec<Vec<SourceRecord>>,
     ) -> Self {
         let count = |pooled: &mut dyn Iterator<Item = u32>, has_listed: &dyn Fn(u32) -> bool| {
             let listed = |gene: &GeneUnits| {
@@ -53,13 +54,15 @@ impl GeneRecords {
         };
         let sizes = count(&mut (0..members.list.len()), &|_| true);
         let counts = all.batches.iter().zip(&mut held).map(|(batch, held)| {
-            held.sort_unstable();
-            held.dedup();
-            count(&mut held.iter().copied(), &|variant| batch.has_record_of(site, variant))
+            held.sort_by_key(|it| it.variant);
+            held.dedup_by_key(|it| it.variant);
+            count(&mut held.iter().map(|it| it.variant), &|variant| {
+                batch.has_record_of(site, variant)
+            })
         });
         let counts = counts.collect();
         let mut seen = vec![Vec::new(); sizes.len()];
-        for &member in BTreeSet::from_iter(held.iter().flatten()) {
+        for member in BTreeSet::from_iter(held.iter().flatten().map(|it| it.variant)) {
             all.genes_of(members.pools[member as usize])
                 .for_each(|gene| seen[gene as usize].push(member));
         }
@@ -70,6 +73,9 @@ impl GeneRecords {
     ///
     /// A batch lacks a run of genes in which it has no record, although it should have many. It then also lacks
     /// the adjacent genes in which it has only a few, so that no rare record decides where the run ends.
+    ///
+    /// One gene can differ between cases and controls. So where the regions are known, one gene that the site's other
+    /// batches have, or a part of it, is no evidence.
     pub(super) fn doubt_lacking(
         &self,
         site: &SiteFiles,
@@ -105,9 +111,15 @@ impl GeneRecords {
                     .fold(share * f64::from(self.sizes[gene]), f64::max)
             };
             let is_sparse = |gene: usize| counts[gene] < MIN_SHOWN_CARRIERS as u32;
+            let knows_regions = matches!(batch.reach, Reach::Genome | Reach::Regions(_));
+            let may_differ =
+                |gene: &&usize| knows_regions && self.counts.iter().any(|it| it[**gene] > 0);
             let has_lost_genes = |run: &&[usize]| {
-                run.split(|&gene| counts[gene] > 0)
-                    .any(|empty| empty.iter().map(expected).sum::<f64>() >= MIN_EXPECTED)
+                run.split(|&gene| counts[gene] > 0).any(|empty| {
+                    let explained =
+                        empty.iter().filter(may_differ).map(expected).fold(0.0, f64::max);
+                    empty.iter().map(expected).sum::<f64>() - explained >= MIN_EXPECTED
+                })
             };
             let runs = targeted.chunk_by(|&a, &b| {
                 is_sparse(a) && is_sparse(b) && chromosome_of(a) == chromosome_of(b)
@@ -138,8 +150,9 @@ impl GeneRecords {
     /// Returns whether the batch with this `number` lacks a part of `gene` in which the site's others have many
     /// records. Its pools would then have fewer carriers than theirs.
     fn lacks_part(&self, batch: &Batch, number: usize, gene: usize) -> bool {
-        let (seen, is_held) =
-            (&self.seen[gene], |it: &u32| self.held[number].binary_search(it).is_ok());
+        let (seen, is_held) = (&self.seen[gene], |it: &u32| {
+            self.held[number].binary_search_by_key(it, |it| it.variant).is_ok()
+        });
         let held = seen.iter().filter(|it| is_held(it)).count();
         let longest = seen.split(is_held).map(<[u32]>::len).max().unwrap_or(0);
         let is_outside = |it: &&u32| {
@@ -152,7 +165,7 @@ impl GeneRecords {
         let missed = (outside * held) as f64 / (seen.len() - outside).max(1) as f64;
         let probability =
             (held + 1) as f64 * (1.0 - longest as f64 / seen.len() as f64).powi(held as i32);
-        probability < MAX_GAP_PROBABILITY
+        matches!(batch.reach, Reach::Genes) && probability < MAX_GAP_PROBABILITY
             || outside >= MIN_SHOWN_CARRIERS && missed * missed >= held as f64
     }
 

@@ -8,6 +8,7 @@
 mod annotations;
 mod batch;
 mod dosages;
+mod doubts;
 mod genes;
 mod reach;
 mod regions;
@@ -18,8 +19,10 @@ use cofit_core::{SiteWarning, VariantIndex};
 
 use self::batch::Batch;
 pub(super) use self::dosages::{
-    SHOWS_CARRIERS, file_that_shows_carriers, pool_dosages, shown_records, with_reference,
+    SHOWS_CARRIERS, doubt_of_listed, file_that_shows_carriers, pool_dosages, shown_records,
+    with_reference,
 };
+pub(super) use self::doubts::Doubts;
 use self::genes::GeneRecords;
 use super::TestFailure;
 use super::matching::{FileMatches, SourceRecord, match_files};
@@ -86,7 +89,7 @@ impl Sequenced {
             found.failures.extend(failure);
         }
         if let Some(genes) = &genes {
-            found.failures.extend(annotations::check(site, &batches, genes));
+            found.failures.extend(annotations::check(site, &batches, genes)?);
             genes.doubt_lacking(site, &mut batches, warnings);
         }
         Ok(Self { batches, ..found })
@@ -117,7 +120,7 @@ impl Sequenced {
         for (file, matches) in matches.into_iter().enumerate() {
             let Some(batch) = self.batch_of[file] else { continue };
             self.check_indels(site, file, &matches);
-            held[batch].extend(matches.sources.iter().map(|it| it.variant));
+            held[batch].extend(matches.sources.iter().copied());
             self.add(site, &members, matches);
         }
         self.pooled.sort_by_key(|record| record.variant);
@@ -178,8 +181,17 @@ impl Sequenced {
         site: &SiteFiles,
         variant: VariantIndex,
     ) -> impl Iterator<Item = (&Batch, u32)> {
-        let covering = self.batches.iter().filter(move |it| it.covers(site, self, variant));
-        covering.filter_map(move |batch| {
+        self.reaching(site, variant).filter(move |it| !it.0.must_carry(site, variant))
+    }
+
+    /// Returns each batch that was sequenced at `variant`, in the same way.
+    fn reaching(
+        &self,
+        site: &SiteFiles,
+        variant: VariantIndex,
+    ) -> impl Iterator<Item = (&Batch, u32)> {
+        let reaching = self.batches.iter().filter(move |it| it.reaches(site, self, variant));
+        reaching.filter_map(move |batch| {
             let is_read = |&&file: &&u32| {
                 site.surveys[file as usize].omission(site.regions.at(variant)).is_none()
             };

@@ -11,7 +11,7 @@ use cofit_core::VariantIndex;
 use super::batch::{Batch, BatchChromosome, Reach, VariantKind, share_of_carriers};
 use super::genes::GeneRecords;
 use super::regions::TargetRegions;
-use super::{MIN_EXPECTED, MIN_SHOWN_CARRIERS, MIN_TELLING, Sequenced};
+use super::{MIN_EXPECTED, MIN_TELLING, Sequenced};
 use crate::import::TestFailure;
 use crate::import::record_reader::RecordReader;
 use crate::import::site_files::SiteFiles;
@@ -52,13 +52,13 @@ pub(super) fn decide(
     let evidence = Evidence { batch, site, all };
     let (mut gaps, mut kinds, mut failure) = (Vec::new(), Vec::new(), None);
     for chromosome in &batch.chromosomes {
-        let covered = evidence.wanted(chromosome).filter(|&it| batch.covers(site, all, it));
+        let covered = evidence.wanted(chromosome).filter(|&it| batch.reaches(site, all, it));
         let mut covered = Vec::from_iter(covered);
         for kind in evidence.lacking_kinds(&covered) {
             covered.retain(|&it| VariantKind::of(site.import.list.get(it)) != Some(kind));
             kinds.push((chromosome.variants.clone(), kind));
         }
-        gaps.extend(evidence.gaps_by_frequency(chromosome, &covered));
+        gaps.extend(evidence.gaps_by_frequency(chromosome, &covered)?);
         gaps.extend(evidence.gaps_beyond_chance(chromosome, &covered)?);
         if failure.is_none() {
             let problem = evidence.contradiction(chromosome, &covered, declared.is_some())?;
@@ -108,7 +108,7 @@ impl Evidence<'_> {
         variant: VariantIndex,
     ) -> Result<bool, InputError> {
         let records = within(&self.site.sources, &(variant..variant + 1));
-        let is_listed_as_common = self.batch.must_carry(self.site, variant) == Some(true);
+        let is_listed_as_common = self.batch.must_carry(self.site, variant);
         if is_listed_as_common || records.is_empty() {
             return Ok(is_listed_as_common);
         }
@@ -125,7 +125,7 @@ impl Evidence<'_> {
     ) -> Result<bool, InputError> {
         let is_known = |&variant: &VariantIndex| {
             let records = within(&self.site.sources, &(variant..variant + 1));
-            self.batch.must_carry(self.site, variant) == Some(true)
+            self.batch.must_carry(self.site, variant)
                 || records.iter().any(|it| self.batch.files.binary_search(&it.file).is_err())
         };
         let known = Vec::from_iter(variants.iter().copied().filter(is_known));
@@ -147,8 +147,7 @@ impl Evidence<'_> {
         let outside = Vec::from_iter(outside.filter(|&it| !self.is_unit(it)));
         let is_annotated = |variant| genes.is_some_and(|it| it.members.listed.contains(&variant));
         let common = || {
-            let is_telling =
-                |&it: &u32| batch.must_carry(site, it) == Some(true) && !is_annotated(it);
+            let is_telling = |&it: &u32| batch.must_carry(site, it) && !is_annotated(it);
             outside.iter().copied().filter(is_telling)
         };
         if common().count() >= MIN_TELLING && common().all(|it| self.has(it)) {
@@ -157,12 +156,11 @@ impl Evidence<'_> {
             return Ok(Reach::Genes);
         }
         // It needs no declaration if it would get no zero outside genes, except where it has a record of another allele.
-        let mut reader = RecordReader::new(site);
         for &variant in outside.iter().filter(|&&it| !self.has(it) && !is_annotated(it)) {
             let (files, listed) = (batch.files_at(variant), site.import.list.get(variant));
             let is_at_record =
                 files.iter().any(|&it| site.matches[it as usize].has_position_of(listed));
-            if !is_at_record && !self.must_carry(&mut reader, variant)? {
+            if !is_at_record && !batch.must_carry(site, variant) {
                 return Err(InputError::new(&site.import.files[files[0] as usize], UNKNOWN_REACH));
             }
         }
@@ -208,42 +206,55 @@ impl Evidence<'_> {
         counts.into_keys().flatten().collect()
     }
 
-    /// Returns the stretches in which the batch lacks several variants in a row that the list calls common. Each
-    /// reaches to the next such variants that it has.
+    /// Returns the stretches in which the batch lacks several variants in a row that the list calls common.
     fn gaps_by_frequency(
         &self,
         chromosome: &BatchChromosome,
         covered: &[VariantIndex],
-    ) -> Vec<Range<u32>> {
-        let is_common = |&it: &u32| self.batch.must_carry(self.site, it) == Some(true);
+    ) -> Result<Vec<Range<u32>>, InputError> {
+        let is_common = |&it: &u32| self.batch.must_carry(self.site, it);
         let common = Vec::from_iter(covered.iter().copied().filter(is_common));
-        let runs =
-            self.lacked_runs(&common).into_iter().filter(|it| it.len() >= MIN_LACKED_IN_A_ROW);
-        Vec::from_iter(runs.map(|run| stretch_around(chromosome, &common, run)))
+        let runs = self.lacked_runs(&common).into_iter();
+        self.gaps_around(chromosome, &common, runs.filter(|it| it.len() >= MIN_LACKED_IN_A_ROW))
     }
 
-    /// Returns the stretches in which the batch lacks more variants of unknown frequency in a row than chance
-    /// explains. Each reaches to the next records with many carriers, so that its ends show no rare one.
+    /// Returns the stretches in which the batch lacks more variants in a row than chance explains, apart from those
+    /// that the list says it need not carry.
     fn gaps_beyond_chance(
         &self,
         chromosome: &BatchChromosome,
         covered: &[VariantIndex],
     ) -> Result<Vec<Range<u32>>, InputError> {
-        let is_judged =
-            |&it: &u32| self.site.import.list.alt_frequency(it).is_none() && !self.is_unit(it);
+        let is_judged = |&it: &u32| {
+            self.batch.predicted_alleles(self.site, it).is_none_or(|it| it >= MIN_EXPECTED)
+                && !self.is_unit(it)
+        };
         let judged = Vec::from_iter(covered.iter().copied().filter(is_judged));
         let (runs, count) = (self.lacked_runs(&judged), judged.len() as f64);
         let lacked_share = runs.iter().map(Range::len).sum::<usize>() as f64 / count;
         let is_unlikely =
             |run: &Range<usize>| count.ln() + run.len() as f64 * lacked_share.ln() < -MIN_EXPECTED;
+        self.gaps_around(chromosome, &judged, runs.into_iter().filter(is_unlikely))
+    }
+
+    /// Returns a stretch for each of these ascending `runs` among the `judged` variants. It reaches to the next of
+    /// them that have many carriers, so that its ends show no rare record.
+    fn gaps_around(
+        &self,
+        chromosome: &BatchChromosome,
+        judged: &[VariantIndex],
+        runs: impl Iterator<Item = Range<usize>>,
+    ) -> Result<Vec<Range<u32>>, InputError> {
         let mut reader = RecordReader::new(self.site);
         let mut is_rare = |variant: VariantIndex| {
             let files = chromosome.files.iter().map(|&it| reader.carriers_in(it as usize, variant));
             let carriers = files.sum::<Result<usize, InputError>>()?;
-            Ok::<_, InputError>(carriers < MIN_SHOWN_CARRIERS.min(self.batch.people))
+            Ok::<_, InputError>(
+                carriers < self.batch.people && self.batch.is_rare(self.site, variant, carriers),
+            )
         };
         let (mut gaps, mut reached) = (Vec::new(), 0);
-        for mut run in runs.into_iter().filter(is_unlikely) {
+        for mut run in runs {
             if run.end <= reached {
                 continue;
             }
@@ -254,7 +265,7 @@ impl Evidence<'_> {
                 run.end += 1;
             }
             reached = run.end;
-            gaps.push(stretch_around(chromosome, &judged, run));
+            gaps.push(stretch_around(chromosome, judged, run));
         }
         Ok(gaps)
     }
