@@ -49,6 +49,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [An import's memory and time are multiplied by its files](import-grows-with-files.md)
 - [Joining imputed files loses their warnings](joined-files-lose-warnings.md)
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
+- [A site that comes to lack a variant shows its only carrier](lacking-site-shows-carrier.md)
 - [LDSC finds no rows in a quantitative trait's TSV](ldsc-drops-quantitative-rows.md)
 - [Two scans could differ in one person of a covariate's level](level-differs-in-one-person.md)
 - [A list of answers has a sound column with three decimals refused](list-of-answers-doubts-column.md)
@@ -81,6 +82,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A reader stays on a branch of the charter that the sites have left](reader-stays-on-abandoned-branch.md)
 - [A rebuild gives up what a site's disk and files have both lost](rebuild-gives-up-lost-values.md)
 - [No report can be replaced during a long refill](refill-refuses-overwrites.md)
+- [A sequenced file gives a zero at some places that it lost](removed-variant-is-zero.md)
 - [A replaced coordinator serves an analyst who was revoked since](replaced-coordinator-serves-revoked-analyst.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
 - [Sites that keep restarting can delay a scan's start more than its test allows](restarts-delay-admission-by-chance.md)
@@ -425,6 +427,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A lost stretch of a sequenced batch becomes REF](gap-filled-with-reference.md)
 - [A merge or an array hides a lost stretch](gap-hidden-by-merge-or-array.md)
 - [Garbage in the log's first sector loses every commit in the log](garbage-in-first-sector-of-log.md)
+- [A small batch of genomes failed the test `annotations`](genomes-fail-annotations.md)
 - [Giving up a history of the ledger dropped its withdrawals](given-up-history-drops-withdrawal.md)
 - [Going back to 0.4.0 breaks the audit log for good](going-back-forks-audit-log.md)
 - [A group's withheld frequency was the difference of two published ones](group-frequency-by-subtraction.md)
@@ -458,11 +461,13 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [An id that R wrote as `1e+05` drops its person](id-in-scientific-notation.md)
 - [Damage to an idle store or database lay unnoticed](idle-damage-lies-unnoticed.md)
 - [Damage at a running site is never noticed, and then costs its whole log](idle-site-loses-log.md)
+- [An import at an upgrade withheld every pool](import-at-upgrade-withholds-pools.md)
 - [An import took a failed read for something that is absent](import-ignores-failed-read.md)
 - [A gateway whose import fails or waits does not serve the ledger](import-keeps-gateway-from-ledger.md)
 - [An import kept the old store after several failed calls of `stat`](import-keeps-store-after-failed-stats.md)
 - [`cofit import` reports success and leaves a store without its data](import-leaves-damaged-store.md)
 - [Warnings of an import get lost](import-warnings-lost.md)
+- [An imputed file erased an exome's carriers](imputation-erases-exomes-carriers.md)
 - [Imputation misreads indels of a panel or an array that has the major allele first](imputation-misreads-major-indels.md)
 - [A site that imputes on another build adds nothing](imputing-on-another-build.md)
 - [A site that imputes is told to run `cofit import`, which fails there](imputing-site-cannot-import.md)
@@ -544,6 +549,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A look-up waits for its analyst's long scans](look-up-waits.md)
 - [A look-up leaves out the scans in which a variant has another ID](lookup-drops-renamed-variant.md)
 - [Look-ups fail while scans are being retired](lookup-fails-during-retirement.md)
+- [`lookup` took MungeSumstats' A1 for the effect allele](lookup-takes-ref-for-a1.md)
 - [`lookup` trusted the positions of another build](lookup-trusts-other-build.md)
 - [A cancel that the ledger has lost strands its scan](lost-cancel-strands-scan.md)
 - [A damaged event or an unfinished scan's damaged batch holds up scans](lost-event-stops-scans.md)
@@ -577,6 +583,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Stores that an earlier release got wrong stayed in use](misread-stores-stay-in-use.md)
 - [Missing calls let a conditioned row be one site's](missing-calls-hide-conditioned-row.md)
 - [A missing document was not called damage](missing-document-not-called-damage.md)
+- [A pool that went from zero to missing counted as unchanged](missing-pool-counts-as-unchanged.md)
 - [A mistyped id beside another id, or after a comment, withdrew nobody](mistyped-id-beside-another.md)
 - [Readers could not follow after most sites left](most-sites-leave.md)
 - [Analysts did not follow the only coordinator to a new address](moved-coordinator-strands-analysts.md)
@@ -633,6 +640,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A scan could fail as "cannot be fitted accurately" if a site's only case has a code for missing values](only-case-has-a-code.md)
 - [The only copy of a removed genotype file is still replaced in four ways](only-store-still-replaced.md)
 - [With `--polygenic`, options such as `--info` moved `BETA`](options-moved-polygenic-offsets.md)
+- [A genome of another ancestry showed its single carriers](other-ancestry-shows-carriers.md)
 - [A sequenced file of another build becomes REF](other-build-filled-with-reference.md)
 - [A person gets another family's line](other-familys-phenotype.md)
 - [A site with another label for women gives wrong rows](other-label-for-one-sex.md)
@@ -1022,6 +1030,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Consents that 0.2.0 had used stayed valid after the upgrade](used-consent-outlives-upgrade.md)
 - [Two versions of a trait can differ in one person at variants that others lack](values-among-people-with-calls.md)
 - [A variant's carrying sites were not counted for combinations of columns, or for offsets](variant-counts-miss-combinations.md)
+- [A variant that only cases carried lost its association](variant-of-cases-erased.md)
 - [A scan in which 0.2.0 published a variant twice does not export](variant-published-twice-earlier.md)
 - [Linked variants that are reversed together vouch for each other](variants-reversed-together.md)
 - [A vast value rounded a covariate's other values, and rows were wrong](vast-value-rounds-the-others.md)

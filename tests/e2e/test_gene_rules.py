@@ -202,3 +202,18 @@ def test_pools_stay_open_without_their_file_and_close_if_they_change_under_new_i
         write_records(study.file("genotypes.vcf.gz"), study.ids(), records)
         cluster.up()
         assert "of which 1 in under ten people" in requests(cluster, "a")
+
+
+def test_a_pool_in_which_a_person_goes_from_zero_to_missing_is_withheld(tmp_path: Path) -> None:
+    study = Sequenced(tmp_path)
+    in_gene = [study.add("A", range(first, study.count, 150)) for first in range(5)]
+    study.add("B", range(9, study.count, 30))
+    with Cluster(study.write_sequenced(), tmp_path / "state") as cluster:
+        assert not withheld(cluster)
+        records = study.calls()
+        for variant in in_gene:
+            records[variant][77] = "./."
+        write_records(study.file("genotypes.vcf.gz"), study.ids(), records)
+        cluster.up()
+        assert withheld(cluster) == {"A.lof"}
+        assert "of which 1 in under ten people" in requests(cluster, "a")

@@ -4,6 +4,7 @@ import shutil
 import subprocess
 from contextlib import ExitStack
 
+import pandas as pd
 import pytest
 from e2e.cluster import COFIT, until
 from e2e.same_fit import assert_same_fit
@@ -67,6 +68,26 @@ def test_its_score_and_approval_carry_over(analyses, tmp_path):
     assert_same_fit(rows, (cluster.fixture / "expected/approved.tsv").read_text(), False)
 
 
+@pytest.mark.parametrize("changed", [0, 1])
+def test_an_import_before_the_next_freeze_withholds_only_the_pools_that_it_changes(
+    analyses, changed
+):
+    """Other targets change the store outside genes. That release kept no record of its pools."""
+    old = pd.read_csv(analyses.fixture / "expected/linear.tsv", sep="\t")
+    pools = old[(old.REF == "N") & (old.STATUS == "OK")]
+    lost = pools.iloc[:changed]
+    site = analyses.data / "sites/site01"
+    declared = site / "declarations.toml"
+    declared.write_text(declared.read_text() + 'targets = "genes"\n')
+    (site / "exclude.txt").write_text("".join(f"{name}\n" for name in lost.ID))
+    with analyses as cluster:
+        cluster.wait(scan := cluster.submit(*LINEAR))
+        new = pd.read_csv(cluster.results(scan), sep="\t")
+        assert "rare variants were left out" in str(cluster.scan_status(scan)["notices"])
+    assert len(pools) > 1
+    assert [*pools.ID[new.STATUS[pools.index] != "OK"]] == [*lost.ID]
+
+
 def test_its_standby_takes_over_and_remembers_the_withdrawals(analyses, tmp_path):
     """The withdrawal list is empty, so the same `N` shows that they are remembered."""
     settings, log = analyses.config("site01-standby"), tmp_path / "standby.log"
@@ -84,7 +105,9 @@ def test_its_standby_takes_over_and_remembers_the_withdrawals(analyses, tmp_path
 
 def require_both_scans(cluster):
     for name, scan in cluster.scans.items():
-        require_same_table(export := cluster.results(scan), cluster.fixture / f"expected/{name}.tsv")
+        require_same_table(
+            export := cluster.results(scan), cluster.fixture / f"expected/{name}.tsv"
+        )
         cluster.run("verify", export)
 
 
@@ -123,9 +146,13 @@ def test_its_retired_scan_gets_keepers_archives_once_the_sites_have_them(
 def test_its_backup_gives_back_the_retired_scan_whose_archives_are_lost(bundles):
     for archive in bundles.fixture.glob("archive*"):
         shutil.rmtree(archive)
-    bundles.run("ledger", "repair", "--ledger", bundles.state / "ledger", bundles.fixture / "backup")
+    bundles.run(
+        "ledger", "repair", "--ledger", bundles.state / "ledger", bundles.fixture / "backup"
+    )
     with bundles as cluster:
-        until(lambda: "only an approver's" in cluster.run("doctor", check=False).stdout, "the check")
+        until(
+            lambda: "only an approver's" in cluster.run("doctor", check=False).stdout, "the check"
+        )
         cluster.as_approver("ledger", "recall", cluster.scans["retired"])
         require_both_scans(cluster)
 

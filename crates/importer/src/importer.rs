@@ -19,7 +19,7 @@ pub use self::scrub::last_unrepaired_chunk;
 use crate::imputation::{ImputationScheduler, SiteArray};
 use crate::store_inputs::{StoreInputs, StoreSettings};
 use crate::store_source::StoreSource;
-use crate::{StoreIdentity, StoreState, imported_files};
+use crate::{StoreIdentity, StoreState, UpgradedStore, imported_files};
 use cofit_transport::blocking::run_blocking;
 
 /// How often a node looks for the files with which an earlier release's store is to be compared. The
@@ -211,10 +211,26 @@ impl StoreImporter {
         }
     }
 
+    /// Records the pools of an earlier release's store, before it is marked as checked or replaced. Without that
+    /// record, the site must consent to all its pools, so a failure stops nothing.
+    fn record_upgrade(&self) {
+        let folder = &self.settings.store;
+        if let Some(store) =
+            Store::open(folder).ok().filter(|it| it.inventory().has_earlier_dosages())
+            && let Ok(list) = self.list()
+            && let Err(error) = UpgradedStore::record(&store, folder, &list)
+        {
+            tracing::warn!("cannot record the pools of the earlier release's store: {error}");
+        }
+    }
+
     /// Finds out what scans may read of an earlier release's store, and returns whether it has done so.
     /// The node runs even if that fails, since it also serves the ledger. The caller holds the lock.
     fn confirm(&self, inputs: &StoreInputs) -> bool {
         let is_unchecked = self.inventory().is_some_and(|held| held.is_unchecked());
+        if is_unchecked {
+            self.record_upgrade();
+        }
         if is_unchecked
             && self.inventory().and_then(|held| self.settings.declarations_of(&held)).is_some_and(
                 |declared| {
@@ -376,6 +392,7 @@ impl StoreImporter {
     /// Imports or imputes the store, and again if the inputs or the pinned model changed meanwhile.
     /// The caller holds the lock.
     fn import_now(&self, inputs: &StoreInputs) -> Result<Option<ImportReport>, ImporterError> {
+        self.record_upgrade();
         let mut attempts = 1..MAX_IMPORT_ATTEMPTS;
         loop {
             let (inodes, model) = (inputs.inodes(), self.panel_model());

@@ -33,11 +33,13 @@ pub mod imputation;
 mod store_identity;
 mod store_inputs;
 mod store_source;
+mod upgraded_store;
 pub mod worker_link;
 
 pub use importer::{ImporterError, StoreImporter, last_unrepaired_chunk};
 pub use store_identity::{StoreIdentity, StoreOrigin};
 pub use store_inputs::StoreState;
+pub use upgraded_store::UpgradedStore;
 
 /// An error that is only ever logged or turned into a message.
 type BoxError = Box<dyn std::error::Error + Send + Sync>;

@@ -6,6 +6,7 @@ use cofit_core::{CHUNK_VARIANTS, Digest};
 use cofit_genotypes::{Inventory, Store};
 use serde::{Deserialize, Serialize};
 
+use crate::UpgradedStore;
 use crate::store_source::StoreSource;
 
 /// Says what a store holds, and what it was imported from.
@@ -15,6 +16,8 @@ pub struct StoreIdentity {
     pub inventory: Inventory,
     /// What it was imported from.
     pub origin: StoreOrigin,
+    /// The store that an earlier release left in its folder, if that had pools.
+    pub upgraded: Option<UpgradedStore>,
     /// A digest of the IIDs and FIDs. A gateway compares each pair of its workers whenever one joins
     /// or leaves, which would take minutes on the ids themselves.
     samples: Digest,
@@ -47,7 +50,7 @@ impl StoreIdentity {
     /// Returns the identity of a store with this inventory and origin.
     pub fn new(inventory: Inventory, origin: StoreOrigin) -> Self {
         let samples = Digest::of("cofit samples", &(&inventory.sample_ids, &inventory.family_ids));
-        Self { inventory, origin, samples }
+        Self { inventory, origin, upgraded: None, samples }
     }
 
     /// Returns the identity of the store in `folder`, or `None` if that does not open.
@@ -61,7 +64,8 @@ impl StoreIdentity {
             files: Some(source.contents),
             list: source.inputs().map(|inputs| inputs.list),
         });
-        Self::new(store.inventory().clone(), origin.unwrap_or_default())
+        let upgraded = UpgradedStore::read(folder);
+        Self { upgraded, ..Self::new(store.inventory().clone(), origin.unwrap_or_default()) }
     }
 
     /// Returns whether nothing shows that the two stores hold different versions of the genotypes.

@@ -1,6 +1,6 @@
 //! Works out which genotypes a site has, from the inventories of its workers' stores.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cofit_core::format::{FormatError, Stored, decode};
@@ -10,7 +10,7 @@ use cofit_genotypes::{IMPORTER_VERSION, Inventory, TRUSTED_IMPORT, UNCONFIRMED_I
 use cofit_masking::Identity;
 use serde::{Deserialize, Serialize};
 
-use cofit_importer::{StoreIdentity, StoreOrigin};
+use cofit_importer::{StoreIdentity, StoreOrigin, UpgradedStore};
 use cofit_worker::messages::{HiddenVariants, PinnedChunk};
 
 /// Describes a site's complete set of genotypes, which may be spread over several workers' shards.
@@ -39,6 +39,33 @@ pub struct SiteManifest {
     /// Only the result of [`Self::hiding`] has this.
     #[serde(skip)]
     hiding: Option<Hiding>,
+    /// The genotypes that an earlier release left, if the workers' stores have a record of them.
+    #[serde(skip)]
+    pub upgraded: Option<Arc<UpgradedGenotypes>>,
+}
+
+/// A site's genotypes before an upgrade. The digests are of them only if its list and samples have stayed the same.
+#[derive(PartialEq)]
+pub struct UpgradedGenotypes {
+    /// What [`SiteManifest::digests`] gave for them.
+    pub digests: GenotypeDigests,
+    /// See [`UpgradedStore::pools`].
+    pub pools: BTreeMap<VariantIndex, Option<u64>>,
+}
+
+impl UpgradedGenotypes {
+    /// Combines the records of the `workers` that have one, for the same `cohort` and `family_ids`.
+    fn assemble(workers: &[&StoreIdentity], cohort: Digest, family_ids: &[String]) -> Option<Self> {
+        let mut all = UpgradedStore::default();
+        for shard in workers.iter().filter_map(|worker| worker.upgraded.as_ref()) {
+            all.chunks.extend(&shard.chunks);
+            all.pools.extend(&shard.pools);
+        }
+        let digest = genotypes_digest(cohort, &Vec::from_iter(all.chunks));
+        let digests =
+            GenotypeDigests { current: with_fids(digest, family_ids), without_fids: digest };
+        (!all.pools.is_empty()).then_some(Self { digests, pools: all.pools })
+    }
 }
 
 /// The variants that a manifest's chunks hide, and the manifest without that.
@@ -85,6 +112,14 @@ impl Stored for SiteManifest {
         known.warnings.extend(unchecked.unconfirmed());
         Ok(Self { digest_with_fids: with_fids(known.digest, &known.family_ids), ..known })
     }
+}
+
+fn fingerprints(digests: GenotypeDigests, identity: &Identity) -> GenotypeDigests {
+    digests.keyed(|digest| identity.keyed_digest("cofit genotypes", &digest.0))
+}
+
+fn genotypes_digest(cohort: Digest, chunks: &[(u32, Digest)]) -> Digest {
+    Digest::of("cofit genotypes", &(cohort, chunks))
 }
 
 fn with_fids(digest: Digest, family_ids: &[String]) -> Digest {
@@ -137,7 +172,9 @@ impl SiteManifest {
             }
             let chunks: Vec<_> = chunks.into_iter().collect::<Option<_>>()?;
             let cohort = Digest::of("cofit cohort", &(list, variants, samples));
-            let digest = Digest::of("cofit genotypes", &(cohort, &chunks));
+            let digest = genotypes_digest(cohort, &chunks);
+            let upgraded =
+                UpgradedGenotypes::assemble(&chosen, cohort, &reference.inventory.family_ids);
             let whole = chosen.iter().find(|worker| worker.is_whole()).unwrap_or(reference);
             let origin = chosen.iter().fold(whole.origin, |known, worker| known.or(worker.origin));
             let mut warnings = Vec::new();
@@ -159,6 +196,7 @@ impl SiteManifest {
                 chunks: chunks.into_iter().map(|it| PinnedChunk::whole(it.0, it.1)).collect(),
                 origin,
                 hiding: None,
+                upgraded: upgraded.map(Arc::new),
                 digest_with_fids: with_fids(digest, &reference.inventory.family_ids),
             })
         })
@@ -198,7 +236,18 @@ impl SiteManifest {
     /// Returns the digests by which a freeze pins these genotypes. They are keyed with the site's
     /// long-term secret, so that nobody else can test a guess at the genotypes against them.
     pub fn fingerprints(&self, identity: &Identity) -> GenotypeDigests {
-        self.digests().keyed(|digest| identity.keyed_digest("cofit genotypes", &digest.0))
+        fingerprints(self.digests(), identity)
+    }
+
+    /// Returns the pools' checksums before an upgrade, if the genotypes of that time are one of those `pinned`.
+    pub fn pinned_pools(
+        &self,
+        identity: &Identity,
+        pinned: &[Digest],
+    ) -> Option<&BTreeMap<VariantIndex, Option<u64>>> {
+        let upgraded = self.upgraded.as_deref()?;
+        let own = fingerprints(upgraded.digests, identity);
+        pinned.iter().any(|it| own.matches(it)).then_some(&upgraded.pools)
     }
 
     /// Returns the warning that the site trusts an earlier release's store, if it does.

@@ -4,64 +4,71 @@
 //! trait however many people's dosages changed. So any change counts, and so does a pool that the site did not have.
 //! `journal/gene-tests.md` has the attacks.
 //!
-//! The site keeps the carriers of each pool as it last allowed rows of it. Without that file, every pool counts as
-//! changed, unless the site has never had other genotypes, or a freeze of the present ones has withheld none.
+//! The site compares each pool with its [`AllowedPools`], in which a missing dosage differs from zero. Without that
+//! file, every pool counts as changed, unless the site has never had other genotypes, or has [`OpenPools`].
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::path::PathBuf;
 
 use cofit_core::sum::Forecast;
-use cofit_core::{Digest, SecureSum, VariantIndex, durable};
+use cofit_core::{CHUNK_VARIANTS, Digest, SecureSum, VariantIndex};
 use cofit_disclosure::checks::GenotypeVersions;
-use cofit_genotypes::{Carriers, GeneTable};
+use cofit_genotypes::GeneTable;
+use cofit_protocol::Freeze;
 use cofit_worker::list_query::ListQuery;
 use futures::StreamExt;
-use serde::{Deserialize, Serialize};
 
+use super::allowed_pools::{AllowedPools, PoolDosages, dosage_of, dosages};
 use super::{DeclineReason, GatewayState, variant_list};
 use crate::gateway::worker_pool::SiteManifest;
 use crate::{ConsentRequest, Consents};
 
-/// The domain of the file's checksum, which names its format.
-const FILE_DOMAIN: &str = "cofit allowed pools 1";
 /// A request for consent counts apart the pools that have changed in fewer people.
 const FEW_PEOPLE: usize = 10;
 
-/// Each carrier's place among the samples, in ascending order, and their dosage.
-type Dosages = Vec<(u32, f32)>;
-
-/// The dosages of which a site has last allowed rows.
-#[derive(Default, Serialize, Deserialize)]
-struct AllowedPools {
-    /// The history's fingerprint of the genotypes that the site had then.
-    version: Digest,
-    /// A keyed hash of each sample's id.
-    people: Vec<u64>,
-    /// The pools by their names.
-    pools: BTreeMap<String, Dosages>,
+/// The pools of which the last freeze has allowed rows.
+#[derive(Clone, Copy)]
+pub(super) enum OpenPools<'a> {
+    /// They are the present ones.
+    Present,
+    /// They had these checksums, before an upgrade.
+    Upgraded(&'a BTreeMap<VariantIndex, Option<u64>>),
 }
 
-impl AllowedPools {
-    fn path(site: &GatewayState) -> PathBuf {
-        site.settings.history_dir.join("allowed-pools")
+impl<'a> OpenPools<'a> {
+    /// Finds them if the signed `freeze` withholds no unit, and has genotypes that `manifest` knows.
+    pub(super) fn of(
+        freeze: &Freeze,
+        site: &GatewayState,
+        manifest: &'a SiteManifest,
+    ) -> Option<Self> {
+        let own = manifest.fingerprints(site.identity());
+        if !freeze.changed_units().is_empty() {
+            None
+        } else if freeze.genotypes.iter().any(|pinned| own.matches(pinned)) {
+            Some(Self::Present)
+        } else {
+            manifest.pinned_pools(site.identity(), &freeze.genotypes).map(Self::Upgraded)
+        }
     }
 
-    /// Reads the file, unless it is damaged, or is from before a version that may have allowed other dosages.
-    fn read(site: &GatewayState, versions: GenotypeVersions) -> Option<Self> {
-        let bytes = std::fs::read(Self::path(site)).ok()?;
-        let (body, _) =
-            bytes.split_last_chunk().filter(|it| Digest::of_bytes(FILE_DOMAIN, it.0).0 == *it.1)?;
-        let is_recent = |it: &Self| {
-            versions.previous.is_none_or(|last| [last, versions.current].contains(&it.version))
-        };
-        postcard::from_bytes(body).ok().filter(is_recent)
-    }
-
-    fn write(&self, site: &GatewayState) -> Result<(), DeclineReason> {
-        let mut bytes = postcard::to_stdvec(self).expect("our own types serialise");
-        bytes.extend(Digest::of_bytes(FILE_DOMAIN, &bytes).0);
-        let written = durable::write(&Self::path(site), &bytes);
-        written.map_err(|error| format!("it cannot write to its `history_dir`: {error}").into())
+    /// Returns those of these ascending `pools` that have other dosages in `manifest`.
+    async fn differing(
+        self,
+        site: &GatewayState,
+        manifest: &SiteManifest,
+        pools: &[VariantIndex],
+    ) -> BTreeSet<VariantIndex> {
+        let Self::Upgraded(earlier) = self else { return BTreeSet::new() };
+        let mut numbers = Vec::from_iter(pools.iter().map(|it| it / CHUNK_VARIANTS));
+        numbers.dedup();
+        let chunks = Vec::from_iter(numbers.iter().map(|&it| manifest.chunk(it)));
+        let present: Vec<_> = site.pool.checksums(&chunks).collect().await;
+        let variants =
+            numbers.iter().flat_map(|it| (it * CHUNK_VARIANTS..).take(CHUNK_VARIANTS as usize));
+        let differing = variants.zip(present).filter(|(variant, now)| {
+            pools.binary_search(variant).is_ok() && earlier.get(variant) != Some(now)
+        });
+        differing.map(|it| it.0).collect()
     }
 }
 
@@ -72,7 +79,7 @@ pub(super) struct PoolChanges {
     all_units: Vec<VariantIndex>,
     present: AllowedPools,
     /// What each changed pool was, with the present dosages of people who are new.
-    earlier: BTreeMap<String, Dosages>,
+    earlier: BTreeMap<String, PoolDosages>,
     /// The number of changed pools that differ in few people, if the earlier dosages are known.
     few: Option<usize>,
     /// The changed pools, and the listed variants that have left them.
@@ -81,13 +88,11 @@ pub(super) struct PoolChanges {
 
 impl PoolChanges {
     /// Compares the pools of `manifest`. All sites call this at once, to agree on the genes. This blocks the thread.
-    ///
-    /// The pools `are_open` if a signed freeze has these genotypes, and withholds no unit.
     pub(super) async fn find(
         site: &GatewayState,
         manifest: &SiteManifest,
         versions: GenotypeVersions,
-        are_open: bool,
+        open: Option<OpenPools<'_>>,
         sum: &mut impl SecureSum,
     ) -> Result<Self, DeclineReason> {
         let table: Option<GeneTable> =
@@ -104,10 +109,10 @@ impl PoolChanges {
         let places = HashMap::<_, _>::from_iter(people.iter().copied().zip(0_u32..));
         let allowed = AllowedPools::read(site, versions);
         let few = allowed.as_ref().map(|_| 0);
-        let is_lost = allowed.is_none() && versions.previous.is_some() && !are_open;
-        let AllowedPools { people: earlier_people, pools: mut allowed, .. } =
-            allowed.unwrap_or_default();
-        let mut moved = Vec::from_iter(earlier_people.iter().map(|it| places.get(it).copied()));
+        let open = open.filter(|_| allowed.is_none());
+        let is_lost = allowed.is_none() && versions.previous.is_some() && open.is_none();
+        let mut allowed = allowed.unwrap_or_default();
+        let mut moved = Vec::from_iter(allowed.people.iter().map(|it| places.get(it).copied()));
         // With new ids or a new key, most people seem to have left. Nobody is then taken for new, and only the
         // same order of samples shows that a pool has stayed.
         let is_renamed = 2 * moved.iter().flatten().count() < moved.len();
@@ -124,26 +129,50 @@ impl PoolChanges {
         let pools =
             BTreeMap::from_iter(all().filter(|it| it.1.is_pool).map(|it| (it.1.variant, it)));
         let all_units = Vec::from_iter(BTreeSet::from_iter(all().map(|it| it.1.variant)));
-        let present = AllowedPools { version: versions.current, people, pools: BTreeMap::new() };
+        let mut present = AllowedPools::new(versions.current, people);
+        let everybody = present.add_set(0..is_known.len() as u32);
         let (mut changes, mut suspects) =
             (Self { all_units, present, few, ..Self::default() }, BTreeMap::<_, Vec<_>>::new());
-        let mut carriers = site.pool.carriers(manifest, &Vec::from_iter(pools.keys().copied()));
+        let variants = Vec::from_iter(pools.keys().copied());
+        let unknown = match open {
+            Some(open) => open.differing(site, manifest, &variants).await,
+            None => BTreeSet::new(),
+        };
+        let (mut carriers, mut moved_sets) =
+            (site.pool.carriers(manifest, &variants), BTreeMap::new());
         for (gene, unit) in pools.into_values() {
             let name = format!("{}.{}", gene.name, table.classes[usize::from(unit.class)]);
-            let present = dosages(carriers.next().await.expect("each pool was asked for"));
-            let earlier = allowed.remove(&name).unwrap_or_default().into_iter();
-            let earlier = earlier
-                .filter_map(|(place, dosage)| Some(((*moved.get(place as usize)?)?, dosage)));
-            let mut earlier = Vec::from_iter(
-                earlier.chain(present.iter().copied().filter(|it| !is_known[it.0 as usize])),
-            );
-            earlier.sort_by_key(|it| it.0);
+            let (found, now) =
+                (carriers.next().await.expect("each pool was asked for"), &mut changes.present);
+            let uncalled = found.listed.iter().filter(|it| it.1.is_nan()).map(|it| it.0);
+            let missing = if found.is_absent { everybody } else { now.add_set(uncalled) };
+            let present = PoolDosages { carriers: dosages(&found), missing: Some(missing) };
+            let stored = allowed.pools.remove(&name);
+            let stayed = stored.iter().flat_map(|it| &it.carriers);
+            let stayed = stayed
+                .filter_map(|&(place, dosage)| Some(((*moved.get(place as usize)?)?, dosage)));
+            let joined = present.carriers.iter().copied().filter(|it| !is_known[it.0 as usize]);
+            let mut earlier = PoolDosages { carriers: stayed.chain(joined).collect(), ..present };
+            earlier.carriers.sort_by_key(|it| it.0);
+            if let Some(stored) = stored {
+                earlier.missing = stored.missing.map(|key| {
+                    *moved_sets.entry((key, missing)).or_insert_with(|| {
+                        let stayed = allowed.set(key).filter_map(|it| moved[it as usize]);
+                        let joined =
+                            Vec::from_iter(now.set(missing).filter(|&it| !is_known[it as usize]));
+                        now.add_set(stayed.chain(joined))
+                    })
+                });
+            } else if unknown.contains(&unit.variant) {
+                earlier = PoolDosages::default();
+            }
             if earlier != present {
                 changes.units.insert(unit.variant);
-                changes.few = changes
-                    .few
-                    .map(|it| it + usize::from(differences(&earlier, &present) < FEW_PEOPLE));
-                for listed in gene.units.iter().filter(|it| !it.is_pool && !earlier.is_empty()) {
+                changes.few =
+                    changes.few.map(|it| it + usize::from(differ_in_few(now, &earlier, &present)));
+                for listed in
+                    gene.units.iter().filter(|it| !it.is_pool && !earlier.carriers.is_empty())
+                {
                     suspects.entry(listed.variant).or_default().push(name.clone());
                 }
                 changes.earlier.insert(name.clone(), earlier);
@@ -154,10 +183,10 @@ impl PoolChanges {
         // A pool's old row, less that of a variant that has left it, is the rest of the pool.
         let mut carriers = site.pool.carriers(manifest, &Vec::from_iter(suspects.keys().copied()));
         for (variant, pools) in suspects {
-            let mut own = dosages(carriers.next().await.expect("each variant was asked for"));
+            let mut own = dosages(&carriers.next().await.expect("each variant was asked for"));
             own.retain(|it| is_known[it.0 as usize]);
             let has_all = |pool: &String| {
-                own.iter().all(|it| dosage_of(&changes.earlier[pool], it.0) >= it.1)
+                own.iter().all(|it| dosage_of(&changes.earlier[pool].carriers, it.0) >= it.1)
             };
             if !own.is_empty() && pools.iter().any(has_all) {
                 changes.units.insert(variant);
@@ -216,6 +245,7 @@ impl PoolChanges {
         if self.all_units.is_empty() {
             return Ok(Vec::new());
         }
+        let subject = self.subject();
         if self.has_consent(site) {
             self.units.clear();
         } else {
@@ -224,7 +254,7 @@ impl PoolChanges {
         }
         self.present.write(site)?;
         if self.units.is_empty() {
-            site.use_up_consent(self.subject())?;
+            site.use_up_consent(subject)?;
         }
         let forecast = Forecast::AtMost(sum.site_count() as u64);
         let mine = self.all_units.iter().map(|it| (self.units.contains(it).into(), forecast));
@@ -233,17 +263,15 @@ impl PoolChanges {
     }
 }
 
-/// Returns the dosages above zero. A missing one counts as zero.
-fn dosages(carriers: Carriers) -> Dosages {
-    carriers.listed.into_iter().filter(|it| it.1 > 0.0).map(|it| (it.0, it.1 as f32)).collect()
-}
-
-fn dosage_of(dosages: &Dosages, place: u32) -> f32 {
-    dosages.binary_search_by_key(&place, |it| it.0).map_or(0.0, |at| dosages[at].1)
-}
-
-/// Returns the number of people in whom two pools differ.
-fn differences(a: &Dosages, b: &Dosages) -> usize {
-    a.iter().filter(|it| dosage_of(b, it.0) != it.1).count()
-        + b.iter().filter(|it| dosage_of(a, it.0) == 0.0).count()
+/// Returns whether two pools, whose sets are in `all`, differ in few people.
+fn differ_in_few(all: &AllowedPools, a: &PoolDosages, b: &PoolDosages) -> bool {
+    let carriers = a.carriers.iter().chain(&b.carriers).map(|it| it.0);
+    let differs = |&place: &u32| dosage_of(&a.carriers, place) != dosage_of(&b.carriers, place);
+    let mut people = BTreeSet::from_iter(carriers.filter(differs));
+    if a.missing != b.missing {
+        let [a, b] = [a, b]
+            .map(|it| BTreeSet::from_iter(it.missing.into_iter().flat_map(|key| all.set(key))));
+        people.extend(a.symmetric_difference(&b).take(FEW_PEOPLE));
+    }
+    people.len() < FEW_PEOPLE
 }

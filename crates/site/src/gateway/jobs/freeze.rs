@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::alleles::AlleleVote;
-use super::changed_pools::PoolChanges;
+use super::changed_pools::{OpenPools, PoolChanges};
 use super::earlier_rows::EarlierRows;
 use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
 use super::{DeclineReason, GatewayState, gather};
@@ -60,7 +60,13 @@ pub(super) async fn accept(
         ),
         FreezeVerdict::NeedsConsent { sites } => {
             let versions = GenotypeVersions::find(&consortium, &history, store);
-            let pools = PoolChanges::find(site, &manifest, versions, false, sum).await?;
+            // This only words the request. The freeze itself goes by the last signed one.
+            let upgraded = manifest.upgraded.as_deref().filter(|it| {
+                Some(GenotypeVersions::find(&consortium, &history, it.digests).current)
+                    == versions.previous
+            });
+            let open = upgraded.map(|it| OpenPools::Upgraded(&it.pools));
+            let pools = PoolChanges::find(site, &manifest, versions, open, sum).await?;
             if sites.contains(&site.name) {
                 let mut description =
                     "a freeze with this site's present genotypes. Comparing scans on \
@@ -208,15 +214,8 @@ async fn take(
         Some(versions) => {
             let latest =
                 earlier.latest.as_ref().and_then(|it| it.verify_published(site.charter()).ok());
-            let own = manifest.fingerprints(site.identity());
-            let are_open = latest.is_some_and(|it| {
-                it.changed_units().is_empty()
-                    && it.genotypes.iter().any(|pinned| own.matches(pinned))
-            });
-            PoolChanges::find(site, &manifest, versions, are_open, sum)
-                .await?
-                .settle(site, sum)
-                .await?
+            let open = latest.and_then(|it| OpenPools::of(&it, site, &manifest));
+            PoolChanges::find(site, &manifest, versions, open, sum).await?.settle(site, sum).await?
         }
         None => Vec::new(),
     };

@@ -8,6 +8,7 @@ mod absent_sites;
 mod admit;
 mod admitted_columns;
 mod alleles;
+mod allowed_pools;
 mod batch;
 mod called_people;
 mod carry_over;
