@@ -103,7 +103,8 @@ def pooled_scan(study, trait, region, given):
     for place, variant in enumerate(region):
         if variant not in given:
             fit = model(y, np.c_[x, study.dosages[variant]]).fit(disp=0)
-            chisq = 2 * (fit.llf - null.llf) if trait == "ill" else fit.tvalues[-1] ** 2
+            linear = len(y) * np.log1p(fit.tvalues[-1] ** 2 / len(y))
+            chisq = 2 * (fit.llf - null.llf) if trait == "ill" else linear
             p = stats.chi2.sf(chisq, 1) if trait == "ill" else fit.pvalues[-1]
             rows[place] = {"chisq": chisq, "p": p, "variance": fit.bse[-1] ** 2}
     return pd.DataFrame(rows).T

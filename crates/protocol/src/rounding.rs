@@ -14,6 +14,10 @@ const MAX_ESTIMATE_EXPONENT: i16 = -7;
 /// The fewest significant digits of `SE`, which makes the rounding step at most 1e-4 of it.
 const MIN_SE_DIGITS: i16 = 5;
 const CHISQ_DIGITS: i16 = 6;
+/// A credible set's odds are exponential in the chi-square, so a large one keeps hundredths.
+const MAX_CHISQ_EXPONENT: i16 = -2;
+/// That takes at most this many digits, which is enough for ten million people.
+const MAX_CHISQ_DIGITS: i16 = 9;
 /// `ALT_FREQ` and `INFO` are multiples of ten to this power.
 const FRACTION_EXPONENT: i16 = -6;
 /// The largest power of ten that a double holds exactly.
@@ -153,7 +157,8 @@ impl RoundedCalls {
 impl RoundedEstimate {
     pub(crate) fn new(Estimate { beta, se, chisq, method, .. }: Estimate) -> Option<Self> {
         let exponent = last_digit(se, MIN_SE_DIGITS).min(MAX_ESTIMATE_EXPONENT);
-        let chisq_exponent = last_digit(chisq, CHISQ_DIGITS);
+        let chisq_exponent = last_digit(chisq, CHISQ_DIGITS)
+            .min(MAX_CHISQ_EXPONENT.max(last_digit(chisq, MAX_CHISQ_DIGITS)));
         Some(Self {
             method,
             exponent,
@@ -241,8 +246,8 @@ mod tests {
                 [3.333_3e-40, 1.111_1e-40, 1.234_57e-30],
             ),
             (
-                [12_345.678_901_23, 7.000_000_06, 3_110_529.9],
-                [12_345.678_901_2, 7.000_000_1, 3_110_530.0],
+                [12_345.678_901_23, 7.000_000_06, 3_110_529.876],
+                [12_345.678_901_2, 7.000_000_1, 3_110_529.88],
             ),
             ([1e-9, 0.5, 0.0], [0.0, 0.5, 0.0]),
         ] {

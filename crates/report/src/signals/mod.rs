@@ -1,4 +1,4 @@
-//! Finds a locus's independent signals by forward stepwise conditioning, and gives each a credible set
+//! Finds a locus's independent signals by stepwise conditioning, and gives each a credible set
 //! from approximate Bayes factors (Wakefield 2009; Maller et al. 2012).
 //!
 //! Nothing here runs a scan. [`Region::signals`] names the conditional scans that it lacks, and its caller
@@ -10,16 +10,18 @@
 mod coloc;
 mod doubts;
 mod flags;
+mod selection;
 mod spans;
 mod unadjusted;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cofit_core::{Estimate, NamedVariant, Outcome, VariantIndex};
+use cofit_core::{Estimate, Method, NamedVariant, Outcome, VariantIndex};
 
 pub use self::coloc::{ColocPriors, colocalise};
 pub use self::flags::Flag;
 pub(crate) use self::flags::without_estimate;
+use self::selection::Lead;
 pub use self::spans::{RegionSpan, region_spans};
 use crate::VariantStatus;
 use crate::summary::GENOME_WIDE_LOG10P;
@@ -247,47 +249,27 @@ impl Region {
     ///
     /// Returns the scans that [`Self::add_scan`] must be given first.
     pub fn signals(&self) -> Result<Vec<Signal>, Vec<Conditioning>> {
-        let leads = self.leads()?;
-        if self.is_mhc {
-            return Ok(self.with_flags(leads.into_iter().map(Signal::new).collect()));
+        let (leads, awaited) = self.select_leads();
+        if !awaited.is_empty() {
+            return Err(awaited);
+        } else if self.is_mhc {
+            return Ok(self.with_flags(leads.iter().map(|it| Signal::new(it.variant)).collect()));
         }
-        let others = |lead| self.conditioning(leads.iter().filter(|&&other| other != lead));
-        let needed = leads.iter().map(|&lead| others(lead));
-        let missing = Vec::from_iter(needed.filter(|given| self.is_awaited(given)));
-        if !missing.is_empty() {
-            return Err(missing);
-        }
-        let signal = |(number, &lead): (usize, &VariantIndex)| {
-            let given = match self.fitted(&self.scans[&others(lead)]).next() {
-                Some(_) => others(lead),
-                None => self.conditioning(leads[..number].iter()),
-            };
+        let signal = |lead: &Lead| {
+            let others = self.others(&leads, lead);
+            let is_usable = self.fitted(&self.scans[&others]).next().is_some();
+            let given = if is_usable { others } else { lead.found_given.clone() };
             let scan = &self.scans[&given];
             let log_bayes_factors = self.log_bayes_factors(scan);
             Signal {
-                estimate: self.place_of(lead).and_then(|at| scan.estimates[at]),
+                estimate: self.estimate_in(scan, lead.variant),
                 credible_set: credible_set(&log_bayes_factors, self.thresholds.coverage),
                 log_bayes_factors,
                 given,
-                ..Signal::new(lead)
+                ..Signal::new(lead.variant)
             }
         };
-        Ok(self.with_flags(leads.iter().enumerate().map(signal).collect()))
-    }
-
-    /// Takes the forward steps, until nothing is associated or a scan is of no use.
-    fn leads(&self) -> Result<Vec<VariantIndex>, Vec<Conditioning>> {
-        let mut leads = Vec::new();
-        while leads.len() < if self.is_mhc { 1 } else { self.thresholds.max_signals } {
-            let given = self.conditioning(leads.iter());
-            let Some(scan) = self.scans.get(&given) else { return Err(vec![given]) };
-            match near_best(&self.candidates(scan, &given), |_| TIED_LOG_ODDS).next() {
-                Some(_) if !self.is_mhc && self.is_awaited(&given) => return Err(vec![given]),
-                Some(lead) => leads.push(lead),
-                None => break,
-            }
-        }
-        Ok(leads)
+        Ok(self.with_flags(leads.iter().map(signal).collect()))
     }
 
     /// Has later scans condition on `earlier` wherever they would have on `refused`. Returns false, and
@@ -295,7 +277,7 @@ impl Region {
     /// or if it stands for another signal.
     pub fn substitute(&mut self, refused: VariantIndex, earlier: VariantIndex) -> bool {
         let is_used = self.scans.keys().any(|given| given.contains(&earlier))
-            || self.leads().is_ok_and(|leads| leads.contains(&earlier));
+            || self.select_leads().0.iter().any(|lead| lead.variant == earlier);
         let is_of_another = is_used && self.covariate_for(refused) != earlier;
         if refused == earlier || is_of_another || self.substitutes.contains_key(&earlier) {
             return false;
@@ -313,10 +295,8 @@ impl Region {
         self.substitutes.get(&lead).copied().unwrap_or(lead)
     }
 
-    fn conditioning<'a>(&self, leads: impl Iterator<Item = &'a VariantIndex>) -> Conditioning {
-        let mut given = Vec::from_iter(leads.map(|&lead| self.covariate_for(lead)));
-        given.sort_unstable();
-        given
+    fn estimate_in(&self, scan: &Scan, variant: VariantIndex) -> Option<Estimate> {
+        *scan.estimates.get(self.place_of(variant)?)?
     }
 
     /// Returns whether the scan on `given` has yet to run, or to have its contenders fitted again.
@@ -341,13 +321,26 @@ impl Region {
                 && inflation < MAX_VARIANCE_INFLATION
                 && !given.contains(&self.covariate_for(variant))
         });
-        candidates.map(|(variant, estimate, _)| (variant, estimate.chisq / 2.0)).collect()
+        candidates.map(|(variant, estimate, _)| (variant, self.deviance(estimate) / 2.0)).collect()
+    }
+
+    /// Returns twice the log likelihood ratio of a variant's fit against that without it.
+    ///
+    /// A linear row has Student's t², which divides by the variance that the variant itself leaves. It
+    /// overstates the odds between two variants by the factor 1 / (1 − r²) of the trait that they explain.
+    fn deviance(&self, estimate: Estimate) -> f64 {
+        match (estimate.method, self.cohorts.last()) {
+            (Method::LeastSquares, Some(&(people, _))) => {
+                f64::from(people) * libm::log1p(estimate.chisq / f64::from(people))
+            }
+            _ => estimate.chisq,
+        }
     }
 
     fn log_bayes_factors(&self, scan: &Scan) -> Vec<(VariantIndex, f64)> {
         Vec::from_iter(self.fitted(scan).map(|(variant, estimate, inflation)| {
             let ratio = PRIOR_Z_VARIANCE / inflation;
-            (variant, 0.5 * (estimate.chisq * ratio / (1.0 + ratio) - libm::log1p(ratio)))
+            (variant, 0.5 * (self.deviance(estimate) * ratio / (1.0 + ratio) - libm::log1p(ratio)))
         }))
     }
 

@@ -1,3 +1,5 @@
+use std::f64::consts::TAU;
+
 use super::*;
 
 /// Builds an exact scan from each variant's chi-square and standard error.
@@ -125,4 +127,65 @@ fn a_region_has_its_first_signal_whatever_the_threshold_for_further_ones() {
     region.thresholds = Thresholds { signal_log10p: 9.0, coverage: 0.5, ..Thresholds::default() };
     add(&mut region, &[0], &[(-1.0, 1.0), (28.0, 1.0)]);
     assert_eq!(summary(&region), ["0 [] [0] {}"]);
+}
+
+#[test]
+fn a_lead_that_only_tags_two_later_ones_is_dropped() {
+    let mut region = region(&[(200.0, 1.0), (300.0, 1.0), (190.0, 1.0)]);
+    add(&mut region, &[1], &[(50.0, 1.0), (-1.0, 1.0), (40.0, 1.0)]);
+    add(&mut region, &[0, 1], &[(-1.0, 1.0), (-1.0, 1.0), (90.0, 1.0)]);
+    add(&mut region, &[0, 1, 2], &[(-1.0, 1.0); 3]);
+    add(&mut region, &[1, 2], &[(100.0, 1.0), (-1.0, 1.0), (-1.0, 1.0)]);
+    add(&mut region, &[0, 2], &[(-1.0, 1.0), (0.1, 1.0), (-1.0, 1.0)]);
+    assert_eq!(region.signals(), Err(vec![vec![2], vec![0]]));
+    add(&mut region, &[2], &[(250.0, 1.0), (150.0, 1.0), (-1.0, 1.0)]);
+    region.add_refusal(vec![0]);
+    assert_eq!(summary(&region), ["0 [2] [0] {Unfinished}", "2 [0, 1] [2] {Unfinished}"]);
+}
+
+/// Returns a number that is uniform in (0, 1), and depends only on `key`.
+fn uniform(key: (u32, u32, u32)) -> f64 {
+    let [a, b, c, d, ..] = cofit_core::Digest::of("a simulated draw", &key).0;
+    (f64::from(u32::from_le_bytes([a, b, c, d])) + 0.5) / 2f64.powi(32)
+}
+
+/// Returns the squared t of the regression of `y` on `x`.
+fn squared_t(x: &[f64], y: &[f64]) -> f64 {
+    let people = x.len() as f64;
+    let covariation = |a: &[f64], b: &[f64]| {
+        let products: f64 = a.iter().zip(b).map(|(a, b)| a * b).sum();
+        products - a.iter().sum::<f64>() * b.iter().sum::<f64>() / people
+    };
+    let explained = covariation(x, y).powi(2) / covariation(x, x) / covariation(y, y);
+    (people - 2.0) * explained / (1.0 - explained)
+}
+
+#[test]
+fn sets_hold_the_causal_variant_of_a_strong_quantitative_locus() {
+    const PEOPLE: u32 = 1000;
+    const LOCI: u32 = 600;
+    for share in [0.3, 0.6, 0.75_f64] {
+        let holds = |&locus: &u32| {
+            let draw = |stream, person| uniform((locus, stream, person));
+            let call = |it| f64::from(draw(0, it) < 0.3) + f64::from(draw(1, it) < 0.3);
+            let common = Vec::from_iter((0..PEOPLE).map(call));
+            let variants = Vec::from_iter((0..20).map(|variant| {
+                let (mut calls, person) = (common.clone(), draw(2, variant) * f64::from(PEOPLE));
+                calls[person as usize] = f64::from(calls[person as usize] != 1.0);
+                calls
+            }));
+            let noise = |it| (-2.0 * draw(3, it).ln()).sqrt() * (TAU * draw(4, it)).cos();
+            let (beta, causal) = ((share / (1.0 - share) / 0.42).sqrt(), locus % 20);
+            let levels = variants[causal as usize].iter().zip(0..);
+            let levels = Vec::from_iter(levels.map(|(call, person)| beta * call + noise(person)));
+            let rows = Vec::from_iter(variants.iter().map(|it| (squared_t(it, &levels), 1.0)));
+            let mut region = Region { cohorts: [(PEOPLE, None)].into(), ..region(&rows) };
+            region.thresholds.max_signals = 1;
+            let estimates = region.scans.values_mut().flat_map(|it| &mut it.estimates).flatten();
+            estimates.for_each(|it| it.method = Method::LeastSquares);
+            region.signals().unwrap()[0].credible_set.iter().any(|it| it.0 == causal)
+        };
+        let covered = (0..LOCI).filter(holds).count() as f64 / f64::from(LOCI);
+        assert!(covered >= 0.93, "{covered} of the sets cover where a variant explains {share}");
+    }
 }
