@@ -70,4 +70,4 @@ cofit had four PCs at each site. BOLT-LMM 2.4.0 fitted its infinitesimal model t
 - A running scan that does not analyse somebody who withdraws keeps its columns, which that person's genotypes helped to make. It ends if the site loses them, or if it needs a new plan.
 - A gateway's restart loses an unfinished computation.
 - A new pass waits up to 20 s for its analyst's other scans, and so also for one that awaits its components.
-- Pruning does not remove long-range LD, so a later component can describe the MHC or an inversion, and absorb associations there.
+- Pruning does not remove long-range LD, so a later component could describe the MHC or an inversion, and absorb associations there. [Such regions are now left out](bugs/site-pcs-absorb-a-locus.md).

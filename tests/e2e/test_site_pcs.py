@@ -9,6 +9,7 @@ import pandas as pd
 import pytest
 import statsmodels.api as sm
 from faults.shards import WatchedSite
+from known_issues.study import Study, snps, variant_id
 from oracle.fill import filled
 from scipy.linalg import block_diag
 from scipy.stats import norm, rankdata
@@ -236,3 +237,18 @@ def test_a_withdrawal_deletes_the_components_and_new_ones_need_a_rebuild(cluster
     (table, dosages), others = cluster.sites["d"], np.arange(SIZES["d"]) != 9
     found = kept_pcs(cluster, "d")[others]
     assert_equal_to_plink2s(found, table.IID[others], dosages[others], tmp_path)
+
+
+def test_a_region_of_long_linkage_keeps_its_association(tmp_path):
+    study = Study(tmp_path, snps(1200), sites=3, people=500)
+    random, region, shape = study.random, list(study.dosages)[600:640], (2, len(study.home))
+    haplotypes = random.random(shape) < 0.3
+    for variant in region:
+        alleles = np.where(random.random(shape) < 0.5, haplotypes, random.random(shape) < 0.3)
+        study.dosages[variant] = 1.0 * alleles.sum(axis=0)
+    causal = study.dosages[region[-1]] = 1.0 * haplotypes.sum(axis=0)
+    study.table["y"] = (0.5 * causal + study.normal()).round(4)
+    with Cluster(study.write(), tmp_path / "state") as cluster:
+        rows = pd.read_csv(cluster.scan("--pheno", "y", "--site-pcs", 5), sep="\t").set_index("ID")
+    unadjusted = sm.OLS(study.table.y.to_numpy(), sm.add_constant(causal)).fit()
+    assert rows.Z[variant_id(region[-1])] > 0.9 * unadjusted.tvalues[1]

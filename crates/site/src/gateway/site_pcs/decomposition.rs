@@ -8,6 +8,7 @@ use cofit_core::{MAX_SITE_PCS, VariantIndex};
 use cofit_regression::linalg::dot;
 
 use super::lanczos::Lanczos;
+use super::long_linkage::local_variants;
 use crate::gateway::worker_pool::dosage_matrix::DosageMatrix;
 use crate::gateway::worker_pool::{SiteManifest, WorkerPool};
 
@@ -29,6 +30,8 @@ const VARIANTS_AT_ONCE: usize = 8192;
 /// hardly stand out from the noise need more: see `journal/site-pcs.md`.
 const MAX_SEARCH_DOSAGES: usize = 1 << 34;
 const STEPS: Range<usize> = 14..200;
+/// The most times that regions of long linkage are left out, and the search is repeated. It is a choice.
+const MAX_REPEATS: usize = 3;
 
 /// Returns up to [`MAX_SITE_PCS`] components of `people`, each with a variance of one among them. The
 /// other samples' values mean nothing, and do not depend on their genotypes.
@@ -46,8 +49,37 @@ pub(super) async fn components(
     matrix.variants = thinned(&matrix.variants, MAX_VARIANTS);
     prune(&mut matrix, &thinned(&samples, MAX_LINKAGE_PEOPLE)).await;
 
+    let (mut components, mut steps) = decompose(&matrix, manifest.samples.len()).await;
+    for _ in 0..if components.is_empty() { 0 } else { MAX_REPEATS } {
+        let local = local_variants(&matrix.transposed_times(&components).await);
+        if local.is_empty() {
+            break;
+        }
+        tracing::info!(
+            variants = local.len(),
+            "leaves regions of long linkage out of its components"
+        );
+        let mut places = 0..;
+        matrix.variants.retain(|_| places.next().is_some_and(|it| !local.contains(&it)));
+        (components, steps) = decompose(&matrix, manifest.samples.len()).await;
+    }
+    for component in &mut components {
+        let spread = (dot(component, component) / samples.len() as f64).sqrt();
+        component.iter_mut().for_each(|value| *value /= spread);
+    }
+    tracing::info!(
+        variants = matrix.variants.len(),
+        steps,
+        "has computed its principal components"
+    );
+    components
+}
+
+/// Returns the leading left singular vectors of `matrix`, which has so many `rows`, at any length, and the
+/// number of steps that they took.
+async fn decompose(matrix: &DosageMatrix, rows: usize) -> (Vec<Vec<f64>>, usize) {
     // ZZ' and Z'Z have the same eigenvalues, so the search takes the smaller.
-    let (rows, columns) = (manifest.samples.len(), matrix.variants.len());
+    let columns = matrix.variants.len();
     let max_steps = (MAX_SEARCH_DOSAGES / (rows * columns).max(1)).clamp(STEPS.start, STEPS.end);
     let mut search = Lanczos::new(rows.min(columns), MAX_SITE_PCS.into(), max_steps);
     let mut steps = 0;
@@ -59,16 +91,8 @@ pub(super) async fn components(
         search.step(products);
         steps += 1;
     }
-    let mut components = search.into_eigenvectors();
-    if rows > columns {
-        components = matrix.times(0..columns, &components).await;
-    }
-    for component in &mut components {
-        let spread = (dot(component, component) / samples.len() as f64).sqrt();
-        component.iter_mut().for_each(|value| *value /= spread);
-    }
-    tracing::info!(variants = columns, steps, "has computed its principal components");
-    components
+    let vectors = search.into_eigenvectors();
+    (if rows > columns { matrix.times(0..columns, &vectors).await } else { vectors }, steps)
 }
 
 fn evenly_spaced(length: usize, max_count: usize) -> impl Iterator<Item = usize> {

@@ -6,6 +6,7 @@
 
 mod decomposition;
 mod lanczos;
+mod long_linkage;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -57,7 +58,8 @@ impl SitePcCache {
 }
 
 fn name_of_people(manifest: &SiteManifest, withdrawn: &[usize]) -> String {
-    Digest::of("cofit people of site PCs", &(manifest.digest, withdrawn)).to_string()
+    // The text differs from that of releases up to 0.5.0, whose components may be regions of long linkage.
+    Digest::of("cofit people of genome-wide site PCs", &(manifest.digest, withdrawn)).to_string()
 }
 
 /// All that a scan's components are computed from.
