@@ -3,6 +3,7 @@
 import json
 
 import numpy as np
+import pandas as pd
 import pytest
 from known_issues.study import Study, snps, variant_id
 from oracle import read_results
@@ -125,3 +126,21 @@ def test_case_frequencies_are_right_and_never_give_one_sites_mean(study):
                 assert abs(float(row[name]) * 2 * len(chosen) - chosen.sum()) < len(study.sites)
                 shown.add(pattern_of(variant))
     assert shown == {"nobody", "all sites' cases", "b"}
+
+
+def test_people_without_weight_fill_no_frequency_of_the_cases(tmp_path):
+    study = Study(tmp_path, snps(6), sites=4, people=900)
+    table, random = study.table, study.random
+    table["batch"] = 1 + table.index % 3
+    has_weight = (table.batch != 3).to_numpy()
+    table["ill"] = 1 * ((random.random(len(table)) < 0.3) & has_weight)
+    for variant in study.dosages:
+        dosages = random.binomial(2, np.where(has_weight, 0.15, 0.6))
+        study.dosages[variant] = np.where(random.random(len(table)) < 0.1, np.nan, dosages)
+    with Cluster(study.write(), tmp_path / "state") as cluster:
+        export = cluster.scan("--pheno", "ill", "--site-cat-covar", "batch", "--case-freq")
+    rows = pd.read_csv(export, sep="\t")
+    for row, dosages in zip(rows.itertuples(), map(pd.Series, study.dosages.values()), strict=True):
+        fills = dosages.where(has_weight).groupby(study.home).transform("mean")
+        alleles = dosages.fillna(fills)[table.ill == 1].sum()
+        assert 2 * table.ill.sum() * row.ALT_FREQ_CASES == pytest.approx(alleles, abs=4.01)

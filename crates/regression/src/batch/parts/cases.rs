@@ -70,8 +70,9 @@ pub(in crate::batch) async fn frequencies(
         let others = &column.weightless;
         let fill = match own_calls(column) {
             0 => column.mean,
-            _ if others.all_called() == 0 => column.genotype.fill,
-            called => (column.own.dosage + others.all_dosage()) / f64::from(called),
+            _ if column.own.called > 0 => column.genotype.fill,
+            // Nobody with weight has a call here, so the fit has no mean of this site's.
+            called => others.all_dosage() / f64::from(called),
         };
         let dithers = dithers(model.part_rules.rounding_key, column.variant);
         for status in 0..opened_totals(column, samples) {
