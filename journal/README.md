@@ -29,6 +29,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [flagging-credible-sets](flagging-credible-sets.md) | What can be said of a set whose causal variant may be withheld, or absent at some sites? |
 | [finishing-fine-mapping](finishing-fine-mapping.md) | How does a search go on past withheld rows, polygenic offsets, uncalled leads and withdrawals? |
 | [fits-and-scores](fits-and-scores.md) | Why is a fit a scan of no variants, and why can no analyst choose a score's weights? |
+| [versions-of-data](versions-of-data.md) | How does a reader know that two results have one version of the sites' data? |
 | [study-report](study-report.md) | What does a study's report hold in memory, replace and leave out? |
 | [a-paper-from-the-manual](a-paper-from-the-manual.md) | Can a newcomer carry out a multi-ancestry paper from the manual, and at what cost in holds? |
 | [private-folders](private-folders.md) | How are people's data kept from a machine's other users, in existing installations too? |

@@ -12,9 +12,7 @@
 | `study export` failed for a complete study with a fit. | `export_all` counts the fit as a failure. |
 | `verify` rejected a sound export from a pipe. | It opens its file twice. |
 | Adding the advised `--no-site-intercepts` under the same key returned the failed scan. | `asks_the_same_as` ignores that option. |
-| `fit` refused its own request key after any freeze. | It lacks the search for earlier scans that `scan submit` has. |
 | After `2>&1 \| head -1`, exports and reports exited with 101, half written. | Notices use `eprintln!`, which panics. |
-| `fit --study` showed no notice, not even that a score was trained on the same people. | `write_study` does not print them. |
 | `scan results` wrote plain text to `.xlsx`, `.csv` and `.zst`, and an interrupted export left its draft. | Unknown extensions mean TSV. |
 | `history consent` took no scan's name. | It knows only ids. |
 | Closing the terminal of `cofit demo` left 31 processes. | It handles only Ctrl-C. |
@@ -29,21 +27,13 @@
 
 **Fix.** None has been tried in the program. Each is a small change of its own.
 
-## Known issue: Smaller broken promises, rank 22
-
-**`fit --study` shows none of its fits' notices,** not even that a score was trained on the same people, which makes it predict far too well.
-
-**Meanwhile.** Read each fit's `cofit scan status`.
-
-**Shown by.** `test_a_study_of_fits_shows_their_notices`
-
 ## Known issue: Smaller broken promises, rank 24
 
-**A request key can return the wrong answer to a repeat.** `fit` refuses its own key after any freeze, and a failed scan is returned although `--no-site-intercepts` was added.
+**A request key can return the wrong answer to a repeat.** A failed scan is returned although `--no-site-intercepts` was added.
 
 **Meanwhile.** Use a new key.
 
-**Shown by.** `test_a_fit_keeps_its_request_key_across_a_freeze`, `test_a_key_does_not_return_the_scan_that_an_added_option_should_mend`
+**Shown by.** `test_a_key_does_not_return_the_scan_that_an_added_option_should_mend`
 
 ## Known issue: Smaller broken promises, rank 26
 

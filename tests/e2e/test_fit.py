@@ -30,6 +30,8 @@ def draw(folder):
     onset, end = random.exponential(10 * np.exp(-risk)), random.uniform(2, 12, count)
     table["died"], table["years"] = 1 * (onset < end), np.minimum(onset, end).round(1) + 0.1
     table["partial"] = table.x.mask(random.random(count) < 0.3)
+    table["ratio"] = (0.87 + table.x / 100).round(6)
+    table["spared"] = table.ill * (table.diet != "fish")
     return study
 
 
@@ -138,6 +140,36 @@ def test_deciles_are_those_of_each_site(cluster, tmp_path):
     assert_terms(table, pooled(people, "ill", levels, by_site(people)), people)
 
 
+@pytest.mark.parametrize(
+    "trait, options",
+    [("spared", []), ("y", ["--keep-if", "diet!=fish"])],
+    ids=["no case", "filter"],
+)
+def test_a_reference_level_without_people_gives_way_to_the_next(cluster, tmp_path, trait, options):
+    people, model = cluster.people.query("diet != 'fish'"), ["--cat-covar", "diet", *options]
+    model = ["--pheno", trait, "--covar", "sex", "--site-intercepts", *model]
+    if cluster.outcome(scan := cluster.submit(*model, "--no-variants"))["state"] == "held":
+        cluster.approve(scan)
+    table = fit(cluster, tmp_path, "--scan", scan)
+    assert list(table.TERM) == ["sex", "diet=plants vs meat"]
+    shared = np.column_stack([people.sex, people.diet == "plants"])
+    assert_terms(table, pooled(people, trait, shared, by_site(people)), people)
+
+
+def test_an_exposure_in_small_units_loses_no_digits(cluster, tmp_path):
+    people, model = cluster.people, "--site-intercepts --exposure ratio --instrument gene".split()
+    (row,) = fit(cluster, tmp_path, "--pheno", "y", *model).itertuples()
+    design = np.column_stack([people.gene, by_site(people)])
+    on_trait, on_exposure = np.linalg.lstsq(design, people[["y", "ratio"]])[0][0]
+    assert row.BETA == pytest.approx(on_trait / on_exposure, rel=0, abs=1e-6)
+
+
+def test_a_scan_of_ranked_residuals_has_no_terms(cluster, tmp_path):
+    scan = cluster.submit("--pheno", "y", "--covar", "age", "--rint-residuals")
+    with pytest.raises(Failed, match="regressed out of its trait"):
+        fit(cluster, tmp_path, "--scan", scan)
+
+
 def test_mendelian_randomisation_is_two_stage_least_squares(cluster, tmp_path):
     people = cluster.people.dropna(subset="partial")
     model = ["--covar", "age", "--site-intercepts", "--exposure", "partial", "--instrument", "gene"]
@@ -218,6 +250,7 @@ def test_a_fit_outlives_a_restart(cluster, tmp_path):
         (["--covar", "nothing"], "nothing"),
         (["--covar", "decile(x)"], "goes in --cat-covar"),
         (["--covar", "age", "--polygenic"], "--polygenic"),
+        (["--covar", "age", "--rint-residuals"], "regressed out of its trait"),
         ([], "no shared covariate"),
     ],
 )

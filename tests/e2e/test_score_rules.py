@@ -92,7 +92,7 @@ def verdict(cluster: Cluster, options: str) -> str:
         ("--no-variants --site-covar log(WIDE)", "cannot be part of log(WIDE)"),
         ("--no-variants --covar rint(NINE)", "has under 10 variants"),
         ("--no-variants --cat-covar decile(ONE)", "has under 10 variants"),
-        ("--no-variants --pheno ONE --rint-residuals", "has under 10 variants"),
+        ("--pheno ONE --rint-residuals", "has under 10 variants"),
         ("--no-variants --site-covar ONE", "over a tenth of its variance"),
         ("--covar NINE", "over a tenth of its variance"),
         ("--pheno ONE", "over a tenth of its variance"),

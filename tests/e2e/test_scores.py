@@ -306,3 +306,35 @@ def test_a_score_of_any_format_is_right_although_a_worker_dies(tmp_path):
     ]
     people = pd.concat(tables).rename(columns={"height": "y"}).dropna(subset=["y", "age"])
     assert_terms(table, pooled(people, "y", people[["age", "PGS1"]], by_site(people)), people)
+
+
+def test_a_study_of_fits_has_one_scores_weights_and_names_a_site_that_lacks_part(tmp_path):
+    study = draw(tmp_path)
+    for variant in COMMON[150:250]:
+        study.dosages[variant][study.at("a")] = np.nan
+    # One site has not measured this trait, which holds its fit.
+    study.table["partial"] = study.table.y.mask(study.at("e")) + study.normal()
+    (plan := tmp_path / "plan.csv").write_text("name,pheno\ny,y\npartial,partial\n")
+
+    def register(sign):
+        rows = public_rows(study).assign(effect_weight=lambda it: sign * it.effect_weight)
+        (scores := study.data / "scores").mkdir(exist_ok=True)
+        prepare(cluster, write_public(tmp_path / "public.txt", rows), scores / "PGS1.weights")
+        cluster.up()
+
+    with Cluster(study.write(), tmp_path / "state") as cluster:
+        cluster.wait(cluster.submit("--pheno", "y", "--covar", "age", "--name", "base"))
+        register(-1)
+        cluster.run("study", "submit", plan, "--name", "phewas", "--no-variants", *MODEL)
+        assert [cluster.outcome(it)["state"] for it in ("y", "partial")] == ["complete", "held"]
+        register(1)
+        cluster.rebuild()
+        if cluster.outcome("partial")["state"] == "held":
+            cluster.approve("partial")
+        cluster.wait("partial")
+        out = tmp_path / "fits.tsv"
+        done = cluster.run("fit", "--study", "phewas", "--out", out, check=False)
+    assert done.returncode and "different weights for the score PGS1" in done.stderr
+    assert set(pd.read_csv(out, sep="\t").NAME) == {"y"}
+    lacking = [it for it in done.stderr.splitlines() if "of the variance of the score PGS1" in it]
+    assert len(lacking) == 1 and "site a" in lacking[0], done.stderr

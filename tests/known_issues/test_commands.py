@@ -73,7 +73,6 @@ def test_no_plain_text_is_written_under_a_workbooks_name(cluster, tmp_path):
     require(not (out.exists() and b"\tBETA\t" in out.read_bytes()), "the workbook is a TSV file")
 
 
-@known_issue("`fit` does not look for its key's request on an earlier freeze")
 def test_a_fit_keeps_its_request_key_across_a_freeze(start, tmp_path):
     cluster = start(Study(tmp_path, sites=3).write())
     words = ("fit", "--pheno", "y", "--covar", "age", "--request-key", "once", "--out")
@@ -82,7 +81,6 @@ def test_a_fit_keeps_its_request_key_across_a_freeze(start, tmp_path):
     require_success(cluster.run(*words, tmp_path / "second.tsv", check=False))
 
 
-@known_issue("`fit --study` prints no fit's notices")
 def test_a_study_of_fits_shows_their_notices(start, tmp_path):
     study = Study(tmp_path)
     study.table["ill"] = 1 * ((study.table.y > 0.5) & ~study.at("a"))

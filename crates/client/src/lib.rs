@@ -18,6 +18,7 @@
 //! assert_ne!(cofit_client::fresh_nonce(), cofit_client::fresh_nonce());
 //! ```
 
+pub mod agreement;
 mod approver;
 mod connection;
 mod copied_rows;

@@ -1,16 +1,17 @@
 //! Decides from their signed requests and plans whether scans can be combined, and how their strata are ordered.
 //!
 //! Two scans count as disjoint only if that follows from what was asked: they analyse people at different sites,
-//! or their conditions on some column exclude each other.
+//! or their conditions on one version of some column exclude each other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::{Analysis, Condition, Family, SiteSet};
 use cofit_phenotypes::usual_label;
 use cofit_protocol::analyst::{ScanState, Snapshot};
-use cofit_protocol::{Certified, Plan, ScanId, ScanRequest, keys};
+use cofit_protocol::{Certified, DataVersion, Plan, ScanId, ScanRequest, keys};
 use cofit_report::Results;
 
+use crate::agreement::{Estimand, UNVERSIONED, check_same_data};
 use crate::reader::document;
 use crate::{CoordinatorApi, Error, FrozenVariants, ScanReader, untrusted};
 
@@ -27,6 +28,8 @@ pub struct Stratum {
     /// The sites at which it analysed anybody.
     sites: SiteSet,
     covariate_means: BTreeMap<usize, f64>,
+    /// The data of each of its plans that records them.
+    data: Vec<DataVersion>,
 }
 
 /// Disjoint scans of one trait, in ascending order.
@@ -68,17 +71,52 @@ impl Stratum {
                 family: cohort.family(),
                 sites: SiteSet::default(),
                 covariate_means: plan.covariate_means,
+                data: Vec::new(),
             });
+            stratum.data.extend(plan.data);
             stratum.sites =
                 stratum.sites.iter().chain(cohort.contributing.iter()).cloned().collect();
         }
         Ok(found)
     }
 
-    /// Returns whether nobody can be in both scans.
-    pub fn is_disjoint_from(&self, other: &Self) -> bool {
-        !self.sites.iter().any(|site| other.sites.index_of(site).is_some())
-            || self.conditions().any(|(column, _)| self.is_parted_by(column, other))
+    /// Checks that both scans estimate the same effect in disjoint sets of people. An error follows their names.
+    fn check_against(&self, other: &Self) -> Result<(), String> {
+        let mut settings = self.estimand(other).scale.into_iter().zip(other.estimand(self).scale);
+        if let Some(((option, a), (_, b))) = settings.find(|(a, b)| a != b) {
+            return Err(format!(
+                "estimate different effects, since {option} is {a:?} in one and {b:?} in the other. \
+                 Combine only scans of one trait and model"
+            ));
+        }
+        let check_data = |columns: Vec<&str>| {
+            let same = check_same_data(&self.data, &other.data, columns);
+            same.map_err(|how| format!("{how}. Scan both on the sites' present data"))
+        };
+        if !self.sites.iter().any(|site| other.sites.contains(site)) {
+            return check_data(Vec::new());
+        }
+        let parting = self.conditions().map(|it| it.0).filter(|it| self.is_parted_by(it, other));
+        match parting.map(|column| check_data(vec![column])).min() {
+            Some(Ok(())) => check_data(self.request.outcome_columns().collect()),
+            Some(Err(how)) => Err(format!("may overlap in their people, because they {how}")),
+            None => {
+                Err("may overlap in their people, who would count twice. Combine only scans of \
+                         different sites, or of different levels or bands of one column, as `--by` \
+                         makes them"
+                    .into())
+            }
+        }
+    }
+
+    fn estimand(&self, other: &Self) -> Estimand<'_> {
+        Estimand::of(&self.request, self.family, &other.request)
+    }
+
+    /// Returns whether the column's labels have no order, even if they are numbers.
+    fn is_categorical(&self, column: &str) -> bool {
+        self.request.labels.is_unordered_stratum
+            || self.data.iter().filter_map(|it| it.column(column)).any(|it| it.is_categorical)
     }
 
     fn is_parted_by(&self, column: &str, other: &Self) -> bool {
@@ -114,20 +152,6 @@ impl Stratum {
         let place = self.request.analysis.covariates.iter().position(|it| it == column);
         let only_value = self.band_of(column).filter(|[low, high]| low == high).map(|ends| ends[0]);
         only_value.or_else(|| self.covariate_means.get(&place?).copied())
-    }
-
-    /// Returns what must be equal in scans whose effects are on one scale, each with the option that sets it.
-    fn effect(&self) -> [(&str, String); 5] {
-        let analysis = &self.request.analysis;
-        let mut conditioning = Vec::from_iter(analysis.conditioning.iter().map(|it| &*it.name));
-        conditioning.sort_unstable();
-        [
-            ("--pheno", analysis.phenotype.clone()),
-            ("--model", analysis.model_name(self.family).into()),
-            ("--coding", analysis.options.coding.to_string()),
-            ("--rint-residuals", analysis.options.rint_residuals.to_string()),
-            ("--condition", conditioning.join(",")),
-        ]
     }
 }
 
@@ -171,23 +195,30 @@ pub fn check_combinable<'a>(scans: impl IntoIterator<Item = &'a Stratum>) -> Res
     let scans = Vec::from_iter(scans);
     for (place, one) in scans.iter().enumerate() {
         for other in &scans[..place] {
-            let both = format!("scans {} and {}", other.name, one.name);
-            let mut settings = other.effect().into_iter().zip(one.effect());
-            if let Some(((option, a), (_, b))) = settings.find(|(a, b)| a != b) {
-                return Err(format!(
-                    "{both} estimate different effects, since {option} is {a:?} in one and {b:?} in the \
-                     other. Combine only scans of one trait and model"
-                ));
-            }
-            if !one.is_disjoint_from(other) {
-                return Err(format!(
-                    "{both} may overlap in their people, who would count twice. Combine only scans of \
-                     different sites, or of different levels or bands of one column, as `--by` makes them"
-                ));
-            }
+            let problem = |how| format!("scans {} and {} {how}", other.name, one.name);
+            other.check_against(one).map_err(problem)?;
         }
     }
     Ok(())
+}
+
+/// Returns what a reader should know of `scans` that [can be combined](check_combinable).
+pub fn notices<'a>(scans: impl IntoIterator<Item = &'a Stratum>) -> Vec<String> {
+    let scans = Vec::from_iter(scans);
+    let mut differing = BTreeSet::new();
+    for (one, other) in scans.iter().zip(scans.iter().skip(1)) {
+        let (ours, theirs) = (one.estimand(other).adjustments, other.estimand(one).adjustments);
+        differing.extend(ours.symmetric_difference(&theirs).copied());
+    }
+    differing.retain(|term| !scans.iter().any(|it| it.conditions_on(term).next().is_some()));
+    let adjusted = (!differing.is_empty()).then(|| {
+        let terms = Vec::from_iter(differing).join(", ");
+        format!(
+            "only some of the scans are adjusted by {terms}, which can make their effects differ"
+        )
+    });
+    let is_unversioned = scans.len() > 1 && scans.iter().all(|it| it.data.is_empty());
+    adjusted.into_iter().chain(is_unversioned.then(|| UNVERSIONED.into())).collect()
 }
 
 impl Strata {
@@ -221,7 +252,7 @@ impl Strata {
             (ends(a), label(a)).partial_cmp(&(ends(b), label(b))).expect("no end is NaN")
         });
         let are_ordered =
-            are_numeric && !scans.iter().any(|it| it.request.labels.is_unordered_stratum);
+            are_numeric && !(has_labels && scans.iter().any(|it| it.is_categorical(name)));
         let means: Option<Vec<_>> = scans.iter().map(|it| it.mean_of(name)).collect();
         let lacks_means = are_ordered && scans.len() > 2 && means.is_none();
         let numbers = Vec::from_iter((0..scans.len()).map(|place| place as f64));

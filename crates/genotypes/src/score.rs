@@ -61,12 +61,25 @@ impl ScoreWeights {
 
     /// Returns the largest share that one variant has of the score's variance, if the variants are not linked.
     pub fn largest_share(&self) -> f64 {
-        let variances = self
-            .weights
-            .iter()
-            .map(|it| it.weight * it.weight * it.frequency * (1.0 - it.frequency));
+        let variances = self.variances();
         let total: f64 = variances.clone().sum();
         if total > 0.0 { variances.fold(0.0, f64::max) / total } else { 1.0 }
+    }
+
+    /// Returns `count` variants in ascending order, each of which stands for an equal share of the score's variance,
+    /// without regard to linkage. A variant with a larger share comes several times.
+    pub fn sample_by_variance(&self, count: usize) -> Vec<VariantIndex> {
+        let step = self.variances().sum::<f64>() / count as f64;
+        let (mut sample, mut passed) = (Vec::new(), 0.0);
+        for (weight, variance) in self.weights.iter().zip(self.variances()) {
+            passed += variance;
+            sample.resize(((passed / step).round() as usize).min(count), weight.variant);
+        }
+        sample
+    }
+
+    fn variances(&self) -> impl Iterator<Item = f64> + Clone {
+        self.weights.iter().map(|it| it.weight * it.weight * it.frequency * (1.0 - it.frequency))
     }
 
     /// Returns the text of the file. `notes` are further keys and values for its head, which only people read.

@@ -9,7 +9,6 @@ use cofit_core::decode::decode_within;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_LEVELS, MAX_MESSAGE_BYTES, MIN_SAMPLES};
-use crate::table::Entry;
 use crate::{ModelError, PhenotypeTable, label_counts};
 
 /// The levels of a column, at one site or at several.
@@ -42,7 +41,7 @@ impl ColumnLevels {
         Self {
             labels: named.map(|(label, _)| label).collect(),
             has_many_values,
-            is_categorical: matches!(table.entry(column), Some(Entry::Categorical(_))),
+            is_categorical: table.is_categorical(column),
         }
     }
 

@@ -45,6 +45,8 @@ pub struct PlanOutline {
     pub pins: Option<PlanPins>,
     /// The pooled mean of each shared covariate that the model kept, by its place in the request.
     pub covariate_means: BTreeMap<usize, f64>,
+    /// The version of the sites' data, unless a release up to 0.5.0 made the plan.
+    pub data: Option<crate::DataVersion>,
     /// The warnings that the analyst should read.
     pub notices: Vec<String>,
     /// What the sites' settings allowed.
@@ -133,12 +135,15 @@ impl Plan {
             }
             _ => Default::default(),
         };
-        let covariate_means = match &self.verdict {
-            Verdict::Admitted(admitted) => admitted.null_model.covariate_means().collect(),
-            _ => BTreeMap::new(),
+        let (covariate_means, data) = match &self.verdict {
+            Verdict::Admitted(it) => {
+                (it.null_model.covariate_means().collect(), it.details.0.data.clone())
+            }
+            _ => Default::default(),
         };
         PlanOutline {
             covariate_means,
+            data,
             scan: self.scan,
             sites: self.sites.clone(),
             cohort,

@@ -213,6 +213,13 @@ pub struct PlanDetails {
     /// The people who count in `N` without weight in the fit, if there are any.
     #[n(7)]
     pub weightless: Option<Weightless>,
+    /// The version of the sites' data. Releases up to 0.5.0 did not record it.
+    #[n(8)]
+    pub data: Option<crate::DataVersion>,
+    /// For each shared categorical covariate, the places of the levels in which nobody has weight. Releases up to
+    /// 0.5.0 did not record them.
+    #[cbor(n(9), default)]
+    pub empty_levels: Vec<Vec<u32>>,
 }
 
 /// The people of a scan who have no weight in its fit, as at a site without cases.

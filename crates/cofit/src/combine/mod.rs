@@ -115,6 +115,7 @@ impl CombinedArgs {
             );
             inputs.push(Input::of_scan(label.clone(), &results)?);
         }
+        notices.extend(cofit_client::strata::notices(scans.iter().map(|it| &it.1)));
         let FrozenVariants { list, .. } = list;
         Ok(Fetched { list, inputs, notices: notices.into_iter().collect() })
     }

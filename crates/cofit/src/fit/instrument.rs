@@ -4,13 +4,15 @@
 //! the trait, given the instrument. Two-stage least squares then has β = b₁ / b₂, with the variance
 //! (s₁² + (β² − 2cβ) s₂²) / b₂².
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use cofit_client::agreement::{UNVERSIONED, check_same_data};
 use cofit_core::{Condition, Estimate, Expression, Family, Filter};
 use cofit_protocol::{Fit, ScanRequest};
 use cofit_regression::student_log10p;
 use cofit_report::real_text;
 
 use super::table::{Row, cells};
+use crate::output::print_notice;
 
 /// The columns of the table. `F` is the instrument's strength.
 pub(super) const COLUMNS: [&str; 10] =
@@ -26,10 +28,7 @@ pub(super) fn requests(
     instrument: &str,
 ) -> Result<Vec<ScanRequest>> {
     let analysis = &mut plain.analysis;
-    ensure!(
-        !analysis.is_cox() && !analysis.options.rint_residuals,
-        "--exposure cannot go with --model cox or --rint-residuals; leave those out"
-    );
+    ensure!(!analysis.is_cox(), "--exposure cannot go with --model cox; leave that out");
     for text in [&analysis.phenotype.clone(), exposure] {
         let columns = Expression::parse(text).map_err(anyhow::Error::msg)?.columns();
         let present = |it: &str| Filter { column: it.into(), condition: Condition::Present };
@@ -54,13 +53,23 @@ pub(super) fn requests(
 /// Returns the exposure's row, from the fits of the [`requests`]. For a binary trait it has only the ratio, and
 /// the test of the instrument's effect on the trait.
 pub(super) fn row(exposure: &str, fits: &[Fit]) -> Result<Row> {
+    for fit in &fits[1..] {
+        let columns = fits.iter().flat_map(|it| &it.data).flat_map(|it| &it.columns);
+        check_same_data(fits[0].data.as_slice(), fit.data.as_slice(), columns.map(|it| &*it.name))
+            .map_err(|how| {
+                anyhow!("the three fits {how}. Fit them again, with a new request key")
+            })?;
+    }
+    if fits[0].data.is_none() {
+        print_notice(UNVERSIONED);
+    }
     ensure!(
         fits.iter().all(|it| it.cohort.people == fits[0].cohort.people),
         "the three fits analysed different people, as when an expression is undefined for some; \
          leave those out with --keep-if"
     );
     let term = |fit: &Fit, place: usize| {
-        let (name, estimate) = &fit.terms[place];
+        let (name, estimate) = (&fit.terms[place].0, fit.unrounded[place]);
         estimate.with_context(|| format!("{name} is collinear with the covariates; drop those"))
     };
     let (outcome, first_stage) = (term(&fits[0], 0)?, term(&fits[1], 0)?);
@@ -86,6 +95,6 @@ pub(super) fn row(exposure: &str, fits: &[Fit]) -> Result<Row> {
             _ => {}
         }
     }
-    row.push(Some(real_text(first_stage.chisq)));
+    row.push(fits[1].terms[0].1.map(|rounded| real_text(rounded.chisq)));
     Ok(row)
 }

@@ -3,19 +3,21 @@
 mod instrument;
 pub(crate) mod table;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
+use cofit_client::agreement::check_same_data;
 use cofit_client::{Analyst, require_whole_study, snapshot};
 use cofit_protocol::analyst::{ScanState, ScanStatus};
-use cofit_protocol::{Fit, ScanId, ScanRequest};
+use cofit_protocol::{DataVersion, Fit, ScanId, ScanRequest};
 use cofit_report::write_plain_table;
 use serde_json::json;
 
 use crate::config::AnalystProfile;
-use crate::output::Printer;
+use crate::output::{Printer, print_notice};
 use crate::scan::export::check_table_name;
-use crate::scan::{ModelArgs, SubmitArgs, follow, full_id, requests};
+use crate::scan::{ModelArgs, SubmitArgs, follow, full_id, requests, requests_on_earlier};
 use crate::shown::note_shown;
 
 /// The text that follows the options in `cofit fit --help`.
@@ -24,6 +26,10 @@ Example:
   cofit fit --pheno disease --covar 'age,sex,rint(PGS000018)' --site-pcs 10 --out disease.tsv
 
 For many traits, submit a study with --no-variants, and write its table with --study.";
+
+/// Why `--rint-residuals` leaves a model without estimates, in a phrase that follows the model.
+pub(crate) const RESIDUALS_HAVE_NO_TERMS: &str = "has the covariates regressed out of its trait, which \
+    leaves them no effect to estimate; fit rint(TRAIT) instead";
 
 /// The options of `cofit fit`.
 #[derive(clap::Args)]
@@ -75,7 +81,14 @@ pub(crate) async fn run(args: FitArgs, profile: &AnalystProfile, output: &Printe
         (None, pheno) => {
             let pheno = pheno.clone().context("name a trait with --pheno")?;
             let options = SubmitArgs::of_fit(pheno, args.sites, args.name, args.model);
-            let request = requests(analyst, &options).await?.remove(0);
+            let earlier = match &args.request_key {
+                Some(key) => analyst.request_with_key(key).await?,
+                None => None,
+            };
+            let request = match earlier {
+                Some(it) => requests_on_earlier(analyst, &options, it.body.freeze).await?.remove(0),
+                None => requests(analyst, &options).await?.remove(0),
+            };
             let model = &request.analysis;
             ensure!(
                 model.covariates.len() + model.categorical.len() + model.conditioning.len() > 0
@@ -122,7 +135,12 @@ async fn submit(
             |key: &String| if place == 0 { key.clone() } else { format!("{key}/{place}") };
         request.labels.request_key = key.as_ref().map(numbered);
     }
+    // The requests are submitted in order, so those that an earlier command has submitted come first.
     let mut ids = Vec::new();
+    for key in all.iter().filter_map(|it| it.labels.request_key.as_ref()) {
+        let Some(earlier) = analyst.request_with_key(key).await? else { break };
+        ids.push(earlier.id());
+    }
     while ids.len() < all.len() {
         ids.extend(analyst.submit_some(&all[ids.len()..]).await?);
     }
@@ -158,10 +176,7 @@ async fn wait_for_all(analyst: &mut Analyst, ids: &[ScanId]) -> Result<Vec<Fit>>
 }
 
 /// Returns a scan's fit, or else why it has none, in a phrase that follows its name.
-pub(crate) async fn read(
-    analyst: &mut Analyst,
-    status: &ScanStatus,
-) -> Result<Result<Fit, String>> {
+async fn read(analyst: &mut Analyst, status: &ScanStatus) -> Result<Result<Fit, String>> {
     if status.dry_run {
         return Ok(Err("is a dry run".into()));
     } else if status.state != ScanState::Complete {
@@ -173,9 +188,40 @@ pub(crate) async fn read(
         return Ok(Err(
             "has offsets, and so a model for each chromosome; fit it without them".into()
         ));
+    } else if scan.request.body.analysis.options.rint_residuals {
+        return Ok(Err(format!("has --rint-residuals, and so {RESIDUALS_HAVE_NO_TERMS}")));
     }
     let fit = cofit_client::fit(analyst, &scan).await?;
     Ok(fit.ok_or("never ran on all of its sites".into()))
+}
+
+/// The fits of a study that are in its table so far.
+#[derive(Default)]
+pub(crate) struct StudyFits {
+    /// The name and the data of the first fit with each set of scores.
+    scored: Vec<(String, DataVersion)>,
+}
+
+impl StudyFits {
+    /// Returns the table's rows for one more scan, or else why it has none, in a phrase that follows its name.
+    pub(crate) async fn rows(
+        &mut self,
+        analyst: &mut Analyst,
+        scan: &ScanStatus,
+    ) -> Result<Result<Vec<table::Row>, String>> {
+        let fit = read(analyst, scan).await?;
+        Ok(fit.and_then(|fit| {
+            for (name, data) in &self.scored {
+                check_same_data(fit.data.as_slice(), std::slice::from_ref(data), [])
+                    .map_err(|how| format!("and {name} {how}; see `cofit study rerun`"))?;
+            }
+            let is_new = |new: &DataVersion| self.scored.iter().all(|it| it.1.scores != new.scores);
+            if let Some(data) = fit.data.clone().filter(is_new) {
+                self.scored.push((scan.name.clone().unwrap_or(scan.id.to_string()), data));
+            }
+            Ok(table::named_rows(scan, &fit).collect())
+        }))
+    }
 }
 
 /// Writes the terms of each scan of a study, and then fails if any has none.
@@ -187,14 +233,19 @@ async fn write_study(
 ) -> Result<()> {
     let scans = crate::study::wait_for_all(analyst, study).await?;
     require_whole_study(study, &scans)?;
-    let (mut rows, mut problems) = (Vec::new(), Vec::new());
+    let (mut rows, mut problems, mut fits) = (Vec::new(), Vec::new(), StudyFits::default());
+    let mut notices = BTreeMap::<_, Vec<_>>::new();
     for scan in &scans {
-        match read(analyst, scan).await? {
-            Ok(fit) => rows.extend(table::named_rows(scan, &fit)),
-            Err(problem) => {
-                problems.push(format!("{} {problem}", scan.name.as_ref().unwrap_or(&scan.id.0)))
-            }
+        let name = scan.name.as_ref().unwrap_or(&scan.id.0).as_str();
+        match fits.rows(analyst, scan).await? {
+            Ok(more) => rows.extend(more),
+            Err(problem) => problems.push(format!("{name} {problem}")),
         }
+        scan.notices.iter().for_each(|notice| notices.entry(notice).or_default().push(name));
+    }
+    for (notice, names) in notices {
+        let all = (names.len() == scans.len()).then(|| "every fit".into());
+        print_notice(&format!("{}: {notice}", all.unwrap_or_else(|| names.join(", "))));
     }
     if problems.len() == scans.len() {
         bail!(problems.join("\n"));

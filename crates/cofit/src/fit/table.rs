@@ -27,18 +27,18 @@ pub(crate) type Row = Vec<Option<String>>;
 
 /// Returns a row for each term.
 pub(super) fn rows(fit: &Fit) -> Vec<Row> {
-    let row = |(term, estimate): &(String, Option<Estimate>)| {
+    let row = |((term, estimate), unrounded): (&(String, _), &Option<Estimate>)| {
         let is_ranked = matches!(Expression::parse(term), Ok(Expression::Rint(_)));
-        let linear = estimate.filter(|it| it.method == Method::LeastSquares);
+        let linear = unrounded.filter(|it| it.method == Method::LeastSquares);
         let partial_r2 = linear.map(|it| it.chisq / (it.chisq + f64::from(fit.freedom)));
-        let logistic = estimate.filter(|_| is_ranked && linear.is_none() && !fit.is_cox);
+        let logistic = unrounded.filter(|_| is_ranked && linear.is_none() && !fit.is_cox);
         let auc = logistic.zip(fit.cohort.cases).map(|(it, cases)| {
             implied_auc(it.beta, f64::from(cases) / f64::from(fit.cohort.people))
         });
         let fractions = [partial_r2, auc].map(|it| it.map(|it| format!("{it:.6}")));
         [cells(term, *estimate, fit), fractions.into()].concat()
     };
-    fit.terms.iter().map(row).collect()
+    fit.terms.iter().zip(&fit.unrounded).map(row).collect()
 }
 
 /// Returns the AUC of a score of unit variance that is normal in cases and in controls, and has this log odds
@@ -50,7 +50,7 @@ fn implied_auc(beta: f64, case_share: f64) -> f64 {
 }
 
 /// Returns the rows of a study's `scan`, which start with the [`NAME_COLUMNS`].
-pub(crate) fn named_rows(scan: &ScanStatus, fit: &Fit) -> impl Iterator<Item = Row> {
+pub(super) fn named_rows(scan: &ScanStatus, fit: &Fit) -> impl Iterator<Item = Row> {
     let names = [Some(scan.id.to_string()), scan.name.clone(), Some(scan.phenotype.clone())];
     rows(fit).into_iter().map(move |row| [&names[..], &row].concat())
 }

@@ -63,7 +63,7 @@ pub(crate) struct ModelArgs {
     /// Scan the inverse-normal ranks of the trait's residuals on the covariates, within each site.
     /// Implies --site-intercepts
     #[arg(long)]
-    rint_residuals: bool,
+    pub(super) rint_residuals: bool,
     /// Analyse only the samples that have this value, such as sex=2
     #[arg(long, value_parser = parse_column_value, value_name = "COLUMN=VALUE")]
     stratum: Option<ColumnValue>,

@@ -16,6 +16,7 @@ use super::model::ModelArgs;
 use super::recorded_options::{options_digest, records_others};
 use super::selection::SelectionArgs;
 use super::unconfirmed::AutomaticKey;
+use crate::fit::RESIDUALS_HAVE_NO_TERMS;
 use crate::output::{Printer, table};
 use crate::study::by::{self, By};
 
@@ -339,6 +340,10 @@ async fn requests_on(
         if let Some(option) = option {
             bail!("{option} concerns a scan's variants, and a fit has none; leave it out");
         }
+        ensure!(
+            !args.model.rint_residuals,
+            "a fit with --rint-residuals {RESIDUALS_HAVE_NO_TERMS}"
+        );
     }
     let variants = args.selection.resolve(analyst, freeze).await?;
     let analysis = args.model.resolve(analyst, freeze.digest, &variants).await?;

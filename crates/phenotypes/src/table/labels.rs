@@ -59,6 +59,11 @@ impl PhenotypeTable {
         }
     }
 
+    /// Returns whether the dictionary calls the named column categorical.
+    pub fn is_categorical(&self, name: &str) -> bool {
+        self.levels(name).is_some()
+    }
+
     /// Returns the levels of the named column, if the dictionary calls it categorical.
     pub(super) fn levels(&self, name: &str) -> Option<&Levels> {
         match self.entry(name)? {

@@ -56,6 +56,7 @@ pub(crate) fn plan(body: &[u8]) -> Result<PlanOutline, FormatError> {
     let pins = cohort.as_ref().map(|cohort| PlanPins::new(cohort.family(), &sites, &[]));
     Ok(PlanOutline {
         covariate_means: Default::default(),
+        data: None,
         scan: Digest(old.scan),
         sites,
         cohort,

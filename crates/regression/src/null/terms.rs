@@ -12,9 +12,19 @@ use crate::linalg::PackedTriangle;
 use crate::p_value::{normal_log10p, student_log10p};
 
 impl NullModel {
-    /// Returns the estimate of each of so many `requested` covariates, with Wald's test or Student's. One that
-    /// was dropped as collinear has none. A Cox model's are those of its `cox` fit.
-    pub fn terms(&self, requested: usize, cox: Option<&CoxNull>) -> Vec<Option<Estimate>> {
+    /// Returns the estimate of each of the `contrasts`, with Wald's test or Student's. A contrast is the coefficient
+    /// of one of so many `requested` covariates, less that of any other. One that was dropped as collinear counts as
+    /// zero, and has no estimate by itself. A Cox model's are those of its `cox` fit.
+    pub fn contrasts(
+        &self,
+        requested: usize,
+        contrasts: &[(usize, Option<usize>)],
+        cox: Option<&CoxNull>,
+    ) -> Vec<Option<Estimate>> {
+        let contrasted = |combination: &[f64]| {
+            let raw = self.basis.on_raw_scales(combination, requested).split_off(1);
+            contrasts.iter().map(move |&(one, other)| raw[one] - other.map_or(0.0, |it| raw[it]))
+        };
         let (coefficients, root) = match cox {
             Some(cox) => cox.coefficients_and_covariance_root(),
             None => (&self.coefficients[..], PackedTriangle::identity(self.coefficients.len())),
@@ -26,14 +36,13 @@ impl NullModel {
             }
             Family::Logistic => (Method::MaximumLikelihood, 1.0, 1.0),
         };
-        let mut variances = vec![0.0; requested];
+        let mut variances = vec![0.0; contrasts.len()];
         for row in 0..coefficients.len() {
             let mut direction = root.row(row).to_vec();
             direction.resize(coefficients.len(), 0.0);
-            let parts = self.basis.on_raw_scales(&direction, requested).split_off(1);
+            let parts = contrasted(&direction);
             variances.iter_mut().zip(parts).for_each(|(sum, part)| *sum += part * part);
         }
-        let betas = self.basis.on_raw_scales(coefficients, requested).split_off(1);
         let estimate = |(beta, variance): (f64, f64)| {
             let (beta, se) = (unit * beta, unit * deviation * variance.sqrt());
             let log10p = match self.family {
@@ -42,7 +51,7 @@ impl NullModel {
             };
             (se > 0.0).then_some(Estimate { beta, se, chisq: (beta / se).powi(2), log10p, method })
         };
-        betas.into_iter().zip(variances).map(estimate).collect()
+        contrasted(coefficients).zip(variances).map(estimate).collect()
     }
 
     /// Returns the fit's log-likelihood. A Cox model has the partial one of its `cox` fit, unless an earlier

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -19,6 +20,9 @@ use super::worker_pool::SiteManifest;
 use super::worker_pool::dosage_matrix::DosageMatrix;
 use super::{GatewayState, cache_file};
 use crate::blocking::block_in_place_future;
+
+/// The size of a [`ScoreOutline::sample`]. Derived: a share of a tenth then has a standard error of at most 0.02.
+const SAMPLED_VARIANTS: usize = 256;
 
 /// A score of every sample, or why the site cannot compute it.
 type Outcome = Result<Arc<[f64]>, String>;
@@ -111,6 +115,16 @@ pub(super) struct ScoreOutline {
     pub variants: Vec<VariantIndex>,
     /// See [`ScoreWeights::largest_share`].
     pub largest_share: f64,
+    /// See [`ScoreWeights::sample_by_variance`].
+    pub sample: Vec<VariantIndex>,
+}
+
+impl ScoreOutline {
+    /// Returns whether the score has a variant in `range`.
+    pub(super) fn overlaps(&self, range: &Range<VariantIndex>) -> bool {
+        let first = self.variants.partition_point(|&variant| variant < range.start);
+        self.variants.get(first).is_some_and(|variant| range.contains(variant))
+    }
 }
 
 /// Returns a score's outline, or why the site cannot read its weights. This blocks the thread.
@@ -125,7 +139,9 @@ pub(super) fn outline(
     }
     let weights = read_weights(&site.settings.phenotypes, score, manifest)?;
     let variants = weights.weights.iter().map(|it| it.variant).collect();
-    let outline = Arc::new(ScoreOutline { variants, largest_share: weights.largest_share() });
+    let (largest_share, sample) =
+        (weights.largest_share(), weights.sample_by_variance(SAMPLED_VARIANTS));
+    let outline = Arc::new(ScoreOutline { variants, largest_share, sample });
     outlines.lock().insert(name, outline.clone());
     Ok(outline)
 }

@@ -99,6 +99,7 @@ struct Writer<'a> {
     /// Whether the folder had a report before.
     is_repeat: bool,
     tables: Tables,
+    fits: fit::StudyFits,
     /// The variants of the last scan's freeze, which the next probably has too.
     frozen: Option<FrozenVariants>,
     searches: Searches,
@@ -147,6 +148,7 @@ pub(super) async fn run(analyst: &mut Analyst, args: &ReportArgs, output: &Print
         args,
         thresholds,
         genes,
+        fits: fit::StudyFits::default(),
         is_repeat,
         tables,
         frozen,
@@ -265,9 +267,8 @@ impl Writer<'_> {
         StudyRow::check_name(name).map_err(anyhow::Error::msg)?;
         if scan.variants == 0 || !is_complete(scan) {
             let columns = [&fit::table::NAME_COLUMNS[..], &fit::table::COLUMNS].concat();
-            let fit = fit::read(analyst, scan).await?;
-            let add = |fit| self.tables.fits.extend(&columns, fit::table::named_rows(scan, &fit));
-            found.problem = fit.map(add).err();
+            let rows = self.fits.rows(analyst, scan).await?;
+            found.problem = rows.map(|rows| self.tables.fits.extend(&columns, rows)).err();
             return Ok(None);
         }
         let snapshot = snapshot(analyst, &scan.id).await?;

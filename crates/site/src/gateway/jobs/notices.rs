@@ -8,8 +8,8 @@ use cofit_protocol::Freeze;
 
 use super::columns::SiteData;
 use super::{DeclineReason, GatewayState, VerifiedScan};
-use crate::gateway::reversed_variants;
 use crate::gateway::worker_pool::SiteManifest;
+use crate::gateway::{reversed_variants, scores};
 
 fn uses(scan: &VerifiedScan, range: &Range<VariantIndex>) -> bool {
     let conditioning = &scan.request.analysis.conditioning;
@@ -46,11 +46,14 @@ pub(super) async fn gather(
     let other_model = other_model_warning(&manifest.panel_models, model.as_deref(), models_in_use);
     let conditioning = &scan.request.analysis.conditioning;
     let reversed = reversed_variants::warnings(site, &scan.freeze.record, conditioning);
+    let used = scores::used_by(site, &scan.request.analysis);
+    let outlines = Vec::from_iter(used.iter().flat_map(|it| scores::outline(site, manifest, it)));
+    let is_scored = |range: &_| outlines.iter().any(|score| score.overlaps(range));
     let mut warnings = Vec::new();
     for warning in
         manifest.warnings.iter().cloned().chain(other_model).chain(reversed).chain(others)
     {
-        if concerns(&warning, scan) {
+        if concerns(&warning, scan) || warning.variants.iter().any(is_scored) {
             warning.add_to(&mut warnings);
         }
     }

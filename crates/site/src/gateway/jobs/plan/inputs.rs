@@ -79,7 +79,7 @@ impl Planning<'_> {
                 |mut sum| async move { site.null_fits.agreed(fit_inputs, noise, &mut sum).await };
             side_by_side(&mut sum, object, find_fit).await
         };
-        let warnings = data.inputs.warnings(manifest);
+        let warnings = [data.inputs.warnings(manifest), self.score_warnings().await].concat();
         let warn = |mut sum| async move {
             notices::gather(site, scan, manifest, warnings, &mut sum).await
         };

@@ -7,6 +7,7 @@
 //! it runs only on columns that every site has signed into the history.
 
 mod conditioning;
+mod data_version;
 mod inputs;
 mod null_fit;
 mod record;

@@ -1,6 +1,7 @@
 //! The last step of planning, which pins every site's inputs and makes the record that the sites sign.
 
-use cofit_core::{Columns, Digest, SecureSum, SiteSet, Tagged, side_by_side};
+use cofit_core::{Columns, Covariate, Digest, SecureSum, SiteSet, Tagged, side_by_side};
+use cofit_phenotypes::ResolvedModel;
 use cofit_protocol::history::CheckedScan;
 use cofit_protocol::{Admitted, PlanDetails, Weightless};
 use cofit_regression::WeightlessPeople;
@@ -22,8 +23,10 @@ impl Planning<'_> {
         CheckedInputs { mut notices, fit_inputs, .. }: CheckedInputs,
         sum: &mut impl SecureSum,
     ) -> Result<Admitted, DeclineReason> {
+        let permit = self.site.planning_permits.acquire().await;
+        let version = self.own_version();
         let Self { site, scan, sites, data, checked, .. } = self;
-        let permit = site.planning_permits.acquire().await;
+        let level_sizes = level_sizes(&checked.recipe.model, &columns);
         let digest = columns_digest(site, scan, &columns);
         let pins = (pin, withdrawal_pin(site, scan.digest, data));
         let (own, has_weight) =
@@ -41,10 +44,10 @@ impl Planning<'_> {
         data.keep(site, scan, digest, &columns)?;
         drop((columns, permit));
 
-        let ((all, totals), planes) = side_by_side(
+        let ((all, totals), (planes, version)) = side_by_side(
             sum,
             |mut sum| async move {
-                let counts = vec![own.people.into(), own.cases.into()];
+                let counts = [vec![own.people.into(), own.cases.into()], level_sizes].concat();
                 side_by_side(
                     &mut sum,
                     |mut sum| async move { gather(mine, &mut sum).await },
@@ -52,7 +55,14 @@ impl Planning<'_> {
                 )
                 .await
             },
-            |mut sum| async move { planes::pin(scan, plane_inputs, &mut sum).await },
+            |mut sum| async move {
+                side_by_side(
+                    &mut sum,
+                    |mut sum| async move { planes::pin(scan, plane_inputs, &mut sum).await },
+                    |mut sum| async move { version.pooled(&mut sum).await },
+                )
+                .await
+            },
         )
         .await;
         let ((digests, pins), flags): ((Vec<_>, Vec<_>), Vec<_>) = all.into_iter().unzip();
@@ -75,6 +85,7 @@ impl Planning<'_> {
             sites.difference(&contributing).filter(|it| !whole_sites.contains(it)),
         );
         let (people, cases) = (totals[0] as u32, totals[1] as u32);
+        let empty_levels = empty_levels(&recipe.model, &totals[2..]);
         Ok(Admitted {
             recipe,
             contributing,
@@ -93,10 +104,34 @@ impl Planning<'_> {
                 close_differences: findings.0.close_differences,
                 withdrawals,
                 weightless: (people > 0).then_some(Weightless { people, cases, whole_sites }),
+                data: Some(version),
+                empty_levels,
             }),
             planes: Tagged(planes),
         })
     }
+}
+
+/// Counts this site's people with weight in each level of each shared categorical covariate. The null fit has
+/// opened the totals already.
+fn level_sizes(model: &ResolvedModel, columns: &Columns) -> Vec<i64> {
+    let mut dummies = columns.covariates.iter().skip(model.analysis().covariates.len());
+    let size = |dummy: &Covariate| columns.of_analysed(&dummy.values).iter().sum::<f64>() as i64;
+    let sizes = |levels: &Vec<String>| {
+        let further = Vec::from_iter(dummies.by_ref().take(levels.len().max(1) - 1).map(size));
+        let first = columns.analysed_count() as i64 - further.iter().sum::<i64>();
+        [first].into_iter().chain(further).take(levels.len())
+    };
+    model.levels().iter().flat_map(sizes).collect()
+}
+
+/// Returns the places of each covariate's levels whose pooled [`level_sizes`] are zero.
+fn empty_levels(model: &ResolvedModel, sizes: &[i64]) -> Vec<Vec<u32>> {
+    let mut sizes = sizes.iter();
+    let empty = |levels: &Vec<String>| {
+        (0..levels.len() as u32).filter(|_| sizes.next() == Some(&0)).collect()
+    };
+    model.levels().iter().map(empty).collect()
 }
 
 /// Returns the digest by which a plan pins this site's columns. It is keyed and specific to the

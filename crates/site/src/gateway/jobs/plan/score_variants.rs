@@ -7,8 +7,9 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use cofit_core::{Columns, Digest, SecureSum, VariantIndex};
+use cofit_core::{Columns, Digest, SecureSum, SiteWarning, VariantIndex};
 use cofit_disclosure::MIN_SITES;
+use cofit_disclosure::checks::ColumnSource;
 use cofit_regression::{
     CarrierLimit, DosageCounts, Variation, have_few_suppliers, pass_as_covariates, supplier_sets,
 };
@@ -24,6 +25,8 @@ use crate::gateway::worker_pool::dosage_matrix::DosageMatrix;
 
 /// This many variants, or people, hide each other.
 const MIN_HIDDEN: usize = 10;
+/// A site that lacks this share of a score's variance says so. It is a choice.
+const MIN_NOTED_SHARE: f64 = 0.1;
 /// A site reads at most this many variants to tell its people without a call apart. Counting too few only refuses more.
 const MAX_READS_FOR_MISSING_CALLS: usize = 256;
 /// The number of variants that share their rounds.
@@ -127,6 +130,52 @@ impl Planning<'_> {
         Ok(())
     }
 
+    /// Returns a warning for each score of whose variance this site's people lack a good part. A missing call adds
+    /// nothing to a score, so theirs is another one than the other sites'.
+    pub(super) async fn score_warnings(&self) -> Vec<SiteWarning> {
+        let Self { site, scan, data, .. } = *self;
+        let mut warnings = Vec::new();
+        for score in scores::used_by(site, &scan.request.analysis) {
+            let Ok(outline) = scores::outline(site, &data.manifest, &score) else { continue };
+            // These are the same for every scan, so that no analyst chooses whose calls are counted.
+            let stays = |sample| data.withdrawn().get(sample) != Some(&true);
+            let people = Vec::from_iter((0..data.manifest.samples.len()).map(stays));
+            let mut variants = outline.sample.clone();
+            variants.dedup();
+            let counts = self.counts(&people, &variants).await;
+            let calls =
+                |it| f64::from(counts[variants.partition_point(|other| other < it)].0.called);
+            let possible = people.iter().filter(|&&it| it).count() * outline.sample.len();
+            let lacking = 1.0 - outline.sample.iter().map(calls).sum::<f64>() / possible as f64;
+            if lacking >= MIN_NOTED_SHARE {
+                let verdict = format!(
+                    "its people lack the calls for about {:.0}0% of the variance of the score {}, so \
+                     their scores are less accurate, and the score's effect is underestimated. It can \
+                     import or impute those variants",
+                    10.0 * lacking,
+                    score.name
+                );
+                let detail = format!("the share is {lacking:.2}");
+                warnings.push(SiteWarning::new(&format!("score {}", score.name), verdict, detail));
+            }
+        }
+        warnings
+    }
+
+    /// Returns the counts of the ascending `variants` among `people`, which recent scans may have read.
+    async fn counts(&self, people: &[bool], variants: &[VariantIndex]) -> Vec<Counted> {
+        let Self { site, data, .. } = *self;
+        let cap = site.charter().rules.carriers_counted_per_site();
+        let inputs = (data.manifest.dosage_digest(), people, variants, cap);
+        let count = || async {
+            let _computation = site.computing.begin();
+            let all = DosageMatrix::moments(&site.pool, &data.manifest, people, variants).await;
+            all.into_iter().map(|it| counted(it, cap)).collect()
+        };
+        let counts = site.scores.counts.entry(Digest::of("cofit counts of a score", &inputs));
+        counts.get_or_init(count).await.clone()
+    }
+
     /// Counts what the rows of a score's `variants` leave of it. Each step's round opens two capped numbers of people.
     async fn remainder(
         &self,
@@ -136,24 +185,12 @@ impl Planning<'_> {
         sum: &mut impl SecureSum,
     ) -> Result<Remainder, Stop> {
         let Self { site, data, .. } = *self;
-        let (cap, people) =
-            (site.charter().rules.carriers_counted_per_site(), columns.analysed_count() as u32);
+        let people = columns.analysed_count() as u32;
         let (mut found, mut carriers, mut uncalled) = (Remainder::default(), 0, BTreeSet::new());
         let mut reads = 0..MAX_READS_FOR_MISSING_CALLS;
         for variants in variants.chunks(VARIANTS_PER_STEP) {
-            let key = Digest::of(
-                "cofit counts of a score",
-                &(data.manifest.dosage_digest(), &columns.analysed, variants, cap),
-            );
-            let count = || async {
-                let _computation = site.computing.begin();
-                let all =
-                    DosageMatrix::moments(&site.pool, &data.manifest, &columns.analysed, variants)
-                        .await;
-                all.into_iter().map(|it| counted(it, cap)).collect()
-            };
-            let counts = site.scores.counts.entry(key);
-            let all = Vec::from_iter(variants.iter().copied().zip(counts.get_or_init(count).await));
+            let counts = self.counts(&columns.analysed, variants).await;
+            let all = Vec::from_iter(variants.iter().copied().zip(&counts));
             if found.variants.min(found.carriers) < MIN_HIDDEN {
                 let passing = self.passing(all.clone(), columns, suppliers, sum).await?;
                 found.variants += all.len() - passing.len();
