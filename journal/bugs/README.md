@@ -93,6 +93,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [`--same-people` misses zeros under a logarithm](same-people-misses-zeros.md)
 - [A score shows a withheld variant, or one genotype of a variant](score-shows-withheld-variant.md)
 - [A study can need a second approval](second-approval.md)
+- [A separated level stays in N at a site without cases](separated-level-stays-in-n.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
 - [Some scans cost more CPU with the shared pass](shared-pass-costs-more.md)
 - [A coordinator that has lost its database reads the whole log](slow-takeover.md)
@@ -200,6 +201,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A cancel under a new key never reached the sites](cancel-under-new-key-lost.md)
 - [The carrier filter's total can show one site's number of carriers](carrier-total-shows-one-site.md)
 - [A Cox scan and a few logistic ones showed the case who is alone at risk](case-alone-at-risk.md)
+- [The frequencies in cases and controls are filled from people without weight](case-freq-fills-from-weightless.md)
 - [`--case-freq` showed the few people who had calls at one site](case-freq-shows-few-called.md)
 - [Scans of most of a trait's cases show the allele count of a site without any](cases-show-site-without-cases.md)
 - [Some sets of people that have changed are not compared with all others](changed-sets-not-all-compared.md)
@@ -215,6 +217,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Separated people with a code for missing values stayed in `N`](coded-people-stay-in-n.md)
 - [A column's name was taken for an expression](column-named-like-expression.md)
 - [Participants' values stay on a site's disk](columns-kept-after-scan.md)
+- [Results are combined without proof that they belong together](combined-on-requests-alone.md)
 - [A command hung if its caller had locked the charter's folder](command-hangs-in-locked-folder.md)
 - [A common word for an unknown sex hid halved males](common-unknown-sex-hides-males.md)
 - [A completion that `scan wait` confirmed can be rolled back with no alarm](completion-not-remembered.md)
@@ -287,6 +290,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A damaged record of withdrawals stopped a site, although the ledger had a copy](damaged-withdrawal-record-stays.md)
 - [`local up` removed a site whose folder was a dangling link](dangling-link-removes-site.md)
 - [A keeper whose disk has died is never replaced while its gateway runs](dead-keeper-never-replaced.md)
+- [Levels are compared with the last if the first has nobody](deciles-change-reference.md)
 - [`0,5` and `0.5` become two levels](decimal-comma-makes-two-levels.md)
 - [A declared label such as null is missing](declared-label-taken-for-missing.md)
 - [Declaring an unknown sex holds the scan that asked for it](declared-sex-holds-scan.md)
@@ -391,6 +395,9 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Firth's fit could end at another maximum](firth-other-maximum.md)
 - [Firth's fit of a faint proxy of the sites' own columns was off by up to 1.4e-5](firth-proxy-of-own-columns.md)
 - [A scan could fail as "cannot be fitted accurately" although a fit exists](fit-called-inaccurate.md)
+- [A fit hides that a site lacks most of its score](fit-hides-missing-part-of-score.md)
+- [A fit of ranked residuals gives every term no effect](fit-of-residuals-is-null.md)
+- [A fit refuses its own request key after a freeze](fit-refuses-its-own-key.md)
 - [Three fixes to shared positions harmed sound files](fixes-to-indels-harmed-sound-files.md)
 - [A flat penalised likelihood magnified the rounding in Firth's fit](flat-firth-magnifies-rounding.md)
 - [One flipped bit in a note of the charter stopped every coordinator](flipped-charter-note-stops-ledger.md)
@@ -676,6 +683,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A store shrinks when one file of a pattern is away](pattern-shrinks-store.md)
 - [A store shrinks if its settings are named another way](pattern-under-other-spelling.md)
 - [The series can lead Firth's null model to another maximum](penalised-null-uses-series.md)
+- [A PheWAS shows no notices](phewas-hides-notices.md)
 - [A pid file begins with spaces](pid-file-begins-with-spaces.md)
 - [A scan that 0.5.0 had begun went on without the new checks](plans-of-last-release-go-on.md)
 - [PLINK forces REF without a trace, and flipped A/T and C/G SNPs are used](plink-forces-ref-without-trace.md)
@@ -836,6 +844,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A rotation on an old copy of the charter was ignored if the member had rotated since](rotation-on-old-copy-ignored.md)
 - [Readers could not follow keys that were rotated while gateways were stopped](rotation-while-stopped-strands-readers.md)
 - [Scans that ran together filled missing dosages with a rounded mean](rounded-mean-in-scan-groups.md)
+- [Rounded numbers enter arithmetic](rounded-numbers-enter-arithmetic.md)
 - [Rounding errors split labels and small differences, and are fitted as a covariate](rounding-errors-become-data.md)
 - [Rounding split equal times, ranks and bounds](rounding-split-ties.md)
 - [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
@@ -853,6 +862,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [The search for signals gives up at strong loci, and after a withdrawal](search-gives-up.md)
 - [The page's search of all scans passes off partial and reduced scans as whole](search-hides-gaps.md)
 - [The page's search showed only the first variant of an ID or a position](search-hides-second-allele.md)
+- [The search keeps a variant that only tags two others](search-keeps-a-tag.md)
 - [No search for signals could follow a scan with offsets and masks](search-refused-after-masks.md)
 - [`--stepwise` breaks ties by chance, and its probabilities are approximate](search-trusts-approximate-rows.md)
 - [A sound scan with two coded covariates was refused](second-coded-covariate-refuses-scan.md)
@@ -869,6 +879,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A scan fails if its separation needs a site covariate's code](separation-needs-coded-covariate.md)
 - [A credible set drops a variant that does not converge](set-drops-unconverged-variant.md)
 - [A credible set silently lacks a withheld causal variant](set-lacks-withheld-variant.md)
+- [Credible sets undercover at strong quantitative loci](sets-undercover-at-strong-loci.md)
 - [A site that had settled was said to keep reconnecting](settled-site-called-reconnecting.md)
 - [The check of sex goes by a column's name](sex-check-goes-by-name.md)
 - [The comparison of the sexes declined a sound X, and missed halved males](sexes-compared-wrongly.md)
@@ -889,6 +900,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Two site covariates could together mark one person](site-covariates-mark-one-person.md)
 - [`site init` lets analysts scan every column unless told otherwise](site-init-allows-all-columns.md)
 - [A site of five people failed a logistic scan with `--site-pcs`](site-pc-taken-for-vast.md)
+- [A site's principal components absorb a locus](site-pcs-absorb-a-locus.md)
 - [The site timeout never fired, or fired for a sound site](site-timeout-counts-other-work.md)
 - [A revoked approver's earlier approval counts until the sites have read the charter](sites-lag-behind-revocation.md)
 - [Three sites that leave are not counted at each variant](sites-that-leave-together.md)
