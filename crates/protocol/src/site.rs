@@ -174,6 +174,8 @@ pub enum Job {
         plan: ContextId,
         /// The number of the part.
         part: u32,
+        /// See [`BatchPart::has_own_planes`]. The job repeats the fits of its genes' units.
+        has_own_planes: bool,
     },
 }
 

@@ -74,7 +74,7 @@ impl ScanDriver {
         part: u32,
     ) -> Result<(u32, Vec<u8>), RunError> {
         let _permit = self.coordinator.scans.heterogeneity_permits.0.acquire().await;
-        let job = Job::Masks { plan: plan.id, part };
+        let job = Job::Masks { plan: plan.id, part, has_own_planes: false };
         let mut attempts = JobAttempts::new(&self.request().sites, job, Some(plan), &self.uploaded);
         loop {
             if let Some(output) = self.coordinator.epochs.attempt::<Masks>(&mut attempts).await? {

@@ -203,11 +203,21 @@ impl<'a> JobAttempts<'a> {
     /// Gives their own planes to the members that a site has declined for want of the pinned ones.
     /// Returns whether that has changed the job.
     fn switch_to_own_planes(&mut self, declines: &[(usize, DeclineReason)]) -> bool {
-        let Job::Batch { parts, .. } = &mut self.job else { return false };
         let mut has_changed = false;
         for (member, _) in declines.iter().filter(|it| it.1 == DeclineReason::PlanesChanged) {
-            let part = parts.get_mut(*member);
-            has_changed |= part.is_some_and(|it| !std::mem::replace(&mut it.has_own_planes, true));
+            let has_own_planes = match &mut self.job {
+                Job::Batch { parts, .. } => parts.get_mut(*member).map(|it| &mut it.has_own_planes),
+                Job::Masks { has_own_planes, .. } => Some(has_own_planes),
+                // These fit no variant under a published plan.
+                Job::Freeze(..)
+                | Job::Plan { .. }
+                | Job::Traits(_)
+                | Job::History(_)
+                | Job::Quality { .. }
+                | Job::Heterogeneity { .. }
+                | Job::SitePcs { .. } => None,
+            };
+            has_changed |= has_own_planes.is_some_and(|it| !std::mem::replace(it, true));
         }
         has_changed
     }
@@ -266,7 +276,12 @@ impl EpochManager {
                 attempts.history.wait_while_busy().await;
                 return Ok(None);
             }
-            ExchangeError::Declined(site, reason) => JobFailure::declined(site, reason),
+            ExchangeError::Declined(site, reason) => {
+                if attempts.switch_to_own_planes(&[(0, reason.clone())]) {
+                    return Ok(None);
+                }
+                JobFailure::declined(site, reason)
+            }
             ExchangeError::DeclinedMembers(site, declines) => {
                 if attempts.switch_to_own_planes(&declines) {
                     return Ok(None);

@@ -35,11 +35,12 @@ const COPIES_OF_COLUMNS: usize = 5;
 pub(super) struct MasksJob {
     pub plan: Arc<VerifiedPlan>,
     pub part: u32,
+    pub has_own_planes: bool,
 }
 
 impl SiteJob for MasksJob {
     fn subject(&self) -> Digest {
-        Digest::of("cofit masks job", &(self.plan.digest, self.part))
+        Digest::of("cofit masks job", &(self.plan.digest, self.part, self.has_own_planes))
     }
 
     fn freeze(&self) -> Option<&VerifiedFreeze> {
@@ -123,7 +124,8 @@ impl MasksJob {
         let units = genes.iter().flat_map(|gene| &gene.units).map(|unit| unit.variant);
         let (units, mut calls) = (Vec::from_iter(BTreeSet::from_iter(units)), BTreeMap::new());
         for units in units.chunks(UNITS_PER_STEP) {
-            for row in Box::pin(BatchJob::unsigned_rows(site, &self.plan, units, sum)).await? {
+            let rows = BatchJob::unsigned_rows(site, &self.plan, units, self.has_own_planes, sum);
+            for row in Box::pin(rows).await? {
                 if let Outcome::Fitted(stats, _) = row.outcome {
                     calls.insert(row.variant, stats);
                 }

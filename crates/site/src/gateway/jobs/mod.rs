@@ -80,8 +80,8 @@ pub(super) fn resolve(
         Job::Heterogeneity { plan, leads } => {
             ResolvedJob::of(heterogeneity::HeterogeneityJob { plan: contexts.plan(plan)?, leads })
         }
-        Job::Masks { plan, part } => {
-            ResolvedJob::of(masks::MasksJob { plan: contexts.plan(plan)?, part })
+        Job::Masks { plan, part, has_own_planes } => {
+            ResolvedJob::of(masks::MasksJob { plan: contexts.plan(plan)?, part, has_own_planes })
         }
         Job::Traits(request) => ResolvedJob::of(traits::TraitsJob(*request)),
         Job::Freeze(request, annotated_list, earlier) => {

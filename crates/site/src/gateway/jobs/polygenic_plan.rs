@@ -82,7 +82,14 @@ async fn add_offsets(
     let finished = checkpoint.steps_of_all(steps.len(), sum).await;
     checkpoint.steps.truncate(finished);
     for variants in steps.skip(finished) {
-        let rows = BatchJob::unsigned_rows(site, &plan, variants, sum).await?;
+        let rows = BatchJob::unsigned_rows(site, &plan, variants, false, sum).await;
+        let rows = rows.map_err(|reason| match reason {
+            // This plan is not published, so the next attempt pins the planes afresh.
+            DeclineReason::PlanesChanged => {
+                "its files have just changed, so its work starts again".into()
+            }
+            reason => reason,
+        })?;
         checkpoint.steps.push(rows.iter().map(|row| pooled_score(null, row)).collect());
         checkpoint.save();
         tracing::info!(scan = %scan.request.id(), "finished a step of its source scan");
