@@ -129,6 +129,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [reading-ahead](reading-ahead.md) | What should a worker do while it waits? |
 | [worker-pool](worker-pool.md) | How does a site outlast a slow worker, or a coordinator's restart, at little cost? |
 | [saved-rounds](saved-rounds.md) | How does a job outlast its epoch, without a mask or a key on any disk? |
+| [surviving-tasks](surviving-tasks.md) | How does a site avoid repeating its work when another site restarts? |
 | [what-is-opened](what-is-opened.md) | Can two rounds of a row differ by one site's error, and does a study's signature cover only what was shown? |
 | [narrow-fields](narrow-fields.md) | How are exact totals found from fields too narrow to hold a site's own number? |
 | [many-traits](many-traits.md) | What do a thousand traits, a long history and a repeated model cost? |

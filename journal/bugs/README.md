@@ -85,7 +85,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A sequenced file gives a zero at some places that it lost](removed-variant-is-zero.md)
 - [A replaced coordinator serves an analyst who was revoked since](replaced-coordinator-serves-revoked-analyst.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
-- [Sites that keep restarting can delay a scan's start more than its test allows](restarts-delay-admission-by-chance.md)
+- [Restarts of other sites stop all null fits if one site is large](restarts-stall-null-fits.md)
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
 - [Two rounds of a rare variant's fit can differ by one site's approximation error](rounds-differ-by-one-sites-error.md)
 - [Rows that only standby gateways have kept are out of reach](rows-only-on-standbys.md)
@@ -134,6 +134,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 
 ## Fixed
 
+- [A night-only site's days add up, and end a scan](absences-add-up-within-a-plan.md)
 - [`doctor` releases removed sites that have the only copies](absent-keepers-released.md)
 - [A resumed scan pooled one group's old data with another group's new data](absent-site-joins-with-new-data.md)
 - [Two scans can differ by the one absent site that has a variant](absent-sites-hold-variant.md)
@@ -575,6 +576,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [After a flipped bit in its write-ahead log, a keeper can claim batches that it lacks](mark-outlasts-bodies.md)
 - [A mask shows one site's product of two allele counts](mask-shows-one-sites-product.md)
 - [A scan that 0.5.0 had run with masks could not be read](masks-of-last-release-unreadable.md)
+- [A scan with `--masks` never completes after an unrelated withdrawal](masks-stuck-after-changed-planes.md)
 - [A worker ignores a limit of cgroup version 1, and takes a whole Slurm node's memory as its share](memory-limits-unread.md)
 - [A site that was lost for declining never rejoined](mended-site-never-rejoins.md)
 - [A merged batch that has only HDS in some records was missing there](merged-batch-loses-hds.md)
@@ -802,6 +804,8 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A coordinator cannot restart if root has filled the ledger's disk](restart-on-disk-filled-by-root.md)
 - [A coordinator that restarts on a full disk serves nothing](restart-on-full-disk.md)
 - [A restart replaces a site's only store of genotypes](restart-replaces-the-only-store.md)
+- [Sites that keep restarting can delay a scan's start more than its test allows](restarts-delay-admission-by-chance.md)
+- [Restarts of sites make a freeze fail](restarts-fail-freeze.md)
 - [A site that restarts often is lost instead of one that hangs](restarts-hide-hung-site.md)
 - [`ledger restore` over a damaged ledger leaves the damage](restore-leaves-damage.md)
 - [A restore over a lost PostgreSQL page left a scan unreadable](restore-leaves-stale-index.md)
@@ -997,6 +1001,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A trait that varies at one site is published](trait-varies-at-one-site.md)
 - [`cofit traits` hangs on one site's hung file system](traits-hangs.md)
 - [`cofit traits` always fails for a site with a wide phenotype file](traits-of-wide-file.md)
+- [`cofit traits` takes a site for hung while it parses a large file](traits-takes-large-site-for-hung.md)
 - [A true label that both files have is dropped as a code](true-label-dropped-as-code.md)
 - [After `--trust-earlier`, corrected ids are ignored](trusted-store-ignores-corrections.md)
 - [Two archives can be one disk, or one file](two-archives-are-one.md)

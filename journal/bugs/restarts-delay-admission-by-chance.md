@@ -1,6 +1,6 @@
 # Sites that keep restarting can delay a scan's start more than its test allows
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A change that added two rounds to the freeze, and so moved the submission in `a_scan_gets_the_same_rows_while_sites_keep_restarting`.
 
@@ -10,18 +10,13 @@
 |---|---|---|---|---|---|---|
 | seconds | 22.4 | 13.5 | 13.5 | 9.2 | 22.3 | 22.4 |
 
-**Cause.** It is not known. In the slowest case the scan stayed queued for 20 s and uploaded 3.6 times as much as in the fastest, so its admission or plan started again several times instead of resuming.
+**Cause.** A restart in a job's last step repeated that whole job. The other sites had stored its record or its null fit by then, so their early rounds
+differed and could not be replayed. Restarts at a fixed period could meet that step again and again.
 
-**Fix.** None yet. The two rounds are now taken only for a list with genes, so the test submits at its earlier moment, and passes by that luck.
+**Fix.** A site [keeps a job's task](../surviving-tasks.md) even after it has signed, and signs again after one more round. A site that has signed may leave
+without ending the attempt. At six phases of the restarts, the scan then took 7.9 to 9.3 s. Only a site that is stopped between storing the result and
+delivering its signature still makes the job start afresh.
 
-**Cost.** None so far.
+**Cost.** None was measured.
 
-**Test.** None shows it. Sleep for a few hundred milliseconds before that test's submission, and vary the time.
-
-## Known issue: Hangs and dead ends, rank 95
-
-**While a site restarts every second or two, a scan can take over three times as long to start.** Its rows are right.
-
-**Meanwhile.** Nothing.
-
-**Shown by.** none yet
+**Test.** `a_plan_that_the_sites_have_signed_is_signed_again_after_one_more_round` in `testing/attacks`.

@@ -23,7 +23,7 @@ Later failures:
 - `test_a_store_is_confirmed_once_its_index_can_be_written` hung once. Its log is that of a program without the fix, so an outdated build is the likely cause. Six repeats passed.
 - `a_scan_gets_the_same_rows_while_sites_keep_restarting` failed in every run from 8f3c7f9a to e5f77a16, and passed again unchanged after further changes to the rounds of an admission. A sweep of its pause from 0.7 to 2 s on ff9175c3 showed why it is so sensitive.
   A restart in a job's last step repeats that whole job: the other sites have by then stored its record or its null fit, so their early rounds differ and must not be replayed.
-  Pauses of 1.2 and 1.4 s meet that once and take 15 s, against 9 to 11 s beside them. At 0.8 s every repeat meets it, since the test's restarts are exactly periodic. Any change in a job's length moves those pauses. The old commits were not traced.
+  Pauses of 1.2 and 1.4 s meet that once and take 15 s, against 9 to 11 s beside them. At 0.8 s every repeat meets it, since the test's restarts are exactly periodic. Any change in a job's length moves those pauses. The old commits were not traced. That cause [is fixed](restarts-delay-admission-by-chance.md).
 - A test of rotations locked a site out 15 ms after all had restarted, and so met [a known issue](restart-needs-every-site.md). `separate_charters` now waits until the sites count.
 - `in_the_bodies_of_a_postgres_without_data_checksums` once could not start its server, whose log was not kept. The likely cause is that its port was chosen before `initdb`, from a range that the Python tests use too. The ranges no longer overlap.
 - `test_exports_are_unchanged_and_verify` once asked for the status of 0.2.0's held scan while the sites were checking it again. It now waits for that scan's outcome.

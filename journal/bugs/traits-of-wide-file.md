@@ -16,5 +16,5 @@ The whole request may take 30 minutes instead of two.
 **Cost.** A list has at least one more round, which changes the protocol. It is no faster than before: on a busy machine,
 900 columns took 139 s, and 2,000 had not finished after 400 s. The time grows with the square of the file's width.
 
-**Test.** `sites_that_count_for_minutes_keep_answering_and_finish_in_step` in `crates/site/src/gateway/jobs/traits.rs`.
-It tests the rounds. A file that is wide enough is too slow for CI.
+**Test.** The rounds have since been [replaced](traits-takes-large-site-for-hung.md), and that page names the tests.
+A file that is wide enough is too slow for CI.

@@ -24,7 +24,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::Coordinator;
 use crate::ledger_view::{LedgerEvent, LedgerStatus, RegisteredScan};
 use crate::recording::after_recording;
-use crate::request_limits::{SiteFault, SiteRequest};
+use crate::request_limits::SiteRequest;
 use crate::scan::{ProgressStats, SiteWait, WaitCause, duplicate_gateway_notice};
 use crate::sites::{CertifiedOutput, JobAttempts, UploadedBytes};
 use crate::slots::WAITS_FOR_SLOT;
@@ -380,11 +380,9 @@ impl RequestHandler<'_> {
         let earlier = crate::earlier_freezes::summarise(self.coordinator, &request.body).await;
         let job = Job::Freeze(Box::new(request), list, Box::new(earlier.map_err(request_error)?));
         let mut attempts = JobAttempts::new(&sites, job, None, &uploaded);
-        let attempt = self.coordinator.epochs.attempt(&mut attempts);
-        let finished =
-            self.coordinator.while_answering(purpose, &sites, attempt).await?.map_err(rejected)?;
-        let CertifiedOutput::<Freeze> { certified, record } = finished
-            .ok_or_else(|| RequestError::Unavailable("a site was lost during the freeze".into()))?;
+        let job = self.coordinator.epochs.complete(&mut attempts);
+        let CertifiedOutput::<Freeze> { certified, record } =
+            self.coordinator.while_answering(purpose, &sites, job).await?.map_err(rejected)?;
         let digest = certified.digest();
         let entries = [
             Entry::Document { key: keys::freeze(&digest), body: certified.to_bytes() },
@@ -399,31 +397,24 @@ impl RequestHandler<'_> {
         let (charter, uploaded) = (self.coordinator.charter(), UploadedBytes::default());
         let not_ready = self.not_ready(&charter.site_set());
         let mut sites = charter.whole_groups(&charter.site_set(), |site| not_ready.contains(site));
-        let unavailable = || {
-            let reason = "listing the traits needs every site of a privacy group";
-            RequestError::Unavailable(format!("{reason}; not ready: {not_ready}"))
-        };
         if sites.is_empty() {
-            return Err(unavailable());
+            let reason = "listing the traits needs every site of a privacy group";
+            return Err(RequestError::Unavailable(format!("{reason}; not ready: {not_ready}")));
         }
         let purpose = (SiteRequest::Traits, request.digest());
         loop {
             let job = Job::Traits(request.clone().into());
             let mut attempts = JobAttempts::new(&sites, job, None, &uploaded);
-            let attempt = self.coordinator.epochs.attempt(&mut attempts);
-            match self.coordinator.while_answering(purpose, &sites, attempt).await {
-                Ok(finished) => {
-                    let list = finished.map_err(rejected)?.ok_or_else(unavailable)?;
-                    return Ok(Reply::Traits(list.certified));
-                }
-                Err(SiteFault::Silent(site, silence)) => {
-                    tracing::warn!(%site, "has not answered a request for its traits");
-                    sites = charter.whole_groups(&sites, |other| *other == site);
-                    if sites.is_empty() {
-                        return Err(SiteFault::Silent(site, silence).into());
-                    }
-                }
-                Err(lost) => return Err(lost.into()),
+            let job = self.coordinator.epochs.complete(&mut attempts);
+            let fault = match self.coordinator.while_answering(purpose, &sites, job).await {
+                Ok(list) => return Ok(Reply::Traits(list.map_err(rejected)?.certified)),
+                Err(fault) => fault,
+            };
+            drop(attempts);
+            tracing::warn!(site = %fault.site, "has not answered a request for its traits");
+            sites = charter.whole_groups(&sites, |other| *other == fault.site);
+            if sites.is_empty() {
+                return Err(fault.into());
             }
         }
     }

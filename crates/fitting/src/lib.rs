@@ -9,6 +9,7 @@
 //! only as a [`JobLink`](rounds::JobLink).
 
 mod boxed_sum;
+pub mod job_stage;
 pub mod rounds;
 pub mod row_memory;
 pub mod saved_rounds;

@@ -2,7 +2,8 @@
 //!
 //! A job is a deterministic function of the site's inputs and of the totals. A later attempt runs it
 //! from the start, and takes the saved total for as long as its own plaintext is the saved one. No key
-//! or mask is saved.
+//! or mask is saved. A site that has not restarted [still has the job's task](super::job_stage), which
+//! skips the rounds that it has had.
 //!
 //! Nothing is synced. A file that is lost, short or damaged only makes its job start again.
 //!
@@ -207,14 +208,22 @@ impl SavedRounds {
         self.to_replay.back().map(|round| round.transcript)
     }
 
-    /// Returns the next saved total, or `None` if all have been replayed.
+    /// Skips the rounds that a task has had already, after which it had these `transcripts`. It fails if the
+    /// file has another attempt's.
+    pub(crate) fn skip(&mut self, transcripts: &[Digest]) -> Result<(), CannotResume> {
+        let is_same = |own| self.to_replay.pop_front().is_some_and(|it| it.transcript == own);
+        transcripts.iter().copied().all(is_same).then_some(()).ok_or(CannotResume)
+    }
+
+    /// Returns the next saved total and the transcript after it, or `None` if all have been replayed.
     pub(crate) fn replay(
         &mut self,
         mine: &Contribution,
-    ) -> Option<Result<Contribution, CannotResume>> {
+    ) -> Option<Result<(Contribution, Digest), CannotResume>> {
         let round = self.to_replay.pop_front()?;
         let is_same = round.mine == mine.digest();
-        Some(mine.total_from_bytes(&round.total).filter(|_| is_same).ok_or(CannotResume))
+        let total = mine.total_from_bytes(&round.total).filter(|_| is_same);
+        Some(total.map(|total| (total, round.transcript)).ok_or(CannotResume))
     }
 
     /// Notes a live round whose total has passed its check. `mine` is the digest of the plaintext, and
@@ -262,7 +271,8 @@ mod tests {
     /// Returns whether `file` gives `totals` to a site whose plaintext is always 1.
     fn replays(file: &RoundFile, totals: &[i64]) -> bool {
         SavedRounds::open(file.clone(), ORIGIN, totals.len() as u32).is_ok_and(|mut saved| {
-            totals.iter().all(|&total| saved.replay(&words(1)).unwrap().ok() == Some(words(total)))
+            let mut next = || saved.replay(&words(1)).unwrap().ok().map(|it| it.0);
+            totals.iter().all(|&total| next() == Some(words(total)))
         })
     }
 
@@ -284,6 +294,16 @@ mod tests {
         let mut saved = SavedRounds::open(file.clone(), ORIGIN, 2).ok().unwrap();
         assert!(saved.replay(&words(2)).unwrap().is_err());
         assert!(!replays(&file, &[10, 11, 12]), "a shorter replay drops the later rounds");
+    }
+
+    #[test]
+    fn a_task_skips_only_the_rounds_that_it_has_had_itself() {
+        let (_folder, _, file, _) = store(usize::MAX / 2);
+        let open = || SavedRounds::open(file.clone(), ORIGIN, 3).ok().unwrap();
+        assert!(open().skip(&[Digest([10; 32]), Digest([21; 32])]).is_err());
+        let mut saved = open();
+        assert!(saved.skip(&[Digest([10; 32]), Digest([11; 32])]).is_ok());
+        assert!(saved.replay(&words(1)).unwrap().is_ok_and(|it| it.0 == words(12)));
     }
 
     #[test]

@@ -55,7 +55,8 @@ pub enum ToSite {
     },
     /// Tells the site to forget a job context, an epoch or a job.
     End(AnyId),
-    /// Ends a job as [`Self::End`] does, but the site keeps its saved rounds for another attempt.
+    /// Ends an attempt at a job. The site keeps its saved rounds and its work for the next one, until it gets
+    /// [`Self::End`] for the job's first id.
     Suspend(JobId),
     /// Tells the site that the scan with this digest is over, so that it can delete its columns.
     ScanEnded(Digest),
@@ -362,6 +363,8 @@ pub enum Reply {
     FewRowsLeft,
     /// A batch job has variants in one of the site's [`MissingChunks`]. Jobs without such variants can go on.
     LacksChunks,
+    /// A plan with polygenic offsets has taken this many steps at the site. The job goes on, and this answers no round.
+    Steps(u32),
 }
 
 /// A site's signature on all of a job's records.

@@ -36,7 +36,8 @@ mod survey;
 mod votes;
 
 pub use alleles::{
-    LinkageSource, MIN_VOTE_CALLS, MeasuredLinkage, StrandVerdict, VotedVariant, compare_alleles,
+    BlockFindings, LinkageSource, MIN_VOTE_CALLS, MeasuredLinkage, StrandVerdict, VotedVariant,
+    compare_alleles,
 };
 pub use columns::{
     Confirmations, OutvotedColumns, OwnColumns, ProfileCache, compare_columns, compares_sex,

@@ -38,11 +38,7 @@ impl Coordinator {
                 task: task.clone(),
             };
             let mut attempts = JobAttempts::new(sites, Job::History(job.into()), context, uploaded);
-            let output = loop {
-                if let Some(output) = self.epochs.attempt::<HistoryUpdate>(&mut attempts).await? {
-                    break output;
-                }
-            };
+            let output = self.epochs.complete::<HistoryUpdate>(&mut attempts).await?;
             let HistoryOutcome::Lacking(lacking) = &output.record.outcome else {
                 return Ok(output);
             };

@@ -46,6 +46,7 @@ pub(super) struct ScanDriver {
     /// Whether the scan has its plan, and so waits for batches and not for admission.
     pub is_planned: AtomicBool,
     pub advances: Mutex<Advances>,
+    pub plan_progress: Arc<crate::sites::JobProgress>,
     /// The sites that already kept the scan waiting with their silence when this driver started, for as long
     /// as their workers answer nothing.
     pub silent_from_before: Mutex<Vec<SiteName>>,
@@ -141,6 +142,7 @@ async fn drive_from_ledger(
                     uploaded,
                     is_planned: AtomicBool::default(),
                     advances: Mutex::default(),
+                    plan_progress: Arc::default(),
                     silent_from_before,
                     live_waits: waits.clone(),
                 })

@@ -76,11 +76,8 @@ impl ScanDriver {
         let _permit = self.coordinator.scans.heterogeneity_permits.0.acquire().await;
         let job = Job::Masks { plan: plan.id, part, has_own_planes: false };
         let mut attempts = JobAttempts::new(&self.request().sites, job, Some(plan), &self.uploaded);
-        loop {
-            if let Some(output) = self.coordinator.epochs.attempt::<Masks>(&mut attempts).await? {
-                return Ok((part, output.certified.to_bytes()));
-            }
-        }
+        let output = self.coordinator.epochs.complete::<Masks>(&mut attempts).await?;
+        Ok((part, output.certified.to_bytes()))
     }
 }
 

@@ -24,6 +24,8 @@ pub(super) struct OwnWatch {
     /// The scan's commits, and all of its steps, that the detector has seen.
     commits: Advances,
     advances: Advances,
+    /// The progress within the scan's plans that it has seen.
+    plan_progress: u64,
     charter: Arc<CharterChain>,
     following: Option<Following>,
 }
@@ -39,6 +41,7 @@ impl OwnWatch {
             recorder: WaitRecorder::new(driver.scan.waits.clone(), timeout),
             commits: Advances::default(),
             advances: Advances::default(),
+            plan_progress: 0,
             charter: driver.coordinator.charter(),
             following: None,
         })
@@ -105,6 +108,10 @@ impl OwnWatch {
         let before = std::mem::replace(&mut self.commits, self.driver.commits());
         let now = self.driver.advances(sites, self.commits);
         self.detector.note_advances(sites, &mut self.advances, now);
+        let progress = self.driver.plan_progress.total();
+        if std::mem::replace(&mut self.plan_progress, progress) != progress {
+            self.detector.note_plan_progress(sites);
+        }
         before != self.commits
     }
 

@@ -124,7 +124,7 @@ impl ScanDriver {
             crate::pause::point("site-pcs", scan).await;
             let job = Job::SitePcs { scan: context.id };
             let mut attempts = JobAttempts::new(sites, job, Some(&*context), uploaded);
-            while coordinator.epochs.attempt::<SitePcsReady>(&mut attempts).await?.is_none() {}
+            coordinator.epochs.complete::<SitePcsReady>(&mut attempts).await?;
         }
         loop {
             let mut admission = None;
@@ -139,16 +139,19 @@ impl ScanDriver {
             let source = self.offset_source(sites).await?;
             let job = Job::Plan { scan: self.context.id, admission, earlier_plans, source };
             let mut attempts = JobAttempts::new(sites, job, Some(&*self.context), uploaded);
+            attempts.progress = Some(self.plan_progress.clone());
             let is_look_up = self.request().is_look_up(self.freeze.record.eligibility.variants());
-            let fit = async {
-                loop {
-                    if let Some(plan) = coordinator.epochs.attempt::<Plan>(&mut attempts).await? {
-                        return Ok::<_, JobFailure>(plan);
-                    }
+            let turns = &coordinator.scans.plan_turns;
+            let mut turn = turns.take(sites, is_look_up, &self.scan.analyst).await;
+            let plan = loop {
+                let before = attempts.history.furthest_round();
+                let attempt = coordinator.epochs.attempt::<Plan>(&mut attempts);
+                match turn.run(attempt).await? {
+                    Some(plan) => break plan,
+                    None => turn.note_interruption(attempts.history.furthest_round() > before),
                 }
             };
-            let turns = &coordinator.scans.plan_turns;
-            let plan = turns.run(sites, is_look_up, &self.scan.analyst, fit).await?;
+            drop(turn);
             let separated = match plan.record.verdict {
                 Verdict::Separated(_) => Some(plan.certified),
                 Verdict::Outdated => None,

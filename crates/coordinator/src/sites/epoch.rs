@@ -20,9 +20,9 @@ use cofit_protocol::{Certified, CharterChain, JobRecord};
 use cofit_transport::Live;
 
 use super::debts::{Purpose, Queue};
-use super::exchange::{Callback, Exchange, ExchangeError, sanitise};
+use super::exchange::{Callback, Exchange, ExchangeError, SuspendedJob, sanitise};
 use super::overruns::JobOverruns;
-use super::{SharedJobContext, SiteConnections};
+use super::{JobProgress, SharedJobContext, SiteConnections};
 use crate::lock;
 
 /// How often one job is retried after its computation failed. A faulty link or disk can explain a few
@@ -69,6 +69,8 @@ pub(crate) struct JobAttempts<'a> {
     pub history: AttemptHistory,
     /// Is called in each attempt at a batch job, once the sites have finished all but a few of its rows.
     pub on_few_rows_left: Option<Callback>,
+    /// Is told how far each attempt has come.
+    pub progress: Option<Arc<JobProgress>>,
 }
 
 /// What a job's earlier attempts came to.
@@ -77,8 +79,8 @@ pub(crate) struct AttemptHistory {
     /// The most rounds that each site has completed in any attempt, in site order. Repeating those
     /// rounds does not count as progress.
     rounds_completed: Vec<u32>,
-    /// The rounds that every site has saved, if the last attempt was interrupted after any.
-    saved: Option<Resumption>,
+    /// What the sites keep of the last attempt, if it was interrupted.
+    suspended: Option<SuspendedJob>,
     failed_checks: u32,
     busy_answers: u32,
     /// Whether the last attempt ended only because a site had lost the rounds that it should have replayed.
@@ -93,6 +95,11 @@ impl AttemptHistory {
     async fn wait_while_busy(&mut self) {
         self.busy_answers += 1;
         tokio::time::sleep(MAX_BUSY_PAUSE.min(BUSY_PAUSE * self.busy_answers)).await;
+    }
+
+    /// Returns the number of rounds that every site has completed in some attempt.
+    pub(crate) fn furthest_round(&self) -> u32 {
+        self.rounds_completed.iter().copied().min().unwrap_or(0)
     }
 
     /// Returns the history of a job whose first failed computation is final.
@@ -196,8 +203,8 @@ impl<'a> JobAttempts<'a> {
             _ => None,
         };
         let purpose = Arc::new(Purpose::Job { scans, queue });
-        let (history, on_few_rows_left) = Default::default();
-        Self { sites, job, purpose, contexts, uploaded, history, on_few_rows_left }
+        let (history, on_few_rows_left, progress) = Default::default();
+        Self { sites, job, purpose, contexts, uploaded, history, on_few_rows_left, progress }
     }
 
     /// Gives their own planes to the members that a site has declined for want of the pinned ones.
@@ -226,6 +233,20 @@ impl<'a> JobAttempts<'a> {
 impl EpochManager {
     pub(crate) fn new(site_connections: Arc<SiteConnections>, charter: Live<CharterChain>) -> Self {
         Self { site_connections, charter, current: Mutex::default() }
+    }
+
+    /// Runs a job in as many epochs as it takes.
+    ///
+    /// It waits for disconnected sites without a time limit, so the caller must cancel it.
+    pub(crate) async fn complete<R: JobRecord>(
+        &self,
+        attempts: &mut JobAttempts<'_>,
+    ) -> Result<CertifiedOutput<R>, JobFailure> {
+        loop {
+            if let Some(output) = self.attempt(attempts).await? {
+                return Ok(output);
+            }
+        }
     }
 
     /// Runs a job once, in the current epoch of its sites. `None` means that it should be retried.
@@ -365,15 +386,16 @@ impl EpochManager {
         epoch: &ActiveEpoch,
         attempts: &mut JobAttempts<'_>,
     ) -> Result<Vec<CertifiedOutput<R>>, ExchangeError> {
-        let resume = attempts.history.saved.take();
+        let resume = attempts.history.suspended.take().map(SuspendedJob::resume);
         let mut exchange = self.start(epoch, attempts, resume);
         exchange.on_few_rows_left.clone_from(&attempts.on_few_rows_left);
+        exchange.progress.clone_from(&attempts.progress);
         let id = JobId::from(exchange.id);
         let mut saved = resume.unwrap_or(Resumption { first: id, rounds: 0 });
         match Self::run_rounds(&mut exchange, attempts, &mut saved.rounds).await {
             Ok(signed) => self.certify(id, signed, attempts),
-            Err(ExchangeError::ConnectionClosed) if saved.rounds > 0 => {
-                (exchange.will_resume, attempts.history.saved) = (true, Some(saved));
+            Err(ExchangeError::ConnectionClosed) => {
+                attempts.history.suspended = Some(exchange.suspend(saved));
                 Err(ExchangeError::ConnectionClosed)
             }
             Err(ExchangeError::CannotResume) if resume.is_none() => {
@@ -401,6 +423,7 @@ impl EpochManager {
                 Some(total) if signed.is_empty() && total.masks_cancel() => {
                     // A site saves each round when it uploads the next.
                     *saved = round;
+                    attempts.progress.iter().for_each(|it| it.note_rounds(round + 1));
                     attempts.history.upload_bytes.push(total.size_bytes());
                     exchange.broadcast(&ToSite::Total { id, round, total });
                 }

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use cofit_core::SiteName;
 use cofit_protocol::room::RowRoom;
-use cofit_protocol::site::{AnyId, DeclineReason, Reply, ToSite};
+use cofit_protocol::site::{AnyId, DeclineReason, Reply, Resumption, ToSite};
 use cofit_transport::{Frame, Reservation};
 use tokio::sync::mpsc;
 
 use super::connections::{RoutedReply, SiteConnection, SiteConnections};
 use super::debts::{DebtId, Purpose, Queue, Receipt};
+use super::job_progress::JobProgress;
 use crate::lock;
 
 /// A function that tells the owner of a job about its progress.
@@ -24,11 +25,13 @@ pub(crate) struct Exchange {
     /// Whether each site has answered the coming round in an earlier attempt, in site order.
     pub repeats: Vec<bool>,
     /// Whether another attempt will need the rounds that the sites have saved.
-    pub will_resume: bool,
+    will_resume: bool,
     /// Is called once every site has said that few of the job's rows are left.
     pub on_few_rows_left: Option<Callback>,
     /// The indices of the sites that have said so.
     with_few_rows_left: BTreeSet<usize>,
+    /// Is told how far the job has come.
+    pub progress: Option<Arc<JobProgress>>,
     site_connections: Arc<SiteConnections>,
     replies: mpsc::UnboundedReceiver<RoutedReply>,
     /// Whether each site's reply is outstanding, in site order.
@@ -38,6 +41,28 @@ pub(crate) struct Exchange {
     debts: Vec<Option<DebtId>>,
     purpose: Arc<Purpose>,
     is_for_look_up: bool,
+}
+
+/// A job whose work the sites keep for its next attempt. Dropping it tells them that none will come.
+pub(crate) struct SuspendedJob {
+    resumption: Resumption,
+    connections: Option<Arc<[Arc<SiteConnection>]>>,
+}
+
+impl SuspendedJob {
+    /// Notes that the next attempt has begun.
+    pub(super) fn resume(mut self) -> Resumption {
+        self.connections = None;
+        self.resumption
+    }
+}
+
+impl Drop for SuspendedJob {
+    fn drop(&mut self) {
+        for connection in self.connections.iter().flat_map(|all| all.iter()) {
+            connection.sender.send(&ToSite::End(self.resumption.first.into()));
+        }
+    }
 }
 
 /// The reason that an exchange cannot finish.
@@ -80,6 +105,7 @@ impl Exchange {
             repeats,
             will_resume: false,
             on_few_rows_left: None,
+            progress: None,
             with_few_rows_left: BTreeSet::new(),
             site_connections,
             replies,
@@ -116,11 +142,17 @@ impl Exchange {
         // `accept` keeps about one reply's worth of memory (a running total or a record), so the
         // largest reservation is held until the end.
         let mut largest: Option<Reservation> = None;
+        // A site that has signed is not needed again. If it restarts, it may have stored the job's result already,
+        // and could then not replay the job.
+        let mut has_signed = vec![false; self.connections.len()];
         while missing > 0 {
             let Some(RoutedReply::Reply { connection, reply, bytes, reservation }) =
                 self.replies.recv().await
             else {
-                self.check_connections()?;
+                let mut sites = self.connections.iter().zip(&has_signed);
+                if sites.any(|(connection, &has_signed)| !has_signed && !connection.is_open()) {
+                    return Err(ExchangeError::ConnectionClosed);
+                }
                 continue;
             };
             let Some(site_index) =
@@ -152,11 +184,16 @@ impl Exchange {
                     let is_unanimous = self.with_few_rows_left.len() == self.connections.len();
                     self.on_few_rows_left.take_if(|_| is_unanimous).inspect(|notify| notify());
                 }
+                Reply::Steps(steps) => {
+                    self.progress.iter().for_each(|it| it.note_steps(site, steps))
+                }
                 Reply::AwaitsOthers(awaits_others) => {
                     self.set_owed(site_index, self.awaited[site_index] && !awaits_others);
                 }
                 reply => {
+                    let is_signature = matches!(reply, Reply::Finished(_));
                     if self.awaited[site_index] && accept(site_index, reply, bytes)? {
+                        has_signed[site_index] = is_signature;
                         self.set_awaited(site_index, false);
                         missing -= 1;
                         largest.take_if(|largest| largest.bytes() < reservation.bytes());
@@ -166,6 +203,12 @@ impl Exchange {
             }
         }
         Ok(())
+    }
+
+    /// Ends this attempt, and has the sites keep their work for one that goes on from `resumption`.
+    pub(super) fn suspend(mut self, resumption: Resumption) -> SuspendedJob {
+        self.will_resume = true;
+        SuspendedJob { resumption, connections: Some(self.connections.clone()) }
     }
 
     /// Discards further replies, without ending the id at the sites.

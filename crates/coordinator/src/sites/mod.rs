@@ -10,11 +10,13 @@ mod debts;
 mod epoch;
 mod exchange;
 mod job_context;
+mod job_progress;
 mod look_ups;
 mod overruns;
 mod pairs;
 mod steadiness;
 
+pub(crate) use self::job_progress::JobProgress;
 pub(crate) use census::{Census, SiteState, TICK};
 pub(crate) use connections::{MAX_SILENCE, SiteConnections};
 pub(crate) use debts::{Queue, Receipt};

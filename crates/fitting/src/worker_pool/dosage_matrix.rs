@@ -11,6 +11,7 @@ use cofit_core::{CHUNK_VARIANTS, VariantIndex};
 use cofit_genotypes::Weight;
 use cofit_kernels::{DosageRows, STEPS_PER_ALLELE};
 use cofit_protocol::Freeze;
+use tokio::sync::watch;
 
 use super::task::TaskKind;
 use super::{SiteManifest, WorkerPool};
@@ -56,6 +57,8 @@ pub struct DosageMatrix {
     people: Arc<Vec<bool>>,
     /// The columns, in ascending order. Any of them may be removed.
     pub variants: Vec<MatrixVariant>,
+    /// Counts the products and other passes that have been finished.
+    pub passes: watch::Sender<u32>,
 }
 
 impl DosageMatrix {
@@ -71,7 +74,8 @@ impl DosageMatrix {
         let steps = f64::from(STEPS_PER_ALLELE) * people.iter().filter(|&&is| is).count() as f64;
         let variants = candidates.iter().map(|&index| MatrixVariant { index, mean: 0.0 }).collect();
         let (pool, manifest) = (pool.clone(), manifest.clone());
-        let mut matrix = Self { pool, manifest, people: people.into(), variants };
+        let mut matrix =
+            Self { pool, manifest, people: people.into(), variants, passes: Default::default() };
         let totals = matrix.sums_by_variant(MatrixWork::Totals, 1).await;
         matrix.variants.iter_mut().zip(totals).for_each(|(it, total)| it.mean = total / steps);
         matrix.variants.retain(|it| it.mean.min(2.0 - it.mean) > 2.0 * min_frequency);
@@ -138,6 +142,7 @@ impl DosageMatrix {
             manifest: manifest.clone(),
             people: people.into(),
             variants,
+            passes: Default::default(),
         };
         let total: f64 = weights.iter().map(|it| it.weight.abs()).sum();
         let unit = (total / (1u64 << 49) as f64).max(f64::MIN_POSITIVE);
@@ -162,7 +167,7 @@ impl DosageMatrix {
     ) -> Vec<[f64; MOMENTS]> {
         let variants = variants.iter().map(|&index| MatrixVariant { index, mean: 0.0 }).collect();
         let (pool, manifest, people) = (pool.clone(), manifest.clone(), people.to_vec().into());
-        let matrix = Self { pool, manifest, people, variants };
+        let matrix = Self { pool, manifest, people, variants, passes: Default::default() };
         matrix.sums_by_variant(MatrixWork::Moments, MOMENTS).await.as_chunks().0.to_vec()
     }
 
@@ -241,6 +246,7 @@ impl DosageMatrix {
                 waiting.extend((!parts.is_empty()).then_some(parts));
             }
         }
+        self.passes.send_modify(|passes| *passes += 1);
     }
 }
 

@@ -25,6 +25,7 @@ use std::collections::{BTreeSet, VecDeque};
 use cofit_core::sum::{SharedSum, side_by_side};
 use cofit_core::{Digest, SecureSum, VariantIndex};
 use cofit_genotypes::RoughFrequency;
+use serde::{Deserialize, Serialize};
 
 use self::ballot::{SecretLimits, others_margins, share_of_others};
 use self::evidence::{Evidence, Pair};
@@ -64,18 +65,38 @@ pub struct VotedVariant {
     pub frequency: Option<RoughFrequency>,
 }
 
-/// Measures a site's linkage for [`compare_alleles`].
-pub trait LinkageSource: Sync {
-    /// Measures the linkage between neighbours among these `variants`. The work should begin at
-    /// once, since the future is polled only some rounds later.
-    fn measure(&self, variants: Vec<VariantIndex>) -> impl Future<Output = MeasuredLinkage> + Send;
+/// What a site has found in one block of variants. A site may save it, and go on from it after a restart.
+#[derive(Serialize, Deserialize)]
+pub struct BlockFindings {
+    /// The slices are left out once the block has been searched.
+    measured: MeasuredLinkage,
+    /// The block's reversed variants, once it has been searched.
+    reversed: Option<BTreeSet<VariantIndex>>,
+}
 
-    /// Runs `work`, which takes a fraction of a second. It too should begin at once, on another thread.
-    fn compute<T: Send + 'static>(
+impl From<MeasuredLinkage> for BlockFindings {
+    fn from(measured: MeasuredLinkage) -> Self {
+        Self { measured, reversed: None }
+    }
+}
+
+/// Measures a site's linkage for [`compare_alleles`]. A block is named by its first variant.
+pub trait LinkageSource: Sync {
+    /// Measures the linkage between neighbours among these `variants` of a `block`, or returns what the same
+    /// vote has found there before. The work should begin at once, since the future is polled only some rounds later.
+    fn measure(
         &self,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> impl Future<Output = T> + Send {
-        std::future::ready(work())
+        block: VariantIndex,
+        variants: Vec<VariantIndex>,
+    ) -> impl Future<Output = BlockFindings> + Send;
+
+    /// Runs the `search` of a block, which takes a fraction of a second. It too should begin at once, on another thread.
+    fn search(
+        &self,
+        _block: VariantIndex,
+        search: impl FnOnce() -> BlockFindings + Send + 'static,
+    ) -> impl Future<Output = BlockFindings> + Send {
+        std::future::ready(search())
     }
 
     /// Returns whether enough sites hold both variants that a vote on them is not plainly one site's.
@@ -123,19 +144,29 @@ pub async fn compare_alleles(
         .await;
         if !votes.is_empty() {
             votes.iter().for_each(|it| strands.add(it));
-            let measured = source.measure(unsettled(&votes).1);
+            let measured = source.measure(votes[0].variant.index, unsettled(&votes).1);
             measuring.push_back((votes, measured));
         }
-        searching.extend(ballot.map(|it| source.compute(move || it.reversed(margins, limits))));
+        if let Some(mut ballot) = ballot {
+            match ballot.reversed.take() {
+                Some(found) => reversed.extend(found),
+                None => {
+                    let block = ballot.block[0].variant.index;
+                    searching
+                        .push_back(source.search(block, move || ballot.search(margins, limits)));
+                }
+            }
+        }
         while searching.len() >= MAX_SEARCHES
             && let Some(search) = searching.pop_front()
         {
-            reversed.extend(search.await);
+            reversed.extend(search.await.reversed.into_iter().flatten());
         }
     }
     for search in searching {
-        reversed.extend(search.await);
+        reversed.extend(search.await.reversed.into_iter().flatten());
     }
+    reversed.sort_unstable();
     (strands.verdict(sum).await, reversed)
 }
 
@@ -149,6 +180,8 @@ fn unsettled(block: &[FrequencyVotes]) -> (Vec<usize>, Vec<VariantIndex>) {
 struct LinkageBallot {
     block: Vec<FrequencyVotes>,
     measured: MeasuredLinkage,
+    /// What an earlier search of the block has found.
+    reversed: Option<BTreeSet<VariantIndex>>,
     /// Each voted pair's number among the measured ones, and its places among the [`unsettled`] variants.
     pairs: Vec<(usize, [usize; 2])>,
     signs: Vec<i8>,
@@ -157,7 +190,7 @@ struct LinkageBallot {
 impl LinkageBallot {
     fn new(
         block: Vec<FrequencyVotes>,
-        measured: MeasuredLinkage,
+        BlockFindings { measured, reversed }: BlockFindings,
         source: &impl LinkageSource,
         limits: SecretLimits,
     ) -> Self {
@@ -170,11 +203,11 @@ impl LinkageBallot {
             let abstains = limits.is_below(linkage.abs(), &question, LINKAGE_LIMITS);
             if abstains { 0 } else { linkage.signum() as i8 }
         }));
-        Self { block, measured, pairs, signs }
+        Self { block, measured, reversed, pairs, signs }
     }
 
-    /// Returns the block's reversed variants, given the other sites' `margins` on its pairs.
-    fn reversed(self, margins: Vec<i32>, limits: SecretLimits) -> BTreeSet<VariantIndex> {
+    /// Finds the block's reversed variants, given the other sites' `margins` on its pairs.
+    fn search(self, margins: Vec<i32>, limits: SecretLimits) -> BlockFindings {
         let (places, variants) = unsettled(&self.block);
         let whole = Group {
             linkages: self.measured.pairs.iter().map(|it| it.value()).collect(),
@@ -187,7 +220,11 @@ impl LinkageBallot {
         let found = judged.flat_map(|(people, allowance)| {
             reversals::find(&self.evidence(people, &places, &margins), allowance, limits)
         });
-        found.collect()
+        let reversed = Some(found.collect());
+        BlockFindings {
+            measured: MeasuredLinkage { slices: Vec::new(), ..self.measured },
+            reversed,
+        }
     }
 
     /// Sets what was measured in some of the site's `people`, at these `places`, beside the other sites' `margins`.

@@ -12,9 +12,9 @@ use super::*;
 struct Unlinked;
 
 impl LinkageSource for Unlinked {
-    async fn measure(&self, variants: Vec<VariantIndex>) -> MeasuredLinkage {
+    async fn measure(&self, _: VariantIndex, variants: Vec<VariantIndex>) -> BlockFindings {
         let pairs = neighbour_pairs(&variants).map(|_| Linkage::default()).collect();
-        MeasuredLinkage { pairs, slices: Vec::new() }
+        MeasuredLinkage { pairs, slices: Vec::new() }.into()
     }
 
     fn is_held_widely(&self, _: [VariantIndex; 2]) -> bool {
@@ -139,9 +139,9 @@ impl Calls {
 }
 
 impl LinkageSource for Calls {
-    async fn measure(&self, variants: Vec<VariantIndex>) -> MeasuredLinkage {
+    async fn measure(&self, _: VariantIndex, variants: Vec<VariantIndex>) -> BlockFindings {
         let packed = |&at: &VariantIndex| PackedCalls::new(self.0[at as usize].iter().copied());
-        MeasuredLinkage::of_calls(&Vec::from_iter(variants.iter().map(packed)), &variants)
+        MeasuredLinkage::of_calls(&Vec::from_iter(variants.iter().map(packed)), &variants).into()
     }
 
     fn is_held_widely(&self, _: [VariantIndex; 2]) -> bool {

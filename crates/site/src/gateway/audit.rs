@@ -145,6 +145,7 @@ fn update_metrics(message: &FromSite) {
         Reply::KeyShares(_)
         | Reply::AwaitsOthers(_)
         | Reply::FewRowsLeft
+        | Reply::Steps(_)
         | Reply::GaveWay
         | Reply::CannotResume
         | Reply::Busy
@@ -226,6 +227,7 @@ fn describe(message: &FromSite) -> String {
         }
         Reply::LacksChunks => "that the job needs a worker that is absent".into(),
         Reply::FewRowsLeft => "that few of the job's rows are left".into(),
+        Reply::Steps(steps) => format!("that its polygenic offsets have taken {steps} steps"),
         Reply::GaveWay => "that another job goes first".into(),
         Reply::CannotResume => "that it cannot go on from its saved rounds".into(),
         Reply::Declined(reason) => format!("a refusal: {reason}"),

@@ -8,6 +8,7 @@ use std::time::Duration;
 use cofit_core::{SecureSum, SiteSet};
 use cofit_disclosure::Consortium;
 use cofit_disclosure::checks::History;
+use cofit_fitting::job_stage::JobStage;
 use cofit_protocol::site::Reply;
 use tokio::sync::{Mutex, MutexGuard, broadcast, watch};
 
@@ -30,8 +31,8 @@ const REPLAY_PATIENCE: Duration = Duration::from_secs(5);
 /// This site's history, behind a lock that the sites of a job take together.
 pub(super) struct HistoryLock {
     history: Mutex<History>,
-    /// Shows whether the job that last took the lock is waiting for a total.
-    holder: watch::Sender<PendingTotal>,
+    /// The job that last took the lock, and whether it is waiting for a total.
+    holder: watch::Sender<Option<(JobStage, PendingTotal)>>,
     pub turns: Turns,
 }
 
@@ -65,8 +66,12 @@ impl HistoryLock {
             return Some(self.lock_here(sites, job).await);
         }
         let guard = self.history.try_lock().ok()?;
-        self.holder.send_replace(job.pending_total.clone());
+        self.note_holder(job);
         Some(guard)
+    }
+
+    fn note_holder(&self, job: &JobHandle) {
+        self.holder.send_replace(Some((job.link.stage.clone(), job.pending_total.clone())));
     }
 
     /// Waits for the lock, together with the other sites of the job.
@@ -101,14 +106,16 @@ impl HistoryLock {
         let mut reported = false;
         let mut report = |awaits_others| {
             if std::mem::replace(&mut reported, awaits_others) != awaits_others {
-                job.sender.reply(job.id, Reply::AwaitsOthers(awaits_others));
+                job.reply(Reply::AwaitsOthers(awaits_others));
             }
         };
         let watch_holder = async {
             loop {
                 tokio::time::sleep(HOLDER_POLL_INTERVAL).await;
-                let awaits_others = self.holder.borrow().is_awaited();
-                report(awaits_others);
+                let Some((stage, total)) = self.holder.borrow().clone() else { continue };
+                // A suspended holder may be waiting for a site that this job does not need.
+                stage.abandon_if_suspended();
+                report(total.is_awaited());
             }
         };
         // Replayed rounds do not order the sites' locks, so such a job must not wait for another.
@@ -121,7 +128,7 @@ impl HistoryLock {
             never = watch_holder => never,
         };
         report(false);
-        self.holder.send_replace(job.pending_total.clone());
+        self.note_holder(job);
         guard
     }
 }

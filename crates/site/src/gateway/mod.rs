@@ -185,11 +185,9 @@ struct GatewayState {
     /// Held while the site computes one scan's statistics of heterogeneity.
     heterogeneity_lock: tokio::sync::Mutex<()>,
     polygenic_fits: polygenic::PolygenicFits,
-    /// Lets one list of traits read the phenotypes at a time. A read that hangs keeps its thread even
+    /// Lets one list of traits read and count the phenotypes at a time. A read that hangs keeps its thread even
     /// after its job has ended.
     traits_lock: Mutex<()>,
-    /// Lets one list of traits count its columns at a time, which also outlasts an interrupted job.
-    trait_counting_lock: Arc<Mutex<()>>,
     /// Lets [`MAX_COMPUTING_PLANS`] plans compute at once.
     planning_permits: Semaphore,
     /// Lets as many plans save their columns at once, each from a copy.
@@ -278,7 +276,6 @@ impl Gateway {
             heterogeneity_lock: Default::default(),
             polygenic_fits: Default::default(),
             traits_lock: Mutex::default(),
-            trait_counting_lock: Arc::default(),
             planning_permits: Semaphore::new(MAX_COMPUTING_PLANS),
             saving_permits: Semaphore::new(MAX_COMPUTING_PLANS),
             table_copy_lock: Default::default(),

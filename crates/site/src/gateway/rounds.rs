@@ -3,25 +3,26 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use cofit_core::SecureSum;
+use cofit_core::defence::Defence;
 use cofit_core::sum::Fields;
+use cofit_core::{Digest, SecureSum};
+use cofit_fitting::job_stage::JobStage;
 pub(super) use cofit_fitting::rounds::PendingTotal;
 use cofit_fitting::rounds::{JobLink, Rounds};
-use cofit_protocol::site::{FromSite, JobId, Reply};
+use cofit_protocol::site::{FromSite, Reply};
 use cofit_transport::Reservation;
 use futures::future::BoxFuture;
 
 use super::audit::AuditedSender;
 use super::decline::DeclineReason;
 use super::failed_read::FailedRead;
-use super::inputs::last_withdrawal;
+use super::inputs::{self, last_withdrawal};
 use super::ledger_withdrawals::LedgerWithdrawals;
 use super::row_memory::RowBudget;
 
 /// One job's [`SecureSum`], with the job's place in the gateway.
 pub(super) struct RemoteSum {
     pub sender: AuditedSender,
-    pub id: JobId,
     /// The link that the `rounds` use.
     pub link: Arc<AuditedJobLink>,
     pub rounds: Rounds,
@@ -32,7 +33,11 @@ pub(super) struct RemoteSum {
 /// A job's link to its coordinator, on which nothing is uploaded after a withdrawal or a failed read.
 pub(super) struct AuditedJobLink {
     sender: AuditedSender,
-    id: JobId,
+    pub stage: JobStage,
+    /// What the job's rounds depend on, apart from their totals and this site's state.
+    subject: Digest,
+    /// Whether the subject pins all that the job takes from the site's files.
+    pins_its_inputs: bool,
     /// The withdrawal list's last edit when the job began, if the job is one that honours them.
     pub withdrawals: OnceLock<u32>,
     /// Whether the job's uploads give way to those of look-ups.
@@ -40,8 +45,14 @@ pub(super) struct AuditedJobLink {
 }
 
 impl AuditedJobLink {
-    pub(super) fn new(sender: AuditedSender, id: JobId) -> Arc<Self> {
-        Arc::new(Self { sender, id, withdrawals: OnceLock::new(), gives_way: false.into() })
+    pub(super) fn new(
+        sender: AuditedSender,
+        stage: JobStage,
+        subject: Digest,
+        pins_its_inputs: bool,
+    ) -> Arc<Self> {
+        let (withdrawals, gives_way) = Default::default();
+        Arc::new(Self { sender, stage, subject, pins_its_inputs, withdrawals, gives_way })
     }
 
     /// Declines if the withdrawal list has become unreadable or has grown since the job began.
@@ -64,15 +75,33 @@ impl JobLink for AuditedJobLink {
     }
 
     fn reply(&self, reply: Reply) {
+        let id = self.stage.note_reply(&reply);
         // The job's next upload waits for this one's total.
         match self.gives_way.load(Relaxed) && matches!(reply, Reply::Upload { .. }) {
-            true => self.sender.send_giving_way(&FromSite::Reply(self.id.into(), reply)),
-            false => self.sender.reply(self.id, reply),
+            true => self.sender.send_giving_way(&FromSite::Reply(id.into(), reply)),
+            false => self.sender.reply(id, reply),
         }
     }
 
     fn reserve(&self, bytes: usize) -> Reservation {
         self.sender.link.reserve(bytes)
+    }
+
+    /// The history is left out, since a job shows its state to the other sites in a round of its own.
+    fn origin(&self) -> BoxFuture<'_, Digest> {
+        Box::pin(async {
+            let site = &self.sender.site;
+            let inputs = match self.pins_its_inputs || !Defence::UnchangedInputs.is_enabled() {
+                true => None,
+                false => Some(inputs::stamp(site).await),
+            };
+            let (program, charter) = (env!("CARGO_PKG_VERSION"), site.charter().fingerprint());
+            let job = (self.subject, &site.name);
+            Digest::of(
+                "cofit saved rounds",
+                &(site.history_secret(), program, charter, job, inputs),
+            )
+        })
     }
 
     fn check_inputs(&self) -> BoxFuture<'_, Result<(), DeclineReason>> {
@@ -83,13 +112,17 @@ impl JobLink for AuditedJobLink {
 /// Lets a job report on its waits while its [`RemoteSum`] is borrowed.
 pub(super) struct JobHandle {
     pub sender: AuditedSender,
-    pub id: JobId,
     pub pending_total: PendingTotal,
     pub is_replaying: Arc<AtomicBool>,
-    link: Arc<AuditedJobLink>,
+    pub link: Arc<AuditedJobLink>,
 }
 
 impl JobHandle {
+    /// Sends a reply about the job.
+    pub(super) fn reply(&self, reply: Reply) {
+        self.link.reply(reply);
+    }
+
     /// Asks the coordinator to start the job afresh, and never returns.
     pub(super) async fn cannot_resume<T>(&self) -> T {
         self.link.cannot_resume();
@@ -101,11 +134,15 @@ impl RemoteSum {
     pub(super) fn handle(&self) -> JobHandle {
         JobHandle {
             sender: self.sender.clone(),
-            id: self.id,
             pending_total: self.rounds.pending_total.clone(),
             is_replaying: self.rounds.is_replaying.clone(),
             link: self.link.clone(),
         }
+    }
+
+    /// Sends a reply about the job.
+    pub(super) fn reply(&self, reply: Reply) {
+        self.link.reply(reply);
     }
 
     /// Tells the coordinator why this site does not finish the job.

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use cofit_core::SiteSet;
+use cofit_core::{Digest, SiteSet};
+use cofit_fitting::job_stage::{JobStage, NextAttempt};
 use cofit_fitting::rounds::Rounds;
 use cofit_masking::{Epoch, KeyExchange, KeyShare, Offer, PairedExchange};
 use cofit_protocol::log::ToFollower;
@@ -99,6 +100,7 @@ pub(super) async fn serve(
         expiry: kept_columns::Expiry::default(),
         epochs: BTreeMap::new(),
         jobs: BTreeMap::new(),
+        suspended: BTreeMap::new(),
     };
     loop {
         let message = link.receiver.recv().await;
@@ -176,6 +178,8 @@ struct CoordinatorSession {
     to_keeper: tokio::sync::mpsc::UnboundedSender<super::keeper::NumberedRequest>,
     epochs: BTreeMap<EpochId, EpochMembership>,
     jobs: BTreeMap<JobId, RunningJob>,
+    /// The jobs that wait for their next attempt, by the id of their first.
+    suspended: BTreeMap<JobId, RunningJob>,
 }
 
 impl Drop for CoordinatorSession {
@@ -204,6 +208,11 @@ enum KeyAgreement {
 
 /// A job that has been started and not ended. Dropping it aborts its task.
 struct RunningJob {
+    /// The id of its first attempt.
+    first: JobId,
+    /// A digest of what it computes, and on which sites.
+    subject: Digest,
+    stage: JobStage,
     pending_total: PendingTotal,
     /// The limit that the job counts towards, unless it is a batch.
     limit: Option<usize>,
@@ -278,9 +287,11 @@ impl CoordinatorSession {
                 self.contexts.remove(id.into());
                 self.models_ahead.remove(&id.into());
                 self.epochs.remove(&id.into());
-                return self.jobs.remove(&id.into()).map_or((), |job| job.saved_rounds.delete());
+                let job =
+                    self.jobs.remove(&id.into()).or_else(|| self.suspended.remove(&id.into()));
+                return job.map_or((), |job| job.saved_rounds.delete());
             }
-            ToSite::Suspend(id) => return drop(self.jobs.remove(&id)),
+            ToSite::Suspend(id) => return self.suspend(id),
         };
         if let Err(error) = handled {
             let reply = match &error {
@@ -361,7 +372,16 @@ impl CoordinatorSession {
             .or_insert_with(|| crate::blocking::spawn_batch(Box::pin(build)));
     }
 
-    /// Starts a job in an agreed epoch, as a task of its own.
+    /// Keeps a job's task for its next attempt. A batch's is dropped, since its rows' memory is what other batches
+    /// wait for, and the pool keeps its sums and its models.
+    fn suspend(&mut self, id: JobId) {
+        if let Some(job) = self.jobs.remove(&id).filter(|job| job.limit.is_some()) {
+            job.stage.suspend();
+            self.suspended.entry(job.first).or_insert(job);
+        }
+    }
+
+    /// Starts an attempt at a job in an agreed epoch. It goes on with the job's suspended task, or else gets a new one.
     fn start(
         &mut self,
         id: JobId,
@@ -370,7 +390,7 @@ impl CoordinatorSession {
         resume: Resumption,
         reservation: Reservation,
     ) -> Result<(), Rejection> {
-        let Some(EpochMembership { sites, site_index, keys: KeyAgreement::Agreed(keys) }) =
+        let Some(EpochMembership { sites, keys: KeyAgreement::Agreed(keys), .. }) =
             self.epochs.get_mut(&epoch)
         else {
             return Err("a job names no agreed epoch".into());
@@ -384,8 +404,12 @@ impl CoordinatorSession {
             Job::Traits(_) => Some(MAX_TRAITS_JOBS),
             Job::Freeze(..) | Job::History(_) | Job::Quality { .. } => Some(MAX_LARGE_JOBS),
         };
-        let alike = self.jobs.values().filter(|job| job.limit == limit && !job.task.is_finished());
-        if self.jobs.len() >= MAX_JOBS || limit.is_some_and(|limit| alike.count() >= limit) {
+        let suspended = self.suspended.remove(&resume.first);
+        let is_computing = |job: &RunningJob| !job.task.is_finished() && !job.stage.has_signed();
+        let alike = self.jobs.values().chain(self.suspended.values());
+        let alike = alike.filter(|job| job.limit == limit && is_computing(job));
+        let count = self.jobs.len() + self.suspended.len();
+        if count >= MAX_JOBS || limit.is_some_and(|limit| alike.count() >= limit) {
             return Err(Rejection::Busy);
         }
         let job = super::jobs::resolve(&self.contexts, &self.sender, job)?;
@@ -395,15 +419,24 @@ impl CoordinatorSession {
             self.sender
                 .audit(&format!("#{id} replays {} rounds of #{}", resume.rounds, resume.first));
         }
-        let (sender, link) = (self.sender.clone(), AuditedJobLink::new(self.sender.clone(), id));
+        let subject = Digest::of("cofit job on sites", &(job.subject, &*sites));
+        let mut attempt = Box::new(NextAttempt { masking, first_live_round: resume.rounds });
+        if let Some(suspended) = suspended.filter(|it| it.subject == subject) {
+            let Err(unused) = suspended.stage.resume(id, attempt) else {
+                self.sender.audit(&format!("#{id} goes on with the work of #{}", resume.first));
+                self.jobs.insert(id, suspended);
+                return Ok(());
+            };
+            attempt = unused;
+        }
+        let (sender, stage) = (self.sender.clone(), JobStage::new(id));
+        let link = AuditedJobLink::new(sender.clone(), stage.clone(), subject, job.pins_its_inputs);
         let saved_rounds = sender.site.saved_rounds.file(&sender.coordinator, resume.first);
         let file = saved_rounds.clone();
-        let rounds =
-            Rounds::new(link.clone(), *site_index, sites.len(), masking, file, resume.rounds);
+        let rounds = Rounds::new(link.clone(), *attempt, file, stage.clone(), limit.is_some());
         let pending_total = rounds.pending_total.clone();
         let sum = RemoteSum {
             sender,
-            id,
             link,
             rounds,
             row_budget: self.row_budget.clone(),
@@ -411,7 +444,18 @@ impl CoordinatorSession {
         };
         let task = job.spawn(sites.clone(), sum);
         let _reservation = [reservation, self.sender.link.reserve(JOB_OVERHEAD_BYTES)];
-        self.jobs.insert(id, RunningJob { pending_total, limit, task, saved_rounds, _reservation });
+        let first = resume.first;
+        let job = RunningJob {
+            first,
+            subject,
+            stage,
+            pending_total,
+            limit,
+            task,
+            saved_rounds,
+            _reservation,
+        };
+        self.jobs.insert(id, job);
         Ok(())
     }
 }

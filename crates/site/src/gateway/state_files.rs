@@ -56,6 +56,7 @@ const FILES: &[(Folder, &str, Kind)] = &[
     (History, "checks/records", Cache),
     (History, "ledger", Cache),
     (History, "refused", Cache),
+    (State, "freeze-steps", Cache),
     (State, "import-failure", Cache),
     (State, "ledger-position", Cache),
     (State, "list-answers", Cache),

@@ -240,7 +240,7 @@ impl MaliciousCoordinator {
                     let reasons = why.iter().map(|(member, why)| format!("member {member}: {why}"));
                     return Err(reasons.collect::<Vec<_>>().join("; "));
                 }
-                FromSite::Reply(_, Reply::FewRowsLeft) => {}
+                FromSite::Reply(_, Reply::FewRowsLeft | Reply::Steps(_)) => {}
                 FromSite::Reply(to, reply) if to == id => return Ok(reply),
                 FromSite::Withdrawals(part) => {
                     let parts = self.withdrawals.entry(site.into()).or_default();

@@ -237,6 +237,85 @@ fn a_job_on_the_history_is_not_resumed_while_another_runs() {
     });
 }
 
+/// Returns how often a site's audit log has `text`.
+fn audit_count(testbed: &Testbed, site: &str, text: &str) -> usize {
+    let closed = fs::read_dir(testbed.path(site, "state/audit")).into_iter().flatten();
+    let files = closed.map(|it| it.unwrap().path()).chain([testbed.path(site, "state/audit.open")]);
+    files.map(|path| fs::read_to_string(path).unwrap_or_default().matches(text).count()).sum()
+}
+
+/// Sites `a` and `b` keep their tasks, one of which has not had the last total. The others replay.
+#[test]
+fn a_suspended_task_sends_what_a_replay_sends_unless_a_file_has_changed() {
+    for (rounds, is_edited) in [(0, false), (5, false), (0, true), (5, true)] {
+        run(None, async {
+            let (mut attacker, epoch, job) = with_plan_job().await;
+            let first = attacker.start(epoch, job.clone());
+            let total = attacker.advance(first, 0..rounds).await.unwrap();
+            attacker.send_to(&["a"], &ToSite::Total { id: first, round: rounds as u32, total });
+            attacker.collect(&["a"], first).await.unwrap();
+            attacker.send_to(&["a", "b"], &ToSite::Suspend(first));
+            if is_edited {
+                attacker.set_missing_age(true);
+            }
+            let epoch = attacker.epoch(&SITES).await.unwrap();
+            let id = attacker.resume(epoch, &job, first, rounds);
+            match attacker.advance(id, rounds..rounds + 3).await {
+                Ok(total) => assert!(!is_edited && total.masks_cancel()),
+                Err(reason) => assert!(is_edited && reason == format!("site b {REFUSED}")),
+            }
+            let kept = |site| audit_count(&attacker.testbed, site, "goes on with the work");
+            assert_eq!(["a", "b", "c"].map(kept), [1, 1, 0]);
+        });
+    }
+}
+
+#[test]
+fn a_freeze_and_a_list_of_traits_go_on_while_sites_keep_restarting() {
+    run(None, async {
+        let mut testbed = Testbed::with_admission(8);
+        testbed.network.extra_delay = Duration::from_millis(100);
+        testbed.start_sites();
+        let (_coordinator, mut analyst) =
+            (testbed.honest_coordinator(), testbed.analyst("analyst"));
+        let list = testbed.list.clone();
+        let calm = analyst.freeze(&list).await.unwrap();
+        let restarts = async {
+            for site in SITES[1..].iter().cycle().take(60) {
+                sleep(Duration::from_millis(2900)).await;
+                testbed.stop(site);
+                testbed.start(site);
+            }
+        };
+        let requests = async {
+            assert_eq!(analyst.freeze(&list).await.unwrap().variants, calm.variants);
+            analyst.traits().await.unwrap();
+        };
+        tokio::select! {
+            biased;
+            () = requests => {}
+            () = restarts => panic!("no request outlasts a restart"),
+        }
+        assert!(audit_count(&testbed, "a", "goes on with the work") > 1);
+        assert!(fs::read_dir(testbed.path("a", "state/freeze-steps")).unwrap().next().is_none());
+    });
+}
+
+/// Each site has by then remembered the null fit, so a replay's early rounds would differ.
+#[test]
+fn a_plan_that_the_sites_have_signed_is_signed_again_after_one_more_round() {
+    run(None, async {
+        let (mut attacker, epoch, job) = with_plan_job().await;
+        let first = attacker.start(epoch, job.clone());
+        attacker.relay(&SITES, first, |_, uploads| add(uploads)).await.unwrap();
+        let last = attacker.uploads.len() - 1;
+        attacker.send_to(&SITES, &ToSite::Suspend(first));
+        let epoch = attacker.epoch(&SITES).await.unwrap();
+        let id = attacker.resume(epoch, &job, first, last);
+        assert_eq!(attacker.advance(id, last..last + 1).await.unwrap_err(), "site a has finished");
+    });
+}
+
 /// Returns how long a scan takes, and its rows, while one site after another restarts. A round trip
 /// takes 80 ms. With `loses_files`, every fourth restart empties the site's state directory.
 async fn scan_under_restarts(pause: Duration, loses_files: bool) -> (Duration, String) {

@@ -3,7 +3,7 @@
 //! At each tick every site has a [`Debt`]. **The scan waits for the sites with the gravest one, and the
 //! tick counts against them.** What then becomes of that time depends on how the debt ends:
 //!
-//! - Nothing makes up for an absence or a decline, so their time stays.
+//! - No reply makes up for an absence or a decline, so their time stays until the scan advances.
 //! - A reply cancels the silence before it, so a slow site gathers no time.
 //! - A *setback*, which is a disconnection or a decline, discards the scan's unfinished work. The other
 //!   sites then no longer owe their replies. If the site has had a setback before, it owes the work in between.
@@ -106,6 +106,11 @@ impl Account {
     /// a decline, nor about a site that has only just rejoined, whose restarts may let only short jobs through.
     pub(super) fn is_cleared_by_others(&self) -> bool {
         self.declined.is_none() && self.probation.is_zero()
+    }
+
+    /// Clears the time that the site's absences, and the work that they discarded, have cost.
+    pub(super) fn forgive_absences(&mut self) {
+        (self.lost_time, self.since_setback) = (Duration::ZERO, None);
     }
 
     pub(super) fn owed(&self) -> Duration {

@@ -4,7 +4,7 @@
 //! A site is lost when it has owed an answer that the scan needs for longer than the scan's site
 //! timeout, and still does. Its [`account`] counts that time, beginning with what it has cost the scan
 //! [in the queue](crate::queued_scans). The account starts again when the scan advances with the site, which
-//! is when an admission, a plan or some rows reach the ledger.
+//! is when an admission, a plan or some rows reach the ledger, or a plan comes further than ever before.
 //!
 //! `journal/site-timeout.md` has the reasons.
 
@@ -100,6 +100,17 @@ impl FailureDetector {
                 !site.has_been_ready || site.now.lasting_debt == Some(LastingDebt::Elsewhere);
             if has_advanced && !still_owes && (is_ready || running.contains(name)) {
                 site.account = Account::default();
+            }
+        }
+    }
+
+    /// Notes that the scan's plan on `running` has come further than ever before. That makes up for the earlier absences
+    /// of each site that is ready, but not for a decline or for the reply that the site now owes.
+    pub(super) fn note_plan_progress(&mut self, running: &SiteSet) {
+        for (_, site) in self.sites.iter_mut().filter(|(name, _)| running.contains(name)) {
+            let is_sound = site.has_been_ready && site.now.unready.is_none() && site.loss.is_none();
+            if is_sound && site.account.is_cleared_by_others() {
+                site.account.forgive_absences();
             }
         }
     }

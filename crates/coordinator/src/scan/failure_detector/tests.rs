@@ -131,6 +131,21 @@ fn restarts_between_advances_lose_nobody() {
 }
 
 #[test]
+fn absences_add_up_only_while_the_plan_comes_no_further() {
+    for (has_progress, losses) in [(true, [0, 0]), (false, [0, 1])] {
+        let mut fixture = Fixture::new(&[]);
+        for _ in 0..if has_progress { 20 } else { 2 } {
+            fixture.interrupt_b(30);
+            fixture.wait(3);
+            if has_progress {
+                fixture.detector.note_plan_progress(&Fixture::sites());
+            }
+        }
+        assert_eq!(fixture.losses(), losses);
+    }
+}
+
+#[test]
 fn other_scans_rows_clear_a_rejoined_site_only_once_it_has_stayed() {
     for (ticks_back, losses) in [(10, [0, 2]), (40, [0, 1])] {
         let mut fixture = Fixture::new(&[]);

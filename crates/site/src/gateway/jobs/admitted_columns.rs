@@ -31,7 +31,8 @@ pub(super) async fn get(
     site.check_consent(manifest, &columns.counted())?;
     let (scan, null) = (&plan.scan, &plan.admitted.null_model);
     tracing::warn!(scan = %scan.request.id(), "has lost its polygenic offsets, and fits them again");
-    columns.offsets = polygenic::offsets(site, scan, manifest, (null, &columns), source).await;
+    columns.offsets =
+        polygenic::offsets(site, scan, manifest, (null, &columns), source, drop).await;
     if columns_digest(site, scan, &columns) != pinned {
         return Err(DeclineReason::Permanent(
             "it has lost its polygenic offsets, and a new fit gives others; submit the scan again"

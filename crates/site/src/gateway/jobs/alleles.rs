@@ -6,13 +6,16 @@ use cofit_core::{Digest, SecureSum, SiteSet, VariantIndex};
 use cofit_disclosure::{MIN_SITES, VariantEligibility};
 use cofit_genotypes::RoughFrequency;
 use cofit_protocol::{EarlierFreezes, FreezeRequest, ReversedVariants};
-use cofit_qc::{LinkageSource, MeasuredLinkage, StrandVerdict, VotedVariant, compare_alleles};
+use cofit_qc::{BlockFindings, LinkageSource, StrandVerdict, VotedVariant, compare_alleles};
+use cofit_transport::spawn;
 use cofit_worker::list_query::ListQuery;
 use futures::StreamExt;
+use futures::future::Either;
 
+use super::freeze_steps::FreezeSteps;
 use super::set_aside::{self, Checksums, EarlierDecision};
 use super::{DeclineReason, GatewayState, variant_list};
-use crate::blocking::start_blocking;
+use crate::blocking::{run_blocking, start_blocking};
 use crate::gateway::ReversalNote;
 use crate::gateway::worker_pool::SiteManifest;
 
@@ -42,9 +45,15 @@ pub(super) struct AlleleVote<'a> {
     pub was_scanned: bool,
     /// The freezes before this one, according to the coordinator.
     pub earlier: &'a EarlierFreezes,
+    pub steps: &'a FreezeSteps,
 }
 
 impl AlleleVote<'_> {
+    /// Names the step in which a `block` is measured and searched. Both depend on every site's genotypes.
+    fn step_of(&self, block: VariantIndex) -> Digest {
+        Digest::of("cofit block of a vote", &(self.genotypes, block))
+    }
+
     /// Returns what each site sets aside, and whether the list has genes. It declines if this site is outvoted over a whole stretch.
     pub(super) async fn take(
         &self,
@@ -192,16 +201,36 @@ impl AlleleVote<'_> {
     }
 }
 
+fn save(steps: &FreezeSteps, step: Digest, findings: BlockFindings) -> BlockFindings {
+    steps.write(&step, &findings);
+    findings
+}
+
 impl LinkageSource for AlleleVote<'_> {
-    fn measure(&self, variants: Vec<VariantIndex>) -> impl Future<Output = MeasuredLinkage> + Send {
-        self.site.pool.linkage(self.manifest, &variants)
+    fn measure(
+        &self,
+        block: VariantIndex,
+        variants: Vec<VariantIndex>,
+    ) -> impl Future<Output = BlockFindings> + Send {
+        let (steps, step) = (self.steps.clone(), self.step_of(block));
+        if let Some(saved) = steps.read(&step) {
+            return Either::Left(std::future::ready(saved));
+        }
+        let measuring = self.site.pool.linkage(self.manifest, &variants);
+        // The block is saved as soon as it is measured, even if the vote has yet to need it.
+        Either::Right(spawn(async move {
+            let findings = BlockFindings::from(measuring.await);
+            run_blocking(move || save(&steps, step, findings)).await
+        }))
     }
 
-    fn compute<T: Send + 'static>(
+    fn search(
         &self,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> impl Future<Output = T> + Send {
-        start_blocking(work)
+        block: VariantIndex,
+        search: impl FnOnce() -> BlockFindings + Send + 'static,
+    ) -> impl Future<Output = BlockFindings> + Send {
+        let (steps, step) = (self.steps.clone(), self.step_of(block));
+        start_blocking(move || save(&steps, step, search()))
     }
 
     fn is_held_widely(&self, pair: [VariantIndex; 2]) -> bool {

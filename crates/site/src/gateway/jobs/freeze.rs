@@ -4,23 +4,28 @@ use cofit_core::defence::Defence;
 use cofit_core::{Digest, SecureSum, SiteSet, Tagged, VariantIndex};
 use cofit_disclosure::checks::{FreezeVerdict, GenotypeVersions, accept_freeze};
 use cofit_disclosure::{VariantCounts, dominates, take_census};
-use cofit_genotypes::{VariantSummary, usual_build_name};
+use cofit_genotypes::{RoughFrequency, VariantSummary, usual_build_name};
 use cofit_protocol::history::HistoryOutcome;
 use cofit_protocol::{
     AnnotatedList, EarlierFreezes, Freeze, FreezeDetails, FreezeRequest, ReversedVariants, Signed,
 };
+use futures::{StreamExt, stream};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::alleles::AlleleVote;
 use super::changed_pools::{OpenPools, PoolChanges};
 use super::earlier_rows::EarlierRows;
+use super::freeze_steps::FreezeSteps;
 use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
 use super::{DeclineReason, GatewayState, gather};
 use crate::ConsentRequest;
 use crate::gateway::reversed_variants;
 use crate::gateway::rounds::JobHandle;
 use crate::gateway::worker_pool::SiteManifest;
+
+/// The chunks whose summaries are saved together. Two such steps keep as many tasks open as any pass over the store.
+const CHUNKS_PER_STEP: usize = 512;
 
 /// Enters the sites' present genotypes into the history, ahead of a freeze. If they have changed,
 /// that needs an approver and the consent of the sites that changed or joined.
@@ -153,7 +158,13 @@ async fn take(
 ) -> Result<Freeze, DeclineReason> {
     let (manifest, mut was_scanned) = (requested_genotypes(site, request, &sites).await?, false);
     let build = annotated_list.build.as_deref().and_then(usual_build_name);
-    check_description(site, &request.body, annotated_list.digest, build).await?;
+    let inputs = (request.digest(), manifest.digest_with_fids, site.charter().fingerprint());
+    let steps = FreezeSteps::open(&site.settings.state_dir, Digest::of("cofit freeze", &inputs));
+    let described = ("description", annotated_list.digest, build);
+    if steps.read::<()>(&described).is_none() {
+        check_description(site, &request.body, annotated_list.digest, build).await?;
+        steps.write(&described, &());
+    }
     let own =
         (manifest.fingerprints(site.identity()).current, manifest.origin.list.unwrap_or_default());
     let (genotypes, lists): (Vec<_>, Vec<_>) = gather(own, sum).await.into_iter().unzip();
@@ -180,7 +191,7 @@ async fn take(
         job.sender.link.reserve(manifest.variants as usize * size_of::<VariantCounts>());
     let computation = site.computing.begin();
     let enough = site.charter().rules.min_carriers;
-    let (summaries, frequencies) = site.pool.summaries(manifest.chunks(), enough, None).await;
+    let (summaries, frequencies) = summarise(site, &manifest, &steps).await;
     drop(computation);
     if summaries.len() != manifest.variants as usize {
         return Err("its workers described too few or too many variants".into());
@@ -208,6 +219,7 @@ async fn take(
         frequencies: &frequencies,
         was_scanned,
         earlier,
+        steps: &steps,
     };
     let (reversed, has_genes) = vote.take(sum).await?;
     let changed_units = match versions.filter(|_| has_genes) {
@@ -256,6 +268,7 @@ async fn take(
     }
     let (terms, model) = (site.charter().terms(), site.charter().model().map(String::from));
     let models_in_use = models_in_use(site, &manifest, sum).await;
+    steps.delete();
     Ok(Freeze {
         request: request.body.clone(),
         terms,
@@ -271,6 +284,26 @@ async fn take(
             changed_units: Some(changed_units).filter(|it| !it.is_empty()),
         }),
     })
+}
+
+/// Returns the summary and the rough frequency of every variant in the store.
+async fn summarise(
+    site: &GatewayState,
+    manifest: &SiteManifest,
+    steps: &FreezeSteps,
+) -> (Vec<VariantSummary>, Vec<Option<RoughFrequency>>) {
+    let (chunks, enough) = (manifest.chunks(), site.charter().rules.min_carriers);
+    let step = |first: usize| {
+        let chunks = &chunks[first..chunks.len().min(first + CHUNKS_PER_STEP)];
+        steps.get(("summaries", first), site.pool.summaries(chunks, enough, None))
+    };
+    let mut parts = stream::iter((0..chunks.len()).step_by(CHUNKS_PER_STEP)).map(step).buffered(2);
+    let (mut summaries, mut frequencies) = (Vec::new(), Vec::new());
+    while let Some(part) = parts.next().await {
+        summaries.extend(part.0);
+        frequencies.extend(part.1);
+    }
+    (summaries, frequencies)
 }
 
 /// Declines unless all `sites` have imported against the `wanted` anchor and frequencies, which decide

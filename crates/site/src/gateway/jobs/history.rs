@@ -110,12 +110,12 @@ impl<'a> HistoryRun<'a> {
                 HistoryTask::Freeze(request) => freeze::accept(self, request, sum).await,
             }
         };
-        let JobHandle { id, pending_total, .. } = self.handle;
+        let pending_total = &self.handle.pending_total;
         let Some(outcome) = self.site.history.turns.run(self.sites, pending_total, work).await
         else {
             // This is no decline, which the coordinator would count against this site.
             tracing::warn!("another site is slow to check its history, so another job goes first");
-            self.sender.reply(*id, Reply::GaveWay);
+            self.handle.reply(Reply::GaveWay);
             return std::future::pending().await;
         };
         let (record, outcome) = match outcome {

@@ -22,6 +22,7 @@ mod earlier_rows;
 mod earlier_variants;
 mod first_choice;
 mod freeze;
+mod freeze_steps;
 mod genome_build;
 mod heterogeneity;
 mod history;
@@ -122,11 +123,17 @@ pub(super) fn resolve(
 }
 
 /// Sends the last reply of a job that has one record.
-async fn finish<R: JobRecord>(sum: &RemoteSum, record: Result<R, DeclineReason>) {
+///
+/// The epoch may end before every site has signed, so this signs again in each later attempt.
+async fn finish<R: JobRecord>(sum: &mut RemoteSum, record: Result<R, DeclineReason>) {
     match record {
         // The job may have accepted new files or used up a consent, which the site's other gateway must know.
         Ok(record) => match sum.agree_decisions().await {
-            Ok(()) => sign(sum, &[record]),
+            Ok(()) => loop {
+                sum.rounds.take_up_attempt().await;
+                sign(sum, std::slice::from_ref(&record));
+                sum.link.stage.until_interrupted().await;
+            },
             Err(waiting) => sum.decline(waiting),
         },
         Err(reason) => match record_before_stopping(sum, &reason).await {
@@ -160,7 +167,7 @@ async fn finish_group<R: JobRecord>(sum: &RemoteSum, records: Result<Vec<R>, Dec
                 }
             }
             declines.iter().for_each(|(_, reason)| tracing::warn!("declined a job: {reason}"));
-            sum.sender.reply(sum.id, Reply::DeclinedMembers(declines));
+            sum.reply(Reply::DeclinedMembers(declines));
         }
     }
 }
@@ -168,7 +175,7 @@ async fn finish_group<R: JobRecord>(sum: &RemoteSum, records: Result<Vec<R>, Dec
 /// Sends this site's one signature of all the `records`. Each record itself is sent by one of the sites.
 fn sign<R: JobRecord>(sum: &RemoteSum, records: &[R]) {
     if sum.rounds.is_unconfirmed() {
-        return sum.sender.reply(sum.id, Reply::CannotResume);
+        return sum.reply(Reply::CannotResume);
     }
     let (site, mut digests, mut sent) = (&sum.sender.site, Vec::new(), Vec::new());
     for (index, record) in records.iter().enumerate() {
@@ -177,12 +184,12 @@ fn sign<R: JobRecord>(sum: &RemoteSum, records: &[R]) {
         if R::DOMAIN == <cofit_protocol::Batch as cofit_protocol::Signable>::DOMAIN {
             site.recent_records.insert(digests[index], &bytes);
         }
-        if sum.site_index() == record_sender(sum.id, index, sum.site_count()) {
+        if sum.site_index() == record_sender(sum.link.stage.id(), index, sum.site_count()) {
             sent.push(bytes.into());
         }
     }
     let signature = site.identity().sign(&MerklePath::tree(&digests).0);
-    sum.sender.reply(sum.id, Reply::Finished(SignedRecords { signature, records: sent }));
+    sum.reply(Reply::Finished(SignedRecords { signature, records: sent }));
 }
 
 /// Returns the manifest of the genotypes that `freeze` pins, without the variants that it sets aside. It

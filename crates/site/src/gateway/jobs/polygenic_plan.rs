@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use cofit_core::{Outcome, Row, SecureSum, VariantIndex};
 use cofit_disclosure::MIN_SITES;
+use cofit_protocol::site::Reply;
 use cofit_protocol::{BATCH_VARIANTS, Plan, PooledScore, SourceScan, Verdict};
 use cofit_regression::NullModel;
 
@@ -21,6 +22,7 @@ use super::{admitted_columns, frozen_genotypes, gather, variant_list};
 use crate::blocking::poll_with_permit;
 use crate::gateway::kept_columns;
 use crate::gateway::polygenic::{self, Checkpoint, MIN_FREQUENCY, MIN_PEOPLE, source_variants};
+use crate::gateway::rounds::RemoteSum;
 use cofit_worker::list_query::ListQuery;
 
 /// The variants of a source scan that share their rounds. An interrupted job repeats only its last such step.
@@ -34,7 +36,7 @@ pub(super) async fn complete(
     site: &GatewayState,
     scan: &Arc<VerifiedScan>,
     plan: Plan,
-    sum: &mut impl SecureSum,
+    sum: &mut RemoteSum,
 ) -> Result<Plan, DeclineReason> {
     match plan.verdict {
         Verdict::Admitted(admitted) if scan.request.fits_offsets() => {
@@ -54,7 +56,7 @@ pub(super) async fn complete(
 async fn add_offsets(
     site: &GatewayState,
     plan: Arc<VerifiedPlan>,
-    sum: &mut impl SecureSum,
+    sum: &mut RemoteSum,
 ) -> Result<Verdict, DeclineReason> {
     let (scan, null, mut admitted) = (&plan.scan, &plan.admitted.null_model, plan.admitted.clone());
     let manifest = frozen_genotypes(site, &scan.freeze).await?;
@@ -92,6 +94,7 @@ async fn add_offsets(
         })?;
         checkpoint.steps.push(rows.iter().map(|row| pooled_score(null, row)).collect());
         checkpoint.save();
+        sum.reply(Reply::Steps(checkpoint.steps.len() as u32));
         tracing::info!(scan = %scan.request.id(), "finished a step of its source scan");
     }
     let scores = checkpoint.steps.concat();
@@ -104,8 +107,10 @@ async fn add_offsets(
     if let Some(kept) = checkpoint.columns.and_then(|it| admitted_columns::kept(site, &plan, it)) {
         columns = kept;
     } else {
+        let (job, before) = (sum.handle(), checkpoint.steps.len() as u32);
+        let report = |passes| job.reply(Reply::Steps(before + passes));
         columns.offsets =
-            polygenic::offsets(site, scan, &manifest, (null, &columns), &source).await;
+            polygenic::offsets(site, scan, &manifest, (null, &columns), &source, report).await;
     }
     let digest = columns_digest(site, scan, &columns);
     kept_columns::keep(site, scan.digest, digest, &columns, &manifest.samples)?;

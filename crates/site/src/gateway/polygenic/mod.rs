@@ -30,7 +30,7 @@ use cofit_regression::linalg::{add_scaled, dot};
 use cofit_regression::{NullModel, SiteResiduals};
 use futures::future::{BoxFuture, FutureExt, Shared};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 pub(super) use self::checkpoint::Checkpoint;
 use self::predictors::Cohort;
@@ -59,9 +59,12 @@ pub(super) const MIN_PEOPLE: usize = 400;
 const MAX_RUNNING_FITS: usize = 2;
 /// The most fits that are remembered. One takes up to 700 bytes for each sample.
 const MAX_REMEMBERED_FITS: usize = 4;
+/// The least time between two reports of a fit's progress, each of which is a line in the audit log.
+const MIN_REPORT_INTERVAL: std::time::Duration = std::time::Duration::from_secs(1);
 
 type Offsets = BTreeMap<u8, Covariate>;
-type SharedFit = Shared<BoxFuture<'static, Offsets>>;
+/// A fit, and the number of its finished passes over the genotypes.
+type SharedFit = (Shared<BoxFuture<'static, Offsets>>, watch::Receiver<u32>);
 
 /// The latest fits, finished or not. A job starts again whenever any site reconnects, and its fit then goes
 /// on from where it was.
@@ -85,7 +88,9 @@ impl PolygenicFits {
     fn find_or_start(&self, scan: ScanId, inputs: Digest, fit: impl FnOnce() -> Fit) -> SharedFit {
         let known = self.latest.lock().iter().find(|it| it.1 == inputs).map(|it| it.2.clone());
         known.unwrap_or_else(|| {
-            let (fit, mut latest) = (fit().run().boxed().shared(), self.latest.lock());
+            let (fit, mut latest) = (fit(), self.latest.lock());
+            let passes = fit.passes.subscribe();
+            let fit = (fit.run().boxed().shared(), passes);
             latest.push_front((scan, inputs, fit.clone()));
             latest.truncate(MAX_REMEMBERED_FITS);
             fit
@@ -98,13 +103,15 @@ pub(super) fn source_variants(scan: &VerifiedScan) -> Vec<VariantIndex> {
     thinned_variants(&scan.freeze.record, MAX_SOURCE_VARIANTS)
 }
 
-/// Returns this site's offsets for the `columns` to which `null` was fitted.
+/// Returns this site's offsets for the `columns` to which `null` was fitted. Meanwhile it shows
+/// `report` how many passes over the genotypes the fit has finished.
 pub(super) async fn offsets(
     site: &GatewayState,
     scan: &VerifiedScan,
     manifest: &Arc<SiteManifest>,
     (null, columns): (&NullModel, &Columns),
     source: &SourceScan,
+    report: impl Fn(u32),
 ) -> Offsets {
     let _computation = site.computing.begin();
     let _permit = site.polygenic_fits.permits.acquire().await;
@@ -116,11 +123,24 @@ pub(super) async fn offsets(
         manifest: manifest.clone(),
         chromosomes: scan.request.chromosomes(),
         scores,
+        passes: Default::default(),
         null: null.clone(),
         analysed: columns.analysed.clone(),
         residuals: (columns.analysed_count() >= MIN_PEOPLE).then(|| null.site_residuals(columns)),
     };
-    site.polygenic_fits.find_or_start(scan.request.id(), inputs, fit).await
+    let (fit, mut passes) = site.polygenic_fits.find_or_start(scan.request.id(), inputs, fit);
+    let keep_reporting = async {
+        while passes.changed().await.is_ok() {
+            report(*passes.borrow_and_update());
+            tokio::time::sleep(MIN_REPORT_INTERVAL).await;
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        offsets = fit => offsets,
+        offsets = keep_reporting => offsets,
+    }
 }
 
 /// All that one site's offsets are computed from.
@@ -129,6 +149,7 @@ struct Fit {
     manifest: Arc<SiteManifest>,
     chromosomes: Vec<(u8, Range<VariantIndex>)>,
     scores: BTreeMap<VariantIndex, PooledScore>,
+    passes: watch::Sender<u32>,
     null: NullModel,
     analysed: Vec<bool>,
     /// This is `None` if the site is too small to have offsets.
@@ -153,7 +174,9 @@ impl Fit {
             (self.analysed.clone(), Vec::from_iter(self.scores.keys().copied()));
         let matrix =
             DosageMatrix::new(&self.pool, &self.manifest, people, &candidates, MIN_FREQUENCY);
-        let cohort = Cohort::new(matrix.await, &self.manifest.samples, &self.analysed, covariates);
+        let mut matrix = matrix.await;
+        matrix.passes = self.passes.clone();
+        let cohort = Cohort::new(matrix, &self.manifest.samples, &self.analysed, covariates);
         let variants = &cohort.matrix.variants;
         let everybody = f64::from(self.null.sample_count());
         let cases = self.null.case_count().map_or(0.5, |cases| f64::from(cases) / everybody);
