@@ -19,6 +19,7 @@ We built only the last. The others were judged by reading.
 | **a digest of the columns that matter, added up over each privacy group** | Chosen. The sum hides which site changed, and scans on different sets of groups stay comparable |
 
 The columns are the trait's and those that choose the people. A fit has all of its columns, since its results are its covariates' estimates.
+At first that included the values of a column that only has to be present. A randomisation was then refused after a correction of the trait alone, which its first stage never read. Such a column's digest now covers only who has a value.
 
 ## What it costs
 

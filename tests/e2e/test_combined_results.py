@@ -84,7 +84,8 @@ def test_the_codes_of_a_categorical_column_have_no_order(cluster, tmp_path):
     assert table.BETA_INT.isna().all() and table.Q.notna().all()
 
 
-def test_a_randomisation_needs_one_version_of_its_columns(tmp_path):
+@pytest.mark.parametrize("factor", [1, 1.25], ids=["same exposure", "recalibrated"])
+def test_a_randomisation_needs_one_version_of_its_columns(tmp_path, factor):
     study = Study(tmp_path)
     table, sound = study.table, study.table.y[7]
     table["gene"] = study.normal()
@@ -96,7 +97,7 @@ def test_a_randomisation_needs_one_version_of_its_columns(tmp_path):
         with pytest.raises(Failed, match="is held"):
             fit(cluster, tmp_path, *words)
         table.loc[7, "y"] = sound
-        table.loc[study.at("a"), "x"] *= 1.25
+        table.loc[study.at("a"), "x"] *= factor
         write_phenotypes(study.data / "sites/a", table[study.at("a")].round(4))
         cluster.rebuild()
 
@@ -104,4 +105,6 @@ def test_a_randomisation_needs_one_version_of_its_columns(tmp_path):
             done = cluster.run("fit", *words, "--out", tmp_path / "fit.tsv", check=False)
             return "is held" not in done.stderr and done
 
-        assert "the three fits have two versions of the column x," in until(repeat, "fits").stderr
+        done = until(repeat, "the fits")
+    is_refused = "the three fits have two versions of the column x," in done.stderr
+    assert is_refused == bool(done.returncode) == (factor != 1), done.stderr

@@ -59,3 +59,14 @@ pub fn column_digest(table: &PhenotypeTable, samples: &[String], name: &str) -> 
         Err(_) => Digest::of("cofit labels of a column", &table.labels(name, samples).ok()),
     }
 }
+
+/// Does what [`column_digest`] does, but covers only which of the `samples` have a number.
+pub fn presence_digest(table: &PhenotypeTable, samples: &[String], name: &str) -> Digest {
+    match table.numbers(&[name], samples) {
+        Ok(numbers) => {
+            let lacks = Vec::from_iter(numbers[0].iter().map(|it| u8::from(it.is_nan())));
+            Digest::of_bytes("cofit gaps of a column", &lacks)
+        }
+        Err(_) => column_digest(table, samples, name),
+    }
+}

@@ -59,7 +59,7 @@ pub use files::{
     CopyStatus, GenotypedSamples, PhenotypeFiles, Reader, WithdrawalCopy, WithdrawalDoubt,
     WithdrawalList, Withdrawn, find_beside, find_table,
 };
-pub use input_digest::{column_digest, input_digest};
+pub use input_digest::{column_digest, input_digest, presence_digest};
 pub use model::{
     ResolvedModel, columns, columns_with_site_pcs, count_left_out, has_level, has_levels, levels,
     values,

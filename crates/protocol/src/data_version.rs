@@ -5,8 +5,9 @@
 //! which site has changed.
 
 use std::collections::BTreeSet;
+use std::fmt;
 
-use cofit_core::{Expression, SiteSet};
+use cofit_core::{Condition, Expression, Filter, SiteSet};
 use minicbor::{Decode, Encode};
 
 use crate::ScanRequest;
@@ -28,7 +29,7 @@ pub struct DataVersion {
 /// The version of one column.
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct ColumnVersion {
-    /// The column's name.
+    /// The name of the [`VersionedColumn`].
     #[n(0)]
     pub name: String,
     /// For each group, the sum of its sites' keyed digests of the values of all who have not withdrawn.
@@ -37,6 +38,25 @@ pub struct ColumnVersion {
     /// Whether a site's dictionary calls the column categorical.
     #[n(2)]
     pub is_categorical: bool,
+}
+
+/// What a [`ColumnVersion`] covers of the named column.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub enum VersionedColumn {
+    /// Its values.
+    Values(String),
+    /// Only who has a value.
+    Presence(String),
+}
+
+/// Gives the [`ColumnVersion::name`].
+impl fmt::Display for VersionedColumn {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Values(name) => f.write_str(name),
+            Self::Presence(name) => write!(f, "{name} (in who has a value)"),
+        }
+    }
 }
 
 impl DataVersion {
@@ -66,16 +86,19 @@ impl DataVersion {
 }
 
 impl ScanRequest {
-    /// Returns the columns whose versions the plans record: those of the trait and those that choose the people,
-    /// and for a fit, whose results are its covariates' estimates, all of them.
-    pub fn versioned_columns(&self) -> BTreeSet<&str> {
-        match self.is_fit() {
-            true => self.analysis.columns().collect(),
-            false => {
-                let selecting = self.analysis.selecting_columns().map(String::as_str);
-                self.outcome_columns().chain(selecting).collect()
-            }
+    /// Returns the columns whose versions the plans record: those of the trait and those whose values choose the
+    /// people, and for a fit, whose results are its covariates' estimates, all of them.
+    pub fn versioned_columns(&self) -> BTreeSet<VersionedColumn> {
+        let mut by_values = self.analysis.clone();
+        let is_presence = |filter: &mut Filter| filter.condition == Condition::Present;
+        let by_presence = Vec::from_iter(by_values.filters.extract_if(.., is_presence));
+        let values = |name: &str| VersionedColumn::Values(name.into());
+        if self.is_fit() {
+            let presence = by_presence.into_iter().map(|it| VersionedColumn::Presence(it.column));
+            return by_values.columns().map(values).chain(presence).collect();
         }
+        let selecting = by_values.selecting_columns().map(String::as_str);
+        self.outcome_columns().chain(selecting).map(values).collect()
     }
 
     /// Returns the columns of the trait, with a Cox model's times.

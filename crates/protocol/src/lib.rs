@@ -78,7 +78,7 @@ pub use chain::{CharterChain, Edition, Endorsement};
 pub use charter::{Charter, CharterError, Coordinator, Custodian, Member, parse_toml};
 pub use cofit_phenotypes::RegisteredScore;
 pub use control::ControlRequest;
-pub use data_version::{ColumnVersion, DataVersion};
+pub use data_version::{ColumnVersion, DataVersion, VersionedColumn};
 pub use definition::FitDefinition;
 pub use earlier_freezes::{EarlierFreezes, ScannedFreeze, VariantFlags};
 pub use fit::Fit;

@@ -53,12 +53,13 @@ pub(super) fn requests(
 /// Returns the exposure's row, from the fits of the [`requests`]. For a binary trait it has only the ratio, and
 /// the test of the instrument's effect on the trait.
 pub(super) fn row(exposure: &str, fits: &[Fit]) -> Result<Row> {
-    for fit in &fits[1..] {
-        let columns = fits.iter().flat_map(|it| &it.data).flat_map(|it| &it.columns);
-        check_same_data(fits[0].data.as_slice(), fit.data.as_slice(), columns.map(|it| &*it.name))
-            .map_err(|how| {
-                anyhow!("the three fits {how}. Fit them again, with a new request key")
-            })?;
+    for (one, other) in [(0, 1), (0, 2), (1, 2)].map(|(a, b)| (&fits[a].data, &fits[b].data)) {
+        // The first stage has no values of the trait, and the first fit none of the exposure.
+        let is_shared = |name: &&str| one.iter().chain(other).all(|it| it.column(name).is_some());
+        let columns = one.iter().chain(other).flat_map(|it| &it.columns).map(|it| &*it.name);
+        check_same_data(one.as_slice(), other.as_slice(), columns.filter(is_shared)).map_err(
+            |how| anyhow!("the three fits {how}. Fit them again, with a new request key"),
+        )?;
     }
     if fits[0].data.is_none() {
         print_notice(UNVERSIONED);

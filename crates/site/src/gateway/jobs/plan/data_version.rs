@@ -6,7 +6,8 @@ use cofit_core::decode::decode_within;
 use cofit_core::sum::SharedSum;
 use cofit_core::{Digest, SecureSum, SiteSet, side_by_side};
 use cofit_disclosure::checks::ColumnSource;
-use cofit_protocol::{ColumnVersion, DataVersion};
+use cofit_phenotypes::{column_digest, presence_digest};
+use cofit_protocol::{ColumnVersion, DataVersion, VersionedColumn};
 
 use super::Planning;
 use crate::gateway::scores;
@@ -35,9 +36,13 @@ impl Planning<'_> {
         // A site's own components change with any withdrawal.
         let has_components = request.is_fit() && request.analysis.options.site_pcs > 0;
         let withdrawn = has_components.then(|| data.withdrawn());
-        let (names, mut numbers) = (request.versioned_columns(), Vec::new());
-        for name in &names {
-            let values = cofit_phenotypes::column_digest(table, data.samples_with_values(), name);
+        let (columns, mut numbers) = (request.versioned_columns(), Vec::new());
+        let samples = data.samples_with_values();
+        for column in &columns {
+            let (name, values) = match column {
+                VersionedColumn::Values(name) => (name, column_digest(table, samples, name)),
+                VersionedColumn::Presence(name) => (name, presence_digest(table, samples, name)),
+            };
             let unkeyed = Digest::of("cofit version of a column", &(name, values, withdrawn));
             let keyed = site.identity().keyed_digest("cofit version of a column", &unkeyed.0);
             let word = u64::from_le_bytes(std::array::from_fn(|index| keyed.0[index]));
@@ -47,7 +52,12 @@ impl Planning<'_> {
         }
         let scores = scores::used_by(site, &request.analysis).into_iter();
         let scores = scores.map(|it| (it.name, it.digest)).collect();
-        OwnVersion { groups, names: names.into_iter().map(String::from).collect(), numbers, scores }
+        OwnVersion {
+            groups,
+            names: columns.iter().map(ToString::to_string).collect(),
+            numbers,
+            scores,
+        }
     }
 }
 
