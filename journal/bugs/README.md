@@ -51,7 +51,11 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
 - [A site that comes to lack a variant shows its only carrier](lacking-site-shows-carrier.md)
 - [LDSC finds no rows in a quantitative trait's TSV](ldsc-drops-quantitative-rows.md)
+- [The approval of a level in one fit covers any trait](level-approval-covers-any-trait.md)
+- [A registered covariate's level can differ between two scans at only one site](level-differs-at-one-site.md)
 - [Two scans could differ in one person of a covariate's level](level-differs-in-one-person.md)
+- [Three fits can leave one person of a registered covariate's level](level-left-by-three-fits.md)
+- [The comparison of levels holds ordinary scans](levels-hold-ordinary-scans.md)
 - [A list of answers has a sound column with three decimals refused](list-of-answers-doubts-column.md)
 - [The ledger's log can take a site past its quota](log-exceeds-quota.md)
 - [Long look-ups and long lists of variants fail](long-lists-never-finish.md)
@@ -62,6 +66,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A copied file blocks freezes at a site whose earlier store lacks another](new-date-blocks-freezes.md)
 - [A new freeze forgot which variants had been open without the groups' rules](new-freeze-forgets-groups.md)
 - [A new panel is missed if the array is briefly away](new-panel-missed.md)
+- [New weights under a score's name inherit its approval](new-weights-inherit-approval.md)
 - [Polygenic offsets and Cox's times can make two scans differ in a few people](offsets-and-times-not-checked.md)
 - [Copies of old keys stay in a folder that the node cannot change](old-key-copies-stay.md)
 - [One party's word was taken in three places](one-partys-word.md)
@@ -70,6 +75,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Two strata could differ by one carrier among cases, or by one site's term of heterogeneity](options-in-overlapping-strata.md)
 - [One site's other labels, or its extra code, pass the comparison of columns](other-codes-pass.md)
 - [Several coordinators serve nothing while too few sites count](outage-blocks-complete-scans.md)
+- [Two scans show an outlier among the people by whom they differ](outlier-in-difference.md)
 - [An export does not tell which rows lack an outvoted site](outvoted-rows-are-unmarked.md)
 - [A sound variant that was once outvoted stays missing](outvoted-sound-variant-stays-missing.md)
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
