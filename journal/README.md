@@ -145,6 +145,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [comparing-columns](comparing-columns.md) | How does one site's other unit or coding stop a scan, and what does that open? |
 | [site-errors](site-errors.md) | How is one site's error found without showing its data, or blaming its ancestry? |
 | [reversed-alleles](reversed-alleles.md) | How do the sites find a variant at which one of them counts the other allele? |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What do the fixes since 0.5.0 cost a week and a paper? |
 | [memory-of-freezes](memory-of-freezes.md) | How does a new freeze avoid opening a variant with and without one site? |
 | [learning-the-vote](learning-the-vote.md) | How does a site of any ancestry learn what the other sites' votes are worth? |
 | [slices-of-people](slices-of-people.md) | How is a fault in one batch found, even after the batches were merged? |
