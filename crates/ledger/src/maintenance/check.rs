@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::{Digest, LedgerPosition};
 
+use super::lost_rows::lost_scans;
 use super::marks::unfinished_restore;
 use super::set_aside::{SetAside, set_aside_databases};
 use super::walk::Walk;
@@ -29,6 +30,8 @@ pub struct CheckReport {
     pub(super) missing_bodies: Vec<MissingBody>,
     /// The same for retired scans, whose rows may be absent.
     pub(super) retired_bodies: Vec<MissingBody>,
+    /// The retired scans whose rows are absent because a backup has lost them.
+    pub(super) lost_scans: BTreeSet<String>,
     /// The first damage that was found to anything but the entries.
     structural_damage: Option<String>,
     /// The batches that lack their body, or for which an earlier release stored no digest.
@@ -65,6 +68,12 @@ impl CheckReport {
             let (count, listed) = (damaged.len(), listed.join(", "));
             problems.push(format!("{count} of its entries are damaged or missing ({listed})"));
         }
+        problems.extend(self.lost_scans.iter().map(|scan| {
+            format!(
+                "the rows of retired scan {scan} were damaged in the backup, and are missing \
+                 (recall the scan, make a backup, and retire it again)"
+            )
+        }));
         problems.extend(
             self.structural_damage.iter().map(|what| format!("its database is damaged ({what})")),
         );
@@ -103,6 +112,7 @@ pub async fn check(copy: &LedgerCopy) -> Result<CheckReport> {
     let set_aside = report.unless_damaged(set_aside_databases(copy).await)?;
     report.left_behind = set_aside.iter().flatten().filter_map(SetAside::problem).collect();
     report.left_behind.extend(unfinished_restore(copy).await?);
+    report.lost_scans = lost_scans(copy, &report.retired_bodies).await?;
     Ok(report)
 }
 

@@ -9,6 +9,7 @@ use cofit_core::{LedgerPosition, LogEntry};
 
 use super::check::check_database;
 use super::fill::{Search, fill};
+use super::lost_rows::{carry_over, is_backup};
 use super::marks::{RestoreMark, mark_as_current, restored_length, unfinished_restore};
 use super::mend::mend;
 use super::read_back::ReadBack;
@@ -205,7 +206,11 @@ pub async fn repair(url: &str, source: &LedgerCopy) -> Result<(usize, CheckRepor
     } else if !found.is_usable() && can_rebuild(&damaged, found.head, source).await? {
         rebuild(location, damaged, source).await?;
     }
-    let report = check_complete(&LedgerCopy::open_at(location).await?).await?;
+    let repaired = LedgerCopy::open_at(location).await?;
+    let mut report = check_complete(&repaired).await?;
+    if report.is_usable() && !report.retired_bodies.is_empty() {
+        carry_over(source, (&*location.open().await?, &repaired), &mut report).await?;
+    }
     let lacking = |it: &CheckReport| it.damaged_entries().len() + it.retired_bodies.len();
     Ok((lacking(&found).saturating_sub(lacking(&report)), report))
 }
@@ -312,7 +317,10 @@ async fn read_back(
     directory: &Path,
 ) -> Result<LedgerPosition> {
     backup.checkpoint().await?;
-    let read = match ReadBack::advance(backup, directory).await? {
+    // Only a whole check asks which of the absent rows another backup has lost.
+    let advanced =
+        if is_backup(source).await? { None } else { ReadBack::advance(backup, directory).await? };
+    let read = match advanced {
         Some(read) => source.require_its_end().await.map(|()| read)?,
         None => {
             // Whatever is found now must fail the next backup too.
@@ -337,6 +345,9 @@ async fn fill_and_check(
     let absent = report.absent_bodies();
     if !absent.is_empty() && fill(target, &absent, &[source], Search::Sound).await? > 0 {
         report = check_database(&LedgerCopy::open_at(destination).await?).await?;
+    }
+    if report.is_usable() {
+        carry_over(source, (target, &LedgerCopy::open_at(destination).await?), &mut report).await?;
     }
     source.require_its_end().await?;
     report.require_sound().map_err(|_| {

@@ -7,6 +7,7 @@ mod check;
 mod copy;
 mod end;
 mod fill;
+mod lost_rows;
 mod marks;
 mod mend;
 mod read_back;

@@ -10,6 +10,7 @@ use std::path::Path;
 use cofit_core::LedgerPosition;
 
 use super::LedgerCopy;
+use super::lost_rows::marked_scans;
 use super::walk::Walk;
 use crate::archive_step::LatestSteps;
 use crate::error::unless_damaged;
@@ -56,6 +57,7 @@ impl ReadBack {
         let (head, older) = (copy.0.head().await?, self.sound_upto.sequence);
         let mut found = Findings::default();
         if !copy.contains(self.sound_upto).await?
+            || !marked_scans(copy).await?.is_empty()
             || verify(copy, (older, head.sequence), u64::MAX, &mut found).await?.is_none()
             || found.has_recall
         {

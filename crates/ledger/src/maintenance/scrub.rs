@@ -64,7 +64,9 @@ pub async fn scrub(ledger: &dyn Ledger) -> Result<bool> {
         return Ok(false);
     }
     let lacks_rows = !report.missing_bodies.is_empty();
-    if !lacks_rows && let Err(error) = delete_replaced(&copy, &set_aside).await {
+    if !lacks_rows
+        && let Err(error) = delete_replaced(&copy, &set_aside, &report.retired_bodies).await
+    {
         tracing::warn!("cannot delete a database that was set aside: {error}");
     }
     Ok(lacks_rows)

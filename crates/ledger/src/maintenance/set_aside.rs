@@ -161,18 +161,36 @@ pub(super) async fn require_finished(ledger: &LedgerCopy) -> Result<()> {
 /// Deletes the databases that `ledger` has replaced wholly, except for the newest, which shows what
 /// went wrong. `ledger` must just have been found sound, with all of its rows. `names` are those
 /// from before that check, which show whether the ledger itself has been set aside since.
-pub(super) async fn delete_replaced(ledger: &LedgerCopy, names: &[String]) -> Result<()> {
+///
+/// A database stays while it has one of the `retired` bodies that `ledger` lacks, since it may be their last copy.
+pub(super) async fn delete_replaced(
+    ledger: &LedgerCopy,
+    names: &[String],
+    retired: &[MissingBody],
+) -> Result<()> {
     let databases = set_aside_databases(ledger).await?;
     if ledger.set_aside_names().await? != names {
         return Ok(());
     }
-    for SetAside { name, coverage, .. } in databases.into_iter().skip(1) {
-        if coverage == Coverage::Whole {
+    for SetAside { name, coverage, copy } in databases.into_iter().skip(1) {
+        if let (Coverage::Whole, Some(copy)) = (coverage, copy)
+            && !has_any_body(copy, retired).await
+        {
             ledger.0.delete_set_aside(&name).await?;
             tracing::info!("deleted {name}, since the ledger has all that it had published");
         }
     }
     Ok(())
+}
+
+/// Returns whether `copy` has one of the `bodies`, and closes it.
+async fn has_any_body(copy: LedgerCopy, bodies: &[MissingBody]) -> bool {
+    for wanted in bodies {
+        if find_body(&[&copy], wanted).await.is_some() {
+            return true;
+        }
+    }
+    false
 }
 
 /// Looks for each of the `missing` bodies in the databases that `ledger` has set aside. Those may

@@ -92,6 +92,87 @@ async fn a_backup_whose_retired_rows_are_damaged_is_not_sound_until_a_recall_men
     assert_eq!(first_body(spare.path()).await.unwrap(), b"rows");
 }
 
+/// Returns a ledger and its backup. The backup has the rows of the retired scan only if it was `made_before`.
+async fn retired_with_backup(made_before: bool) -> (TempDir, SqliteLedger, TempDir) {
+    let (live, ledger) = ledger_with(vec![batch("a", [0], "rows"), batch("a", [1], "more")]).await;
+    let spare = tempdir().unwrap();
+    if made_before {
+        backup(&copy(&live), spare.path()).await.unwrap();
+    }
+    retire(&ledger).await;
+    backup(&copy(&live), spare.path()).await.unwrap();
+    (live, ledger, spare)
+}
+
+fn damage_first(folder: &TempDir, columns: &str) {
+    let damage = format!(
+        "DROP TRIGGER entries_never_change; UPDATE entries SET {columns} WHERE sequence = 1"
+    );
+    connect(folder).execute_batch(&damage).unwrap();
+}
+
+fn names_the_loss<T>(outcome: cofit_ledger::Result<T>) -> bool {
+    outcome.is_err_and(|error| error.to_string().contains("retired scan a were damaged"))
+}
+
+#[tokio::test]
+async fn no_copy_of_damaged_retired_rows_passes_for_a_deletion() {
+    let (live, _ledger, spare) = retired_with_backup(true).await;
+    damage_first(&spare, "body = hash");
+    let [second, third, restored] = [(); 3].map(|()| tempdir().unwrap());
+    assert!(names_the_loss(backup(&copy(&spare), second.path()).await));
+    assert!(names_the_loss(check(&copy(&second)).await.unwrap().require_sound()));
+    assert!(names_the_loss(backup(&copy(&second), third.path()).await));
+    assert!(names_the_loss(backup(&copy(&live), third.path()).await));
+    assert!(names_the_loss(restore(&copy(&spare), restored.path().to_str().unwrap()).await));
+    // A ledger needs no retired rows, so it serves all the same.
+    check(&copy(&restored)).await.unwrap().require_sound().unwrap();
+    let (_, report) = repair(live.path().to_str().unwrap(), &copy(&spare)).await.unwrap();
+    assert!(names_the_loss(report.require_sound()));
+}
+
+#[tokio::test]
+async fn a_rebuilt_backup_fails_until_it_has_the_retired_rows_that_it_had() {
+    for had_rows in [true, false] {
+        let (live, ledger, spare) = retired_with_backup(had_rows).await;
+        damage_first(
+            &spare,
+            &format!("note = hash, body = {}", ["x''", "hash"][usize::from(had_rows)]),
+        );
+        let (_, report) = repair(spare.path().to_str().unwrap(), &copy(&live)).await.unwrap();
+        assert!(report.damaged_entries().is_empty());
+        assert_eq!(names_the_loss(report.require_sound()), had_rows);
+        for name in copy(&spare).set_aside_names().await.unwrap() {
+            std::fs::remove_dir_all(name).unwrap();
+        }
+        assert_eq!(names_the_loss(check(&copy(&spare)).await.unwrap().require_sound()), had_rows);
+        assert_eq!(names_the_loss(backup(&copy(&live), spare.path()).await), had_rows);
+
+        publish(&ledger, vec![step_of("a", 1), step_of("a", 2)]).await;
+        ledger.fill(vec![(1, "rows".into()), (2, "more".into())]).await.unwrap();
+        backup(&copy(&live), spare.path()).await.unwrap();
+        publish(&ledger, vec![step_of("a", 3)]).await;
+        backup(&copy(&live), spare.path()).await.unwrap();
+        assert_eq!(first_body(spare.path()).await.unwrap(), b"rows");
+    }
+}
+
+#[tokio::test]
+async fn a_replaced_database_is_deleted_only_if_it_has_no_retired_rows() {
+    let (live, ledger) = ledger_with(vec![batch("a", [0], "rows")]).await;
+    let with_rows = ledger.set_aside(&[]).await.unwrap();
+    let mut newest = String::new();
+    for round in 0..3 {
+        publish(&ledger, vec![batch("a", [0], "rows")]).await;
+        retire(&ledger).await;
+        if round < 2 {
+            newest = ledger.set_aside(&[]).await.unwrap();
+        }
+    }
+    scrub(&ledger).await.unwrap();
+    assert_eq!(copy(&live).set_aside_names().await.unwrap(), [newest, with_rows]);
+}
+
 /// Release 0.5.0 set a whole backup aside after a failover.
 #[tokio::test]
 async fn retired_rows_come_from_a_backup_that_was_set_aside() {
