@@ -229,7 +229,25 @@ def test_a_lost_or_damaged_archive_of_a_keeper_is_reported_and_written_again(sta
     wait_until_deleted(cluster)
 
 
-def test_a_recall_begins_only_with_some_rows_and_a_retirement_undoes_it(start, tmp_path):
+def test_an_absent_site_does_not_keep_a_lost_archive_from_being_mended(tmp_path, give_archives):
+    data = synth(tmp_path / "data", sites=6, people=1200, variants=300)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        give_archives(cluster)
+        cluster.scan = cluster.submit("--pheno", "height")
+        cluster.wait(cluster.scan)
+        move(cluster, "retire")
+        keepers = lambda: {file.parent.name for file in cluster.state.glob("retired/*/*.rows")}
+        # The last is no keeper, unless it has stood in for a slow one.
+        sites = [node["site"] for node in cluster.nodes(role="gateway")]
+        *present, absent = sorted(sites, key=keepers().__contains__, reverse=True)
+        cluster.kill(f"{absent}-gateway")
+        destroy_own_archives(cluster, present[:1])
+        move(cluster, "retire")
+        assert keepers() >= set(present)
+
+
+@pytest.mark.parametrize("lost", [[], SITES], ids=["keepers' files kept", "keepers' files lost"])
+def test_a_recall_begins_only_with_some_rows_and_a_retirement_undoes_it(start, tmp_path, lost):
     cluster = start()
     move(cluster, "retire")
     wait_until_deleted(cluster)
@@ -248,7 +266,9 @@ def test_a_recall_begins_only_with_some_rows_and_a_retirement_undoes_it(start, t
         cluster.kill(COORDINATOR)
     cluster.start(COORDINATOR)
     destroy_archives(cluster)
+    destroy_own_archives(cluster, lost)
     assert json.loads(move(cluster, "retire").stdout)["files_written"] == 2
+    assert all(file.exists() for file in files)
     wait_until_deleted(cluster)
     require_same_rows(cluster)
     wait_until_sound(cluster.state / "ledger")
@@ -382,6 +402,7 @@ def test_an_interrupted_recall_goes_on_and_ends_with_every_keeper(start, point):
     move(cluster, "recall")
     cluster.down()
     destroy_archives(cluster)
+    destroy_own_archives(cluster, SITES)
     for folder in [cluster.state / "ledger", copy_of(cluster, "site01")]:
         shutil.rmtree(folder)
     cluster.up()

@@ -26,14 +26,13 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use cofit_core::{LedgerPosition, SiteName, SiteSet};
-use cofit_ledger::ArchiveStep;
 use cofit_protocol::keeping::{FromKeeper, KEEPERS, RowSet, Space};
 use cofit_protocol::{CharterChain, ScanId};
 use cofit_transport::{Live, Reservation, Sender};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-pub(crate) use self::archives::{ArchiveCopies, MAX_READING_AGE, watch_archives};
+pub(crate) use self::archives::{ArchiveCopies, Asker, MAX_READING_AGE, watch_archives};
 use self::link::KeeperLink;
 pub(crate) use self::reconcile::run;
 pub(crate) use self::retired::delete_retired;
@@ -53,7 +52,7 @@ pub(crate) struct Keepers {
     charter: Live<CharterChain>,
     sites: Mutex<BTreeMap<SiteName, Keeper>>,
     /// What their archives last had of each scan, with the step by which it was retired.
-    archives: Mutex<BTreeMap<ScanId, (ArchiveStep, ArchiveCopies)>>,
+    archives: Mutex<BTreeMap<ScanId, archives::ArchiveRecord>>,
     /// Is notified when a site connects, reports or disconnects.
     changes: watch::Sender<()>,
     progress: watch::Sender<Option<Progress>>,

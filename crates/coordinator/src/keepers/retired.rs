@@ -14,7 +14,7 @@ use cofit_protocol::{ScanId, Signed};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use super::archives::ArchiveCopies;
+use super::archives::Asker;
 use super::link::KeeperLink;
 use super::{Holding, Keepers};
 use crate::ledger_view::{LedgerStatus, RegisteredScan};
@@ -121,11 +121,13 @@ impl Keepers {
         let request = KeeperRequest::Archive(Box::new(retirement.clone()), bodies.clone());
         let count = self.count_archived(&links, request, bodies).await;
         match count.short {
-            0 => self.note_archives(
-                &scan.id,
-                ArchiveStep(retirement.body.step),
-                ArchiveCopies::Enough,
-            ),
+            0 => {
+                _ = self.note_archives(
+                    (&scan.id, ArchiveStep(retirement.body.step)),
+                    &count,
+                    Asker::Approver,
+                )
+            }
             _ if !count.refused.is_empty() => return Err(count.refused),
             _ => {}
         }

@@ -12,7 +12,7 @@ use cofit_protocol::{ScanId, Signed};
 use super::ArchiveEvent;
 use crate::Coordinator;
 use crate::api::{rejected, request_error};
-use crate::keepers::{ArchiveCopies, MAX_READING_AGE};
+use crate::keepers::{ArchiveCopies, Asker, MAX_READING_AGE};
 use crate::ledger_view::{LedgerEvent, RegisteredScan};
 
 /// The most bytes of bodies in one reply, unless a single one is larger.
@@ -153,7 +153,7 @@ impl Coordinator {
         bodies: &BodyList,
     ) -> ArchiveReply {
         for max_age in [MAX_READING_AGE, MAX_RETIRING_READING_AGE] {
-            match self.keepers.verify_archives(scan, step, bodies, max_age).await {
+            match self.keepers.verify_archives(scan, step, bodies, max_age, Asker::Approver).await {
                 ArchiveCopies::Enough => {}
                 ArchiveCopies::TooFew => return ArchiveReply::TooFewArchives,
                 ArchiveCopies::OnlyApprovers => return ArchiveReply::NoKeepersArchives,
