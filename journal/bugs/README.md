@@ -84,12 +84,14 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
 - [People who are at two sites count twice](people-at-two-sites.md)
 - [PLINK's -9 is read as a value where it could be one](plink-code-among-true-values.md)
+- [A power cut breaks the audit log for good](power-cut-breaks-audit-log.md)
 - [A queued scan gave up over hung work that it did not need](queued-scan-gives-up-untried.md)
 - [A reader stays on a branch of the charter that the sites have left](reader-stays-on-abandoned-branch.md)
 - [A rebuild gives up what a site's disk and files have both lost](rebuild-gives-up-lost-values.md)
 - [No report can be replaced during a long refill](refill-refuses-overwrites.md)
 - [A sequenced file gives a zero at some places that it lost](removed-variant-is-zero.md)
 - [A replaced coordinator serves an analyst who was revoked since](replaced-coordinator-serves-revoked-analyst.md)
+- [A restart without the genotype files deletes rebuilt chunks](restart-deletes-rebuilt-chunks.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
 - [Restarts of other sites stop all null fits if one site is large](restarts-stall-null-fits.md)
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
@@ -106,6 +108,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Sound columns are outvoted](sound-columns-are-outvoted.md)
 - [Sound commands fail or mislead](sound-commands-fail.md)
 - [Age and its square cost a band of ages half of its rows](square-of-age-withholds-rows.md)
+- [The backup of a full former leader succeeds without the newer results](stale-backup-of-full-leader.md)
 - [A standby gateway cannot have a lost shard read from the files](standby-cannot-cover-lost-shard.md)
 - [A standby gateway can keep its site from imputing](standby-locks-the-store.md)
 - [After an accepted loss, a standby coordinator stops following](standby-stops-following.md)
@@ -142,6 +145,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 
 - [A night-only site's days add up, and end a scan](absences-add-up-within-a-plan.md)
 - [`doctor` releases removed sites that have the only copies](absent-keepers-released.md)
+- [An absent site hides a keeper's lost archive](absent-site-hides-lost-archive.md)
 - [A resumed scan pooled one group's old data with another group's new data](absent-site-joins-with-new-data.md)
 - [Two scans can differ by the one absent site that has a variant](absent-sites-hold-variant.md)
 - [Accepting a loss made a damaged hash permanent](accepted-loss-seals-damage.md)
@@ -290,6 +294,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A damaged hash in the newest entries stops the whole ledger](damaged-newest-entry-stops-ledger.md)
 - [A damaged page on the primary keeps an emptied member from returning](damaged-page-blocks-copy.md)
 - [A flipped bit in the record of listed people stopped every scan](damaged-record-of-listed-people.md)
+- [Damage to a backup's retired rows passes for a deletion](damaged-retired-rows-pass-for-deleted.md)
 - [A standby's damaged database was not refilled before it took over](damaged-standby-waits.md)
 - [Some damage to a database's own structures stops more than it has hit](damaged-structures-stop-reads.md)
 - [One bit stopped a PostgreSQL ledger with the encoding SQL_ASCII](damaged-text-stops-postgres.md)
@@ -708,7 +713,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A damaged PostgreSQL page defeats export, check, backup and repair](postgres-damaged-page.md)
 - [A coordinator that restarts while PostgreSQL's disk is full serves nothing](postgres-restart-on-full-disk.md)
 - [The ledger's TLS to PostgreSQL trusts what libpq refuses, and refuses what it trusts](postgres-tls-unlike-libpq.md)
-- [A power cut breaks the audit log for good](power-cut-breaks-audit-log.md)
 - [Three GP values on a record with two ALTs are read as haploid](probabilities-read-as-haploid.md)
 - [Another allele was subtracted from a SNP's ALT](probe-subtracted-from-alt.md)
 - [One provisional indel costs a file its mirrored indels](provisional-indel-costs-mirrors.md)
@@ -803,7 +807,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [One scan held rows of two versions of a site's data](rerun-reads-edited-data.md)
 - [A rerun scanned other variants, or kept the old build's X](rerun-scans-other-variants.md)
 - [A restart after a second unfinished rotation stopped scans](restart-after-second-rotation.md)
-- [A restart without the genotype files deletes rebuilt chunks](restart-deletes-rebuilt-chunks.md)
 - [A gateway that restarted during its key's rotation stopped scans](restart-during-rotation.md)
 - [A restart ends sign-in links](restart-ends-links.md)
 - [A restarted coordinator forgot how long its scans had been queued](restart-forgets-queue-time.md)
@@ -934,7 +937,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [GWAS-SSF metadata misstated the model](ssf-metadata-omits-model.md)
 - [A GWAS-SSF export does not say that some rows are penalised](ssf-omits-penalty.md)
 - [Acceptances on different days did not add up](staggered-acceptances.md)
-- [The backup of a full former leader succeeds without the newer results](stale-backup-of-full-leader.md)
 - [A coordinator on an invalid ledger lets emptied sites vouch for an old one](stale-coordinator-vouches.md)
 - [Dosages that bcftools left behind are used](stale-dosages-after-bcftools.md)
 - [Dosages that bcftools left behind are used if the file does not show it](stale-dosages-without-sign.md)

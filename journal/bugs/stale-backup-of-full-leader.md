@@ -1,6 +1,6 @@
 # The backup of a full former leader succeeds without the newer results
 
-**Status.** Fixed.
+**Status.** Open if the former leader is stopped. Fixed while it runs.
 
 **Found by.** An outside test of the ledger.
 
@@ -11,3 +11,11 @@
 **Fix.** A leader leaves an empty file beside an embedded database, and renames it if the row cannot be written. PostgreSQL still has only the row, which it updates in place and which is tried again at every step. That was not tested on a full disk.
 
 **Test.** `test_a_backup_of_a_former_leader_fails_although_its_disk_is_full`.
+
+## Known issue: The ledger, rank 30
+
+**A backup of a stopped former leader succeeds without the results that its standby has published since.** The command reads only the database, and only a running coordinator marks that as behind.
+
+**Meanwhile.** Back up the coordinator that leads, and run `cofit doctor` with each backup, since it reports a coordinator that is down.
+
+**Shown by.** `test_a_backup_of_a_stopped_former_leader_fails`

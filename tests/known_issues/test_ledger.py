@@ -1,6 +1,6 @@
 """The ledger heals with no operator, and takes no more room than it must."""
 
-from e2e.cluster import cofit, until
+from e2e.cluster import cofit
 from faults.test_keepers import (
     copy_of,
     fill,
@@ -42,13 +42,24 @@ def test_the_log_does_not_grow_at_a_site_that_is_full(start):
 
     cluster = start()
     fill(cluster, "site01")
+    cluster.up()  # A restarted site counts only once it has caught up with both others.
+    cluster.kill("site03-gateway")  # So no request is confirmed before the full site has it.
     before = entries("site01")
     for _ in range(40):
         cluster.run("scan", "submit", *HEIGHT, check=False)
-    # Each confirmed request is at two sites, and so at one of the others.
-    confirmed = max(entries("site02"), entries("site03"))
-    until(lambda: entries("site01") >= confirmed, "the full site to catch up")
-    require(confirmed < before + 40, "the log grows past the quota")
+    require(entries("site01") == before, "the log grows past the quota")
+
+
+@known_issue("a backup asks no site whether its database is behind")
+def test_a_backup_of_a_stopped_former_leader_fails(start, tmp_path):
+    cluster, standby = start(standby=True), "coordinator-2"
+    cluster.kill(standby)
+    finish(cluster, *HEIGHT)
+    cluster.start(standby)
+    cluster.kill(COORDINATOR)
+    finish(cluster, "--pheno", "disease")
+    done = ledger(cluster, "backup", tmp_path / "backup")
+    require(done.returncode != 0, "the backup succeeds without the second scan")
 
 
 @known_issue("rows count as lost until the database has them")
