@@ -42,7 +42,7 @@ The list's change time orders them by one clock, if both read one file. With two
 
 - The notes of accepted requests and approvals, of a scan's first choice of leads, and of allowed pools stay on their gateway.
 - Nothing makes the code declare a new file.
-- A standby hears of no scan's end, so it keeps an ended scan's columns until it serves, or until somebody in them withdraws.
+- A standby hears of no scan's end, so it keeps an ended scan's columns until it serves, or until the withdrawal list is edited.
 - A primary that was away during a rebuild erases those values at its next admission.
 - `cofit doctor` on an idle standby knows only the decisions up to its last turn.
 - Decisions count towards a site's 64 MB, which is about 30,000 small changes.

@@ -32,6 +32,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A dry run admits a scan that is then refused](dry-run-admits-refused-scan.md)
 - [An earlier release's ledger with a damaged entry is not served](earlier-ledger-with-damaged-entry.md)
 - [A sound Cox scan can be held](early-leavers-hold-cox-scan.md)
+- [A single gateway with empty disks accepts half-copied files](empty-disks-accept-half-copied-files.md)
 - [A start on empty disks forks the ledger against a complete backup](empty-start-forks-the-ledger.md)
 - [Exact results reveal counts, membership and withdrawals](exact-results-reveal.md)
 - [An excluded marker still decides its neighbours' dosages](excluded-marker-still-imputes.md)
@@ -85,6 +86,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [People who are at two sites count twice](people-at-two-sites.md)
 - [PLINK's -9 is read as a value where it could be one](plink-code-among-true-values.md)
 - [A power cut breaks the audit log for good](power-cut-breaks-audit-log.md)
+- [A primary that was away during a rebuild kept a withdrawn person's values](primary-keeps-withdrawn-values.md)
 - [A queued scan gave up over hung work that it did not need](queued-scan-gives-up-untried.md)
 - [A reader stays on a branch of the charter that the sites have left](reader-stays-on-abandoned-branch.md)
 - [A rebuild gives up what a site's disk and files have both lost](rebuild-gives-up-lost-values.md)
@@ -115,6 +117,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A worker's stock can take the room that a repair of the ledger's copy needs](stock-blocks-repair.md)
 - [A large study's traffic grows faster than its scans](studies-cost-more-than-their-scans.md)
 - [Some studies and reports do not go on after an outage](studies-do-not-go-on.md)
+- [A submission can hang if a primary gateway dies as the coordinator starts](submit-hangs-when-primary-dies-at-start.md)
 - [An unreadable watermark beside an unpublished tail stops the coordinator](tail-without-watermark.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
@@ -122,6 +125,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A site's times and offsets are not compared with the others'](times-and-offsets-not-compared.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
 - [Two conditioned rows can show one person's genotype at the conditioning variant](two-conditioned-rows.md)
+- [An id with two wrong letters passes in a note or as an FID](two-wrong-letters-pass.md)
 - [A coordinator that withholds the last freeze can obtain a site's sums at its reversed variants](withheld-freeze-shows-reversed-part.md)
 
 ## Limits
@@ -388,6 +392,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Shuffled phase, or an unphased X, is used for imputation](false-phase-unnoticed.md)
 - [A file with a false REF gives an indel's dosages to its mirror](false-ref-exchanges-mirrors.md)
 - [A header in a `.fam` shifts everyone's genotypes](fam-header-shifts-people.md)
+- [A family cohort's withdrawal list stopped its site](family-numbers-put-list-in-doubt.md)
 - [The withdrawal `0 IID` also withdraws ids that end in `_0`](family-zero-withdraws-others.md)
 - [An acceptance from a fast clock stopped the ledger](fast-clock-stops-ledger.md)
 - [Some wrong values that plink2 writes into a BCF are still used](faulty-bcf-of-plink2.md)
@@ -419,6 +424,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Float32 rounded an outlier's weight to zero](float32-weight-of-an-outlier.md)
 - [`bcftools +fixref` hides a stretch of the other strand](forced-ref-hides-flips.md)
 - [One disk fault silently undid a confirmed `withdrawals forget`](forget-lost-with-one-file.md)
+- [A takeover undid a decision to forget an entry from before the pairing](forget-of-older-entry-is-undone.md)
 - [A forgotten `skip_witnesses` ended the unfinished scans at a restart](forgotten-skip-ends-scans.md)
 - [A scan on a former group is not recognised under another trait's name](former-group-under-another-name.md)
 - [The test of a former leader's unpublished end has a race](former-leader-test-race.md)
@@ -480,6 +486,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [An id that R wrote as `1e+05` drops its person](id-in-scientific-notation.md)
 - [Damage to an idle store or database lay unnoticed](idle-damage-lies-unnoticed.md)
 - [Damage at a running site is never noticed, and then costs its whole log](idle-site-loses-log.md)
+- [An idle standby kept the values of somebody whom it never saw on the list](idle-standby-misses-withdrawal.md)
 - [An import at an upgrade withheld every pool](import-at-upgrade-withholds-pools.md)
 - [An import took a failed read for something that is absent](import-ignores-failed-read.md)
 - [A gateway whose import fails or waits does not serve the ledger](import-keeps-gateway-from-ledger.md)
@@ -951,6 +958,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [After a read error, a stand-in was never given some chunks](stand-in-shuns-chunks.md)
 - [A complete scan had no rows on the restored copy of a damaged ledger](stand-ins-count-as-no-rows.md)
 - [Backups of a former leader succeeded and gained nothing](standby-backup-is-stale.md)
+- [A standby called a whole file half copied if its last line had no break](standby-doubts-file-without-last-break.md)
 - [A standby gateway kept a withdrawn person's values](standby-keeps-withdrawn-values.md)
 - [Confirmations did not reach a standby gateway, and spent consents stayed there](standby-lacks-confirmations.md)
 - [A standby does not learn of an edition that only the log has](standby-lacks-logged-edition.md)

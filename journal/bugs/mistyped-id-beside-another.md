@@ -8,8 +8,8 @@
 
 **Cause.** Text that withdrew nobody was searched only for exact ids.
 
-**Fix.** Such text is in doubt if a word of it is written like one of the site's ids, but for its digits, its case or one character. The same goes for an FID that the genotypes cannot confirm. An id with two wrong letters, or of under four characters, is still not recognised there.
+**Fix.** Such text is in doubt if a word of it is written like one of the site's ids, but for its digits, its case or one character. The same goes for an FID that the genotypes cannot confirm. [Some mistakes](two-wrong-letters-pass.md) are still not recognised there.
 
-**Cost.** A site whose FIDs are written like its IIDs, and whose genotypes have no FIDs, confirms each such entry or lists the IID alone.
+**Cost.** A site whose FIDs are written like its IIDs, and whose genotypes and phenotypes have no FIDs, confirms each such entry or lists the IID alone.
 
 **Test.** `a_word_that_is_written_like_an_id_and_names_nobody_is_in_doubt` in `crates/phenotypes/tests/withdrawals.rs`.

@@ -8,7 +8,7 @@
 
 **Cause.** The standby had read the entry from the list, and never heard of the decision. It could not tell its own record from a later listing, and published it as one.
 
-**Fix.** Each gateway notes the change time of the last list on which it saw an entry. A decision carries the change time of a list that lacked the entry, and covers every earlier listing. If either time is unknown, the entry is obeyed as before.
+**Fix.** Each gateway notes the change time of the last list on which it saw an entry. A decision carries the change time of a list that lacked the entry, and covers every earlier listing. If the decision's time is unknown, the entry is obeyed as before.
 
 **Cost.** None. If each gateway has a copy of the list, the two times come from two clocks.
 

@@ -1,6 +1,8 @@
 """A standby gateway analyses the same people as its primary, and keeps nobody's values."""
 
+import os
 import struct
+from pathlib import Path
 
 import pytest
 from disclosure.cohort import (
@@ -10,6 +12,7 @@ from disclosure.cohort import (
     edit,
     passes,
     run,
+    wait_for_sites,
     withdraw,
     write_cohorts,
 )
@@ -67,30 +70,14 @@ def test_a_takeover_keeps_what_the_primary_and_its_operator_decided(cluster):
 
 
 def test_a_standby_keeps_no_withdrawn_persons_values_and_no_spent_consent(cluster):
-    def mark(table):
-        table.loc[7, "y0"] = 1.23456
-
-    def holders():
-        files = [file for file in standby.folder.rglob("*") if file.is_file()]
-        return [file for file in files if struct.pack("<d", 1.23456) in contents(file)]
-
     edit(cluster, "a", mark)
     amend(cluster.config("a-gateway"), delegate_consent=False)
     standby = Standby(cluster, "a")
-    columns = standby.folder / "state_dir/columns"
     with standby.running():
-        cluster.kill(standby.primary)
-        with cluster.only_one("batch"):
-            (cluster.state / "pause-points/batch/permit").unlink()
-            scan = cluster.submit("--pheno", "y0", "--covar", "age")
-            until(lambda: cluster.scan_status(scan)["people"], "the plan")
-            assert {file.parent == columns for file in holders()} == {True, False}
-            cluster.start(standby.primary)
-            standby.wait_until_served_by("primary")
-        cluster.wait(scan)
+        begin_at_standby(cluster, standby)
     with standby.running():
         withdraw(cluster, "a7")
-        until(lambda: not holders(), "the standby to erase the values")
+        until(lambda: not holders(standby.folder), "the standby to erase the values")
 
         consent(cluster, "a", "changes")
         cluster.run("history", "consent", "--config", standby.settings, "changes")
@@ -98,6 +85,63 @@ def test_a_standby_keeps_no_withdrawn_persons_values_and_no_spent_consent(cluste
         cluster.kill(standby.primary)
         assert passes(cluster, "y1")["people"] == PEOPLE - 1
         assert not list(standby.folder.glob("history_dir/consent/*.given"))
+
+
+def test_a_primary_erases_the_values_that_a_rebuild_at_its_standby_erased(cluster):
+    edit(cluster, "a", mark)
+    standby = Standby(cluster, "a")
+    folder = Path(cluster.node(name=standby.primary)["history_dir"])
+    with standby.running():
+        passes(cluster, "y0")
+        assert holders(folder)
+        cluster.kill(standby.primary)
+        standby.wait_until_served_by("standby")
+        wait_for_sites(cluster)
+        withdraw(cluster, "a7")
+        cluster.run("history", "consent", "--config", standby.settings, "changes")
+        assert "accepted at a" in cluster.as_approver("history", "rebuild").stdout
+        cluster.start(standby.primary)
+        standby.wait_until_served_by("primary")
+        until(lambda: not holders(folder), "the primary to erase the values")
+        assert passes(cluster, "y0")["people"] == PEOPLE - 1
+
+
+def test_a_standby_erases_the_columns_of_somebody_whom_it_never_saw_listed(cluster):
+    edit(cluster, "a", mark)
+    standby = Standby(cluster, "a")
+    with standby.running():
+        begin_at_standby(cluster, standby)
+    assert holders(standby.folder)
+    withdraw(cluster, "a7")
+    remembered = Path(cluster.node(name=standby.primary)["history_dir"], "inputs/withdrawn")
+    until(lambda: b"a7" in contents(remembered), "the primary")
+    (cluster.data / "sites/a/withdrawn.txt").write_text("")
+    with standby.running():
+        until(lambda: not holders(standby.folder), "the standby to erase the values")
+
+
+def begin_at_standby(cluster, standby):
+    """Has the standby admit a scan, which then ends at the primary."""
+    columns = standby.folder / "state_dir/columns"
+    cluster.kill(standby.primary)
+    with cluster.only_one("batch"):
+        (cluster.state / "pause-points/batch/permit").unlink()
+        scan = cluster.submit("--pheno", "y0", "--covar", "age")
+        until(lambda: cluster.scan_status(scan)["people"], "the plan")
+        assert {file.parent == columns for file in holders(standby.folder)} == {True, False}
+        cluster.start(standby.primary)
+        standby.wait_until_served_by("primary")
+    cluster.wait(scan)
+
+
+def mark(table):
+    table.loc[7, "y0"] = 1.23456
+
+
+def holders(folder):
+    """Returns the files in `folder` that have the value of `mark`."""
+    files = [Path(root, name) for root, _, names in os.walk(folder) for name in names]
+    return [file for file in files if struct.pack("<d", 1.23456) in contents(file)]
 
 
 def contents(file):

@@ -114,6 +114,41 @@ fn a_standby_accepts_sound_edits_and_nothing_that_lacks_what_its_primary_accepte
 }
 
 #[test]
+fn both_gateways_judge_a_last_line_without_a_break_alike() {
+    for (text, is_whole) in [
+        ("IID,y,x\nperson-a,9,1\nperson-b,2.5,1", true),
+        ("IID,y\nperson-b,2.5\nperson-a,9", true),
+        ("IID,y\nperson-a,9\nperson-b,2.75", true),
+        ("IID,y\nperson-a,9\nperson-b,2", false),
+    ] {
+        let site = Site::new();
+        site.write("p.csv", WHOLE.trim_end());
+        assert!(site.primary.accepts([false; 2]));
+        site.standby.follow(&site.primary);
+        site.write("p.csv", text);
+        assert_eq!(site.standby.accepts([false; 2]), is_whole, "{text}");
+        assert_eq!(site.primary.accepts([false; 2]), is_whole, "{text}");
+    }
+}
+
+#[test]
+fn a_decision_to_forget_covers_a_listing_from_before_the_pairing() {
+    let (site, copy) = (Site::new(), &mut WithdrawalCopy::default());
+    let Site { primary, standby, .. } = &site;
+    let (table, folder) = (site.folder.path().join("p.csv"), &primary.folder);
+    let list = WithdrawalList::new(None, &table, folder, &folder.join("state"));
+    let alone = Gateway { list, ..Gateway::new(site.folder.path(), "primary", Reader::Only) };
+    site.list("person-a\n", &[]);
+    assert_eq!(alone.serve(copy, false), Some(vec![true, false]));
+    site.list("", &[&alone, primary]);
+    assert_eq!(standby.serve(copy, true), Some(vec![true, false]));
+    standby.list.forget("person-a").unwrap();
+    assert_eq!(standby.serve(copy, false), Some(vec![false; 2]));
+    primary.follow(standby);
+    assert_eq!(primary.serve(copy, true), Some(vec![false; 2]));
+}
+
+#[test]
 fn a_gateways_own_record_gives_way_to_what_the_other_has_accepted_since() {
     let site = Site::new();
     assert!(site.primary.accepts([false; 2]));
@@ -175,4 +210,17 @@ fn a_confirmed_entry_is_confirmed_at_the_standby() {
     assert_eq!(site.primary.serve(copy, false), Some(vec![false; 2]));
     site.standby.follow(&site.primary);
     assert_eq!(site.standby.serve(copy, true), Some(vec![false; 2]));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it takes the file for whole")]
+fn a_single_gateway_with_empty_disks_refuses_a_half_copied_file() {
+    let site = Site::new();
+    let before = Gateway::new(site.folder.path(), "old", Reader::Only);
+    assert!(before.accepts([false; 2]));
+    site.write("p.csv", "IID,y\nperson-a,9\n");
+    let after = Gateway::new(site.folder.path(), "new", Reader::Only);
+    after.follow(&before);
+    assert!(!after.accepts([false; 2]), "it takes the file for whole");
 }

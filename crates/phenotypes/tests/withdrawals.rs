@@ -163,6 +163,46 @@ fn a_word_that_is_written_like_an_id_and_names_nobody_is_in_doubt() {
     }
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "the site goes on")]
+fn an_id_with_two_wrong_letters_is_in_doubt_beside_another() {
+    let site = Site::new();
+    fs::write(site.path("data/withdrawn.txt"), "NN123456 BB654321\n").unwrap();
+    assert_eq!(site.read(&["BB123456", "BB654321"], &[]), None, "the site goes on");
+}
+
+#[test]
+fn a_family_cohorts_entries_and_a_date_are_in_no_doubt() {
+    const IDS: [&str; 3] = ["3000041", "3000042", "3000051"];
+    let families = |one: &str, other: &str| {
+        format!("FID,IID,y\n{one},3000041,1\n{one},3000042,2\n{other},3000051,3\n")
+    };
+    for (table, text, is_clear) in [
+        (String::new(), "300004\t3000041", true),
+        (String::new(), "# exported 20270110\n3000041", true),
+        (String::new(), "# exported 30000511\n3000041", false),
+        (families("F700001", "F700002"), "F700001 3000041", true),
+        (families("7000001", "7000002"), "7000001 3000041", true),
+        (families("7000001", "7000002"), "7000002 3000041", false),
+        (families("7000001", "7000002"), "3000052 3000041", false),
+        ("FID,IID,y\n7000001,3000042,2\n".into(), "7000001 3000041", true),
+        ("FID,IID,y\n700002,3000051,3\n".into(), "700001 3000041", true),
+        ("FID,IID,y\n7000002,3000051,3\n".into(), "3000052 3000041", false),
+        ("FID,IID,y\n3000052,3000052,3\n".into(), "3000052 3000041", false),
+    ] {
+        let mut site = Site::new();
+        fs::write(site.path("data/withdrawn.txt"), format!("{text}\n")).unwrap();
+        let expected = is_clear.then_some((vec![0], false));
+        site.read(&IDS, &[]);
+        fs::write(site.path("data/p.tsv"), table).unwrap();
+        assert_eq!(site.read(&IDS, &[]), expected, "{text}");
+        fs::remove_file(site.path("data/p.tsv")).unwrap();
+        site.list = Site::open(&site.folder);
+        assert_eq!(site.read(&IDS, &[]), expected, "{text}, once the line has gone");
+    }
+}
+
 #[test]
 fn a_confirmation_of_the_list_gives_up_only_the_parts_that_were_unreadable_then() {
     let site = Site::new();

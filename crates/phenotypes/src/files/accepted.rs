@@ -36,9 +36,9 @@ pub(super) struct AcceptedFiles {
     /// A keyed digest of the genotyped samples, if they were known.
     cohort: Option<Digest>,
     /// For each file, a deflated byte for each of those samples, which is 1 if it had a line.
-    listed: Vec<Vec<u8>>,
+    pub listed: Vec<Vec<u8>>,
     /// Keyed digests of what later files must still have, and of what they alone may have.
-    marks: FileMarks,
+    pub marks: FileMarks,
 }
 
 /// What a comparison needs of the files, apart from whom they list. Each item is a keyed digest.
@@ -46,7 +46,7 @@ pub(super) struct AcceptedFiles {
 pub(super) struct FileMarks {
     /// `recode.txt` itself, and each of its replacements.
     pub required: BTreeSet<Digest>,
-    /// Each last cell without a line break, and each column that only `recode.txt` has.
+    /// The marks of each last cell without a line break, and each column that only `recode.txt` has.
     pub tolerated: BTreeSet<Digest>,
 }
 
@@ -130,7 +130,7 @@ impl AcceptedRecord {
         };
         accepted.cohort == self.cohort_digest(present.cohort)
             && accepted.marks.required.is_subset(&marks.required)
-            && marks.tolerated.is_subset(&accepted.marks.tolerated)
+            && present.seen.is_tolerated(present.table, &self.key, accepted)
             && accepted.listed.len() <= matches.by_file.len()
             && accepted.listed.iter().zip(&matches.by_file).all(has_rows)
     }

@@ -34,7 +34,7 @@ pub(super) fn is_remark(line: &str) -> bool {
     matches!(&fields(&line.to_uppercase())[..], [] | ["IID"] | ["FID", "IID", ..])
 }
 
-fn fields(entry: &str) -> Vec<&str> {
+pub(super) fn fields(entry: &str) -> Vec<&str> {
     let fields = entry.split(|c: char| c.is_whitespace() || ",;\"".contains(c));
     fields.filter(|field| !field.is_empty()).take_while(|field| !field.starts_with('#')).collect()
 }
@@ -91,7 +91,7 @@ impl IdReading<'_> {
     }
 }
 
-fn without_zeros(id: &str) -> &str {
+pub(super) fn without_zeros(id: &str) -> &str {
     as_number(id).unwrap_or(id)
 }
 
@@ -167,8 +167,9 @@ impl<'a> SampleIndex<'a> {
                 Some(found) => samples.extend(found),
                 None => {
                     let word = text[..end].rsplit(is_between_words).next().unwrap_or_default();
-                    has_unknown_id |= self.shapes().is_near(word)
-                        || endings.any(|ending| self.shapes().has(ending));
+                    let shapes = self.shapes();
+                    has_unknown_id |= !shapes.is_only_date(word)
+                        && (shapes.is_near(word) || endings.any(|ending| shapes.has(ending)));
                 }
             }
         }
@@ -219,7 +220,7 @@ impl<'a> SampleIndex<'a> {
     fn may_be_other_id(&self, family: &str, id: &str) -> bool {
         let is_own = self.by_id.contains_key(&*format!("{family}_{id}"))
             || without_zeros(family) == without_zeros(id)
-            || id.strip_prefix(family).is_some_and(|rest| !rest.starts_with(char::is_numeric));
+            || id.starts_with(family);
         !is_own && self.shapes().is_near(family)
     }
 

@@ -13,18 +13,32 @@ pub(super) struct IdShapes {
     /// Every character that a shape has.
     alphabet: BTreeSet<char>,
     max_chars: usize,
+    /// Whether an id reads as a date.
+    has_dates: bool,
 }
 
 fn shape(id: &str) -> Vec<char> {
     id.chars().map(|c| if c.is_ascii_digit() { '0' } else { c.to_ascii_lowercase() }).collect()
 }
 
+/// Returns whether `word` reads as a day of this century, as `20270110` does.
+fn is_date(word: &str) -> bool {
+    let parts = word.parse::<u32>().map(|it| (it / 10_000, it / 100 % 100, it % 100));
+    word.len() == 8 && matches!(parts, Ok((2000..2100, 1..=12, 1..=31)))
+}
+
 impl IdShapes {
-    pub(super) fn new<'a>(ids: impl Iterator<Item = &'a str>) -> Self {
+    pub(super) fn new<'a>(ids: impl Iterator<Item = &'a str> + Clone) -> Self {
+        let has_dates = ids.clone().any(is_date);
         let shapes = HashSet::from_iter(ids.map(shape).filter(|it| it.len() >= MIN_SHAPE_CHARS));
         let alphabet = shapes.iter().flatten().copied().collect();
         let max_chars = shapes.iter().map(Vec::len).max().unwrap_or(0);
-        Self { shapes, alphabet, max_chars }
+        Self { shapes, alphabet, max_chars, has_dates }
+    }
+
+    /// Returns whether `word` reads as a date, which no id does.
+    pub(super) fn is_only_date(&self, word: &str) -> bool {
+        is_date(word) && !self.has_dates
     }
 
     /// Returns whether `word` differs from an id only in its digits and in the case of its letters.

@@ -9,6 +9,7 @@ mod copy_status;
 mod digests;
 mod entries;
 mod id_shapes;
+mod listed_families;
 mod remembered;
 mod seen_record;
 mod settled_entries;

@@ -61,7 +61,8 @@ impl Settlements {
         Digest::of("cofit settled entry", &(self.key, entry))
     }
 
-    /// Notes that the entries which were last read were on the list at its change time.
+    /// Notes that the entries which were last read were on the list at its change time. Any other entry that has no
+    /// time yet was last listed before that, at the latest.
     pub(super) fn note_listing(&self, state: &mut State) -> Result<(), TableError> {
         let (Some((_, lines)), Some(time)) = (&state.last_read, state.changed_at) else {
             return Ok(());
@@ -71,6 +72,9 @@ impl Settlements {
                 for entry in lines.keys() {
                     let last = all.entry(self.digest(entry)).or_insert(time);
                     *last = time.max(*last);
+                }
+                for entry in state.record.iter().flat_map(|record| record.entries.keys()) {
+                    all.entry(self.digest(entry)).or_insert((time.0, time.1 - 1));
                 }
             })?;
             state.noted_change = Some(time);

@@ -9,7 +9,7 @@ use cofit_core::format::{self, FormatError, Stored};
 use cofit_core::people::Matches;
 use serde::{Deserialize, Serialize};
 
-use super::accepted::{AcceptedRecord, Comparison, FileMarks, PresentFiles};
+use super::accepted::{AcceptedFiles, AcceptedRecord, Comparison, FileMarks, PresentFiles};
 use super::seen_record::SeenRecord;
 use super::{ROLES, remembered};
 use crate::table::{Recodings, Replacements, TableErrorKind, TableFile};
@@ -51,6 +51,33 @@ struct FileEnd {
     checksum: [u8; 2],
     /// Whether no line break followed it.
     is_open: bool,
+}
+
+/// How the end of a file compares with an earlier one.
+struct EndChange {
+    was_open: bool,
+    /// Whether the same cell was last, and was longer.
+    is_shorter: bool,
+    is_new: bool,
+}
+
+/// What the description of the accepted files says about a last cell without a line break.
+#[derive(Serialize)]
+enum EndMark<'a> {
+    /// The file has one.
+    Open,
+    /// It has this line's ids and this column.
+    Cell(Option<&'a str>, &'a str),
+    /// That cell has this length.
+    Length(Option<&'a str>, &'a str, usize),
+    /// Its line has this checksum too.
+    Exact(Option<&'a str>, &'a FileEnd),
+}
+
+impl EndMark<'_> {
+    fn digest(&self, key: &Digest, file: usize) -> Digest {
+        Digest::of("cofit accepted end", &(key, file, self))
+    }
 }
 
 impl Stored for Seen {
@@ -102,15 +129,49 @@ impl Seen {
                 required.extend(replacements.iter().map(digest));
             }
         }
-        let open_ends = self.files.iter().enumerate().filter_map(|(index, file)| match file {
-            SeenFile::Lines(ids, end) if end.is_open => {
-                Some(Digest::of("cofit accepted end", &(key, index, ids.lines().next_back(), end)))
+        let mut tolerated = BTreeSet::from_iter(self.absent_marks(key));
+        for (index, file) in self.files.iter().enumerate() {
+            if let Some((line, end)) = file.open_end() {
+                let marks = [
+                    EndMark::Open,
+                    EndMark::Cell(line, &end.column),
+                    EndMark::Length(line, &end.column, end.length),
+                    EndMark::Exact(line, end),
+                ];
+                tolerated.extend(marks.map(|mark| mark.digest(key, index)));
             }
-            _ => None,
-        });
-        let absent = |name| Digest::of("cofit accepted absent column", &(key, name));
-        let tolerated = open_ends.chain(self.absent_columns.iter().map(absent)).collect();
+        }
         FileMarks { required, tolerated }
+    }
+
+    fn absent_marks(&self, key: &Digest) -> impl Iterator<Item = Digest> {
+        let mark = move |name| Digest::of("cofit accepted absent column", &(key, name));
+        self.absent_columns.iter().map(mark)
+    }
+
+    /// Returns whether `table`, which is seen as `self`, lacks no further column of `recode.txt` than the
+    /// `accepted` files did, and has no end that seems cut beside theirs.
+    pub(super) fn is_tolerated(
+        &self,
+        table: &PhenotypeTable,
+        key: &Digest,
+        accepted: &AcceptedFiles,
+    ) -> bool {
+        let tolerated = &accepted.marks.tolerated;
+        let is_cut = |(index, (seen, file)): (usize, (&SeenFile, &TableFile))| {
+            let Some((line, end)) = seen.open_end() else { return false };
+            let had = |mark: EndMark| tolerated.contains(&mark.digest(key, index));
+            let had_length = |length| had(EndMark::Length(line, &end.column, length));
+            let change = EndChange {
+                was_open: had(EndMark::Open),
+                is_shorter: had(EndMark::Cell(line, &end.column))
+                    && !(0..=end.length).any(had_length),
+                is_new: !had(EndMark::Exact(line, end)),
+            };
+            is_open_end_cut(file, (index < accepted.listed.len()).then_some(change))
+        };
+        self.absent_marks(key).all(|mark| tolerated.contains(&mark))
+            && !self.files.iter().zip(table.files()).enumerate().any(is_cut)
     }
 
     /// Returns every doubt about `table`, which is seen as `now`, each with its remedy. All are given
@@ -213,24 +274,42 @@ impl SeenFile {
         }
     }
 
-    /// Returns whether `file`, which is seen as `self`, seems to stop within its last value.
-    ///
-    /// Some programs never end a file's last line. So an open end counts only if the same cell was
-    /// longer `before`, or if the line is new and either the file used to end it or the cell looks cut.
-    fn seems_cut(&self, before: Option<&Self>, file: &TableFile) -> bool {
-        let Self::Lines(ids, end) = self else { return false };
-        if !end.is_open || last_cell(file) == "NA" {
-            return false;
+    /// Returns the last line's ids and the file's end, if no line break follows it.
+    fn open_end(&self) -> Option<(Option<&str>, &FileEnd)> {
+        match self {
+            Self::Lines(ids, end) if end.is_open => Some((ids.lines().next_back(), end)),
+            _ => None,
         }
-        let Some(Self::Lines(earlier_ids, earlier)) = before else {
-            return last_cell_looks_cut(file);
-        };
-        let is_same_cell = end.column == earlier.column
-            && ids.lines().next_back() == earlier_ids.lines().next_back();
-        let is_shorter = is_same_cell && end.length < earlier.length;
-        let is_new = !is_same_cell || end.checksum != earlier.checksum;
-        is_shorter || (is_new && (!earlier.is_open || last_cell_looks_cut(file)))
     }
+
+    /// Returns whether `file`, which is seen as `self` and was seen as `before`, seems to stop within its last value.
+    fn seems_cut(&self, before: Option<&Self>, file: &TableFile) -> bool {
+        let Some((line, end)) = self.open_end() else { return false };
+        let Some(Self::Lines(earlier_ids, earlier)) = before else {
+            return is_open_end_cut(file, None);
+        };
+        let is_same_cell = end.column == earlier.column && line == earlier_ids.lines().next_back();
+        let change = EndChange {
+            was_open: earlier.is_open,
+            is_shorter: is_same_cell && end.length < earlier.length,
+            is_new: !is_same_cell || end.checksum != earlier.checksum,
+        };
+        is_open_end_cut(file, Some(change))
+    }
+}
+
+/// Returns whether `file`, which has no last line break, seems to stop within its last value.
+///
+/// Some programs never end a file's last line. So an open end counts only if the same cell was
+/// longer before, or if the line is new and either the file used to end it or the cell looks cut.
+fn is_open_end_cut(file: &TableFile, change: Option<EndChange>) -> bool {
+    last_cell(file) != "NA"
+        && match change {
+            None => last_cell_looks_cut(file),
+            Some(EndChange { was_open, is_shorter, is_new }) => {
+                is_shorter || (is_new && (!was_open || last_cell_looks_cut(file)))
+            }
+        }
 }
 
 /// Returns whether the last cell is written like the beginning of many in its column, and like no

@@ -9,15 +9,19 @@ use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use cofit_core::Digest;
 
 use super::entries::{ListEntry, SampleIndex, entries, is_remark};
+use super::listed_families::ListedFamilies;
 use super::settled_entries::{ChangeTime, Settlements};
 use super::withdrawal_record::{
     RememberedEntry, RememberedWithdrawals, WithdrawalDecisions, WithdrawalDoubt,
 };
-use super::{CopyStatus, GenotypedSamples, WithdrawalCopy, Withdrawn, is_there, remembered};
+use super::{
+    CopyStatus, GenotypedSamples, PhenotypeFiles, WithdrawalCopy, Withdrawn, is_there, remembered,
+};
 use crate::table::TableErrorKind;
 use crate::{TableError, text};
 
@@ -28,6 +32,7 @@ const FILE_NAME: &str = "withdrawn.txt";
 pub struct WithdrawalList {
     path: PathBuf,
     is_required: bool,
+    phenotypes: PathBuf,
     /// The places where the site's staff may put a list, in the belief that it is read.
     usual_places: [PathBuf; 2],
     /// The two copies of the record, so that losing either directory forgets nobody.
@@ -56,6 +61,8 @@ pub(super) struct State {
     pub changed_at: Option<ChangeTime>,
     /// The last change time for which [`Settlements`] has noted the entries.
     pub noted_change: Option<ChangeTime>,
+    /// The phenotype file's change time, if `resolved` has a doubt about an FID that this file left open.
+    unconfirmed_at: Option<Option<ChangeTime>>,
     /// The samples that the record names, for the cohort with this digest.
     resolved: Option<(Digest, Arc<Withdrawn>)>,
 }
@@ -70,6 +77,10 @@ impl State {
     fn digest(&self) -> Digest {
         Digest::of("cofit withdrawals", &Vec::from_iter(self.obeyed()))
     }
+}
+
+fn change_time(path: &Path) -> Option<ChangeTime> {
+    path.metadata().ok().map(|it| (it.ctime(), it.ctime_nsec()))
 }
 
 fn file_digest(path: &Path) -> Option<Digest> {
@@ -88,6 +99,7 @@ impl WithdrawalList {
         Self {
             path: path.map_or_else(|| phenotypes.with_file_name(FILE_NAME), Path::to_owned),
             is_required: path.is_some(),
+            phenotypes: phenotypes.into(),
             usual_places: [phenotypes, state_dir].map(|beside| beside.with_file_name(FILE_NAME)),
             copies: [history_dir, state_dir].map(|dir| remembered::folder(dir).join("withdrawn")),
             decision_copies: [history_dir, state_dir]
@@ -222,13 +234,49 @@ impl WithdrawalList {
     pub fn read(&self, cohort: GenotypedSamples) -> Result<Arc<Withdrawn>, TableError> {
         let state = &mut *self.state.lock().unwrap_or_else(PoisonError::into_inner);
         self.refresh_state(state)?;
-        let cached = state.resolved.take().filter(|(digest, _)| *digest == cohort.digest);
+        let is_current = state.unconfirmed_at.is_none_or(|at| at == change_time(&self.phenotypes));
+        let cached = state.resolved.take().filter(|it| is_current && it.0 == cohort.digest);
         let resolved =
-            cached.unwrap_or_else(|| (cohort.digest, Withdrawn::new(state, cohort).into()));
+            cached.unwrap_or_else(|| (cohort.digest, self.resolve(state, cohort).into()));
         let withdrawn = state.resolved.insert(resolved).1.clone();
         self.save(state)?;
         self.check_for_other_lists(state, Some(cohort))?;
         self.require_no_doubt(&withdrawn).map(|()| withdrawn)
+    }
+
+    /// Finds whom the record names in `cohort`. An FID that the phenotype file confirms counts as if the operator
+    /// had confirmed it, so the person's line can then be removed.
+    fn resolve(&self, state: &mut State, cohort: GenotypedSamples) -> Withdrawn {
+        const DOUBT: WithdrawalDoubt = WithdrawalDoubt::UncheckedFamily;
+        let withdrawn = Withdrawn::new(state, cohort);
+        let entries = state.record.iter().flat_map(|record| &record.entries);
+        let open = entries.filter(|(text, entry)| {
+            state.decisions.open(text, entry.doubt) == Some(DOUBT)
+                && !state.decisions.has_forgotten(text, entry)
+        });
+        let open = Vec::from_iter(open.map(|it| it.0.clone()));
+        state.unconfirmed_at = None;
+        if open.is_empty() {
+            return withdrawn;
+        }
+        let changed_at = change_time(&self.phenotypes);
+        let table = PhenotypeFiles::parse(&self.phenotypes, cohort.families).ok();
+        let families = table.as_ref().map(ListedFamilies::new);
+        for text in open {
+            if families.as_ref().is_some_and(|families| families.confirm(&text)) {
+                state.decisions.confirmed.entry(text).or_insert(DOUBT);
+            } else {
+                state.unconfirmed_at = Some(changed_at);
+            }
+        }
+        Withdrawn::new(state, cohort)
+    }
+
+    /// Returns whether the list has been edited since `time`, as of its last reading.
+    pub fn has_changed_since(&self, time: SystemTime) -> bool {
+        let time = time.duration_since(UNIX_EPOCH).unwrap_or_default();
+        let changed_at = self.state.lock().unwrap_or_else(PoisonError::into_inner).changed_at;
+        changed_at > Some((time.as_secs() as i64, time.subsec_nanos().into()))
     }
 
     /// Returns what [`Self::read`] would, but saves nothing. If `cohort` has no samples, because
@@ -243,7 +291,7 @@ impl WithdrawalList {
         self.refresh_state(&mut state)?;
         self.check_for_other_lists(&state, Some(cohort))?;
         self.copy_status.check()?;
-        let withdrawn = Withdrawn::new(&mut state, cohort);
+        let withdrawn = self.resolve(&mut state, cohort);
         if !cohort.samples.is_empty() {
             self.require_no_doubt(&withdrawn)?;
         }
@@ -418,7 +466,7 @@ impl WithdrawalList {
         let unreadable = |error| self.unreadable(error);
         let decisions = self.load_decisions().with(&state.decisions);
         let bytes = text::read_bytes(&self.path).map_err(unreadable)?;
-        state.changed_at = self.path.metadata().ok().map(|it| (it.ctime(), it.ctime_nsec()));
+        state.changed_at = change_time(&self.path);
         let is_same = state.last_read.as_ref().is_some_and(|(before, _)| *before == bytes);
         if is_same && decisions == state.decisions {
             return Ok(());

@@ -283,6 +283,10 @@ pub(super) async fn watch_withdrawals(site: Arc<GatewayState>) {
             }
             if standby_erasure::is_idle_standby(&swept) {
                 standby_erasure::erase_caches(&swept);
+            } else if standby_erasure::new_rebuild(&swept).is_some()
+                && let Some(history) = swept.history.lock_if_idle()
+            {
+                standby_erasure::follow_rebuild(&swept, &history);
             }
             sweeper.sweep(&swept);
             swept.input_files.phenotypes.free_idle_table();

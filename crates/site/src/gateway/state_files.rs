@@ -40,6 +40,7 @@ const FILES: &[(Folder, &str, Kind)] = &[
     (History, "inputs/confirmed", Decision),
     (History, "inputs/confirmed-columns", Decision),
     (History, "inputs/settled-entries", Decision),
+    (History, super::standby_erasure::LAST_REBUILD_FILE, Decision),
     // The ledger's copy of the withdrawals restores these, by the rules of `ledger_withdrawals`.
     (History, "inputs/withdrawn", Cache),
     (History, "inputs/withdrawal-decisions", Cache),
@@ -52,6 +53,7 @@ const FILES: &[(Folder, &str, Kind)] = &[
     (History, "inputs/published-entries", Cache),
     (History, "inputs/unreadable-parts", Cache),
     (History, super::decisions::KNOWN_FILE, Cache),
+    (History, super::standby_erasure::FOLLOWED_REBUILD_FILE, Cache),
     (History, "allowed-pools", Cache),
     (History, "checks/records", Cache),
     (History, "ledger", Cache),

@@ -92,7 +92,11 @@ impl Sweeper {
     pub(super) fn sweep(&mut self, site: &GatewayState) {
         let is_idle = standby_erasure::is_idle_standby(site);
         let Some(manifest) = site.pool.known_manifest().filter(|_| !is_idle) else {
-            return self.sweep_by_list(site, is_idle);
+            self.sweep_by_list(site, is_idle);
+            if is_idle {
+                standby_erasure::erase_older_columns(site);
+            }
+            return;
         };
         let Ok(WithdrawnSamples(withdrawn)) = site.withdrawn_samples(&manifest) else { return };
         site.site_pcs.delete_outdated(&manifest, &withdrawn);

@@ -148,6 +148,15 @@ impl History {
         if policy.has_checks() { Ok(()) } else { ValueCache::new(directory).clear() }
     }
 
+    /// Deletes the participants' values if this copy lacks the record of a `rebuild`, which may have erased some.
+    ///
+    /// # Errors
+    ///
+    /// Fails if a file cannot be deleted.
+    pub fn delete_values_before(&self, rebuild: Digest) -> Result<(), HistoryError> {
+        if self.records.contains_key(&rebuild) { Ok(()) } else { self.values.clear() }
+    }
+
     /// Returns the recipe of every scan in the history, which a [`ColumnSource`](super::ColumnSource)
     /// may be asked for again. The oldest comes first.
     pub fn recipes(&self) -> impl Iterator<Item = &[u8]> {

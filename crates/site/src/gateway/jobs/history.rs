@@ -177,6 +177,7 @@ impl<'a> HistoryRun<'a> {
 
     /// Adds the records that came with the job, and returns the ids of those that only the ledger has.
     fn restore(&self, history: &mut History) -> Result<Vec<u8>, DeclineReason> {
+        crate::gateway::standby_erasure::follow_rebuild(self.site, history);
         for update in &self.job.restored {
             let update = update.verify_published(self.site.charter()).map_err(|e| e.to_string())?;
             update.record.map(|record| history.insert(record)).transpose().map_err(unusable)?;

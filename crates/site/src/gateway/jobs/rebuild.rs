@@ -87,6 +87,9 @@ pub(super) async fn run(
     );
     let Rebuilt { record, accepted, without_consent, changed_here } =
         rebuilt.await.map_err(unusable)?;
+    if accepted.contains(&site.name) {
+        crate::gateway::standby_erasure::note_rebuild(site, record.id())?;
+    }
     consented.map(|data| site.use_up_consent(data)).transpose()?;
     if !changed_here.is_empty() {
         let effect = if accepted.contains(&site.name) {
