@@ -639,6 +639,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [The note of a forked charter stopped a coordinator that could have followed the sites](note-of-fork-stops-coordinator.md)
 - [Nobody learns that an archive is gone](nothing-watches-archives.md)
 - [A notice gives one person's value](notice-gives-value.md)
+- [One use of a registered covariate as a number hid its reference level](numeric-use-hides-reference-level.md)
 - [An offset that varies at one or two sites shows their own sums](offset-varies-at-one-site.md)
 - [`--offsets` leaves out people whose ids are spelled otherwise](offsets-drop-people.md)
 - [Offsets come from REGENIE's old folder](offsets-from-old-folder.md)
@@ -877,6 +878,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A scan moves between two coordinators for ever](scan-moves-for-ever.md)
 - [Scans go on with an earlier freeze after the strand has failed](scans-after-failed-freeze.md)
 - [A small `peer_memory_mb` or a saturated link restarts scans for ever](scans-restart-for-ever.md)
+- [A score's fit gave rows that are withheld as `few_people`](score-skips-few-people.md)
 - [A public score with a repeated variant could not be registered](score-with-repeated-variant.md)
 - [The web page's search found the mirrored indel](search-finds-mirrored-indel.md)
 - [The search for signals gives up at strong loci, and after a withdrawal](search-gives-up.md)
@@ -897,6 +899,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A region of a panel can be released twice](second-release-of-region.md)
 - [The null fit missed separation](separation-missed.md)
 - [A scan fails if its separation needs a site covariate's code](separation-needs-coded-covariate.md)
+- [A set of people that was approved in a score's fit counted as having no variants](set-approved-for-score.md)
 - [A credible set drops a variant that does not converge](set-drops-unconverged-variant.md)
 - [A credible set silently lacks a withheld causal variant](set-lacks-withheld-variant.md)
 - [Credible sets undercover at strong quantitative loci](sets-undercover-at-strong-loci.md)

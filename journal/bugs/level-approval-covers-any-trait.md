@@ -1,6 +1,6 @@
 # The approval of a level in one fit covers any trait
 
-**Status.** Open.
+**Status.** Open for traits, and fixed for scores.
 
 **Found by.** A test of the privacy guards by somebody who did not write them, after [the sets of people](../sets-of-people.md) were introduced.
 
@@ -8,7 +8,9 @@
 
 **Cause.** [`levels.rs`](../../crates/disclosure/src/checks/levels.rs) skips a use of a covariate that repeats an earlier one. It asked only about the people and the variants.
 
-**What a fix needs.** A use that passed only by approval must be repeated only by the same trait. That has not been tried, since each trait of a PheWAS would then be held.
+**Fix for scores.** A use is a repeat only if the earlier scan had the same scores or all autosomes. Any other is compared again, which holds it only if a level differs in a few people. `test_the_approval_of_a_level_covers_no_further_score` tests that.
+
+**What a fix for traits needs.** A use that passed only by approval must be repeated only by the same trait. That has not been tried, since each trait of a PheWAS would then be held.
 
 ## Known issue: One person's data, rank 45
 

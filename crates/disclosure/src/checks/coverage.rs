@@ -19,7 +19,7 @@ use super::column::Role;
 use super::digest::ColumnDigest;
 use super::evaluate::Evaluator;
 use super::history::{Consent, Known, View};
-use super::job::{CheckJob, Target};
+use super::job::{CheckJob, Submission, Target};
 use super::pair::Pairs;
 use super::tested_variants::{Extent, TestedVariants};
 use super::versions::Pair;
@@ -149,7 +149,8 @@ fn keeps_overlap(job: &CheckJob, column: usize, Consent { approved, other }: Con
     let (Some(own), Some(earlier)) = (job.scan_of(column), other.and_then(Known::scan)) else {
         return true;
     };
-    let (own, approved) = (own.submission, job.view.entries[approved].variants);
+    let own = own.submission;
+    let approved = approved_variants(job, own, &job.view.entries[approved]);
     let has_overlap = |extent: &Extent| {
         job.variants_beside(own, Some(earlier)).all(|it| extent.includes_overlap(it, approved))
     };
@@ -173,6 +174,24 @@ pub(crate) fn repeated_entries(
                 || job.is_within(column, known.extent)
                 || covers_variants(job, column, index))
     })
+}
+
+/// Returns whether the scan of a `repeated` entry had the scores of the scan of `column`, or all their variants.
+pub(crate) fn covers_scores(job: &CheckJob, column: usize, repeated: Target) -> bool {
+    let (Some(own), Target::Entry(entry)) = (job.scan_of(column), repeated) else { return false };
+    let known = &job.view.entries[entry];
+    let beyond = own.submission.scores.beyond(|| job.analysis(known.scan()?));
+    beyond.zip(known.extent).is_none_or(|(variants, extent)| extent.includes(variants))
+}
+
+/// Returns the variants at which `own` can be subtracted from an `approved` scan, or `None` if that may be at any.
+/// The history does not list the variants of a score.
+pub(crate) fn approved_variants<'a>(
+    job: &CheckJob,
+    own: &Submission,
+    approved: &Known<'a>,
+) -> Option<&'a TestedVariants> {
+    approved.variants.filter(|_| !own.scores.is_any_in(|| job.analysis(approved.scan()?)))
 }
 
 /// Returns whether a column was first admitted by an approval, and no approval of it has all the variants

@@ -13,7 +13,7 @@ use rayon::prelude::*;
 
 use super::column::{ColumnSpec, Role};
 use super::column_difference::count_people;
-use super::coverage::repeated_entries;
+use super::coverage::{covers_scores, repeated_entries};
 use super::distance::Classes;
 use super::evaluate::Evaluator;
 use super::history::pack;
@@ -65,7 +65,7 @@ struct NewUse {
     of: Use,
     /// The column that a hold names.
     column: usize,
-    /// Whether the history has this use already, for all its variants.
+    /// Whether the history has this use already, for all its variants and scores.
     is_repeat: bool,
     /// The first of the history's uses that has the same people. Later scans were compared with that one.
     first: Option<Target>,
@@ -108,7 +108,8 @@ pub(crate) async fn compare(
         }
         let scanned = BTreeSet::from_iter(earlier.iter().map(|it| it.people));
         let is_repeat = |&column: &usize| {
-            repeated_entries(job, pairs, job.people_of(column)).any(|it| scanned.contains(&it))
+            repeated_entries(job, pairs, job.people_of(column))
+                .any(|it| scanned.contains(&it) && covers_scores(job, column, it))
         };
         let repeats = count_sites(named.iter().map(is_repeat).collect(), sum).await;
         let new = new.into_iter().zip(named).zip(repeats).map(|((of, column), sites)| {
@@ -339,8 +340,10 @@ impl<'a> Reader<'a> {
 
 /// Lists the sets of a use whose columns have these `values`.
 fn sets_of(job: &CheckJob, of: &Use, values: &[Vec<f64>], analysed: &[f64]) -> Vec<ColumnSets> {
-    let is_categorical = job.spec_of(of.columns[0]).is_some_and(|it| it.categorical().is_some());
-    let dummies = Vec::from_iter(values.iter().filter(|_| is_categorical).map(Vec::as_slice));
+    // A registered covariate that some scan has had as a number has that column too.
+    let is_dummy = |&it: &Target| job.spec_of(it).is_some_and(|it| it.categorical().is_some());
+    let dummies = of.columns.iter().zip(values).filter(|it| is_dummy(it.0));
+    let dummies = Vec::from_iter(dummies.map(|it| it.1.as_slice()));
     let sets = |(at, own): (usize, &Vec<f64>)| {
         column_sets(own, if at == 0 { &dummies } else { &[] }, analysed)
     };

@@ -20,6 +20,8 @@ pub struct TestedScores {
     pub names: Vec<String>,
     /// The variants over which they may sum.
     pub variants: TestedVariants,
+    /// The names of all the charter's scores, which an earlier scan may have had.
+    pub registered: Vec<String>,
 }
 
 impl TestedScores {
@@ -30,6 +32,12 @@ impl TestedScores {
     ) -> Option<&TestedVariants> {
         let has_all = |it: Analysis| self.names.iter().all(|name| it.columns().any(|c| c == name));
         (!self.names.is_empty() && !earlier().is_some_and(has_all)).then_some(&self.variants)
+    }
+
+    /// Returns whether the `earlier` analysis had any registered score, or is unknown and may have.
+    pub(crate) fn is_any_in(&self, earlier: impl FnOnce() -> Option<Analysis>) -> bool {
+        let has_any = |it: Analysis| it.columns().any(|c| self.registered.iter().any(|it| it == c));
+        !self.registered.is_empty() && earlier().is_none_or(has_any)
     }
 }
 

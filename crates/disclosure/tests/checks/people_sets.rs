@@ -105,8 +105,13 @@ fn an_approval_of_a_level_covers_repeats_and_no_other_people() {
 
 #[test]
 fn the_reference_level_is_compared_too() {
-    for is_registered in [false, true] {
+    for (is_registered, was_a_number) in [(false, false), (true, false), (true, true)] {
         let mut network = with_young_users([0.0, 1.0], [0, 1, 0, 0, 0, 0], false);
+        if was_a_number {
+            network.add("kind", |r, _, _| r.below(3) as f64);
+            network.sites.iter_mut().for_each(|it| it.files.registered.push("kind".into()));
+            assert_eq!(network.check(&Model::of("ldl").and("kind")), "admitted");
+        }
         for (name, sex) in [("kind=b", 0.0), ("kind=c", 1.0)] {
             for files in network.sites.iter_mut().map(|it| &mut it.files) {
                 let people = files.columns["drug"].iter().zip(&files.columns["sex"]);

@@ -10,6 +10,7 @@ use cofit_core::SecureSum;
 use super::Distance;
 use super::people::{self, Comparison};
 use crate::checks::column::Role;
+use crate::checks::coverage::approved_variants;
 use crate::checks::evaluate::Evaluator;
 use crate::checks::history::{HistoryError, Known, Values};
 use crate::checks::job::{CheckJob, Target};
@@ -42,10 +43,11 @@ pub(super) async fn sum(
                 _ => None,
             })
             .peekable();
+        let theirs = Vec::from_iter(approved.iter().map(|it| approved_variants(job, own, it)));
         let covers = |known: &Known| {
             known.extent.is_none_or(|all| {
                 job.variants_beside(own, known.scan())
-                    .all(|own| approved.iter().all(|it| all.includes_overlap(own, it.variants)))
+                    .all(|own| theirs.iter().all(|&it| all.includes_overlap(own, it)))
             })
         };
         if repeated.peek().is_some() {

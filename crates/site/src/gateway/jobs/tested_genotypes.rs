@@ -75,12 +75,11 @@ pub(super) fn variants(request: &ScanRequest) -> Selection {
 /// without reading their weights.
 pub(super) fn scores(site: &GatewayState, scan: &VerifiedScan) -> TestedScores {
     let used = crate::gateway::scores::used_by(site, &scan.request.analysis);
-    if used.is_empty() {
-        return TestedScores::default();
-    }
     let freeze = &scan.freeze.record.request;
+    let summed = if used.is_empty() { 0..0 } else { freeze.layout.autosomes.clone() };
     TestedScores {
         names: used.into_iter().map(|it| it.name).collect(),
-        variants: TestedVariants::new(freeze.list, freeze.layout.autosomes.clone()),
+        variants: TestedVariants::new(freeze.list, summed),
+        registered: site.charter().scores.iter().map(|it| it.name.clone()).collect(),
     }
 }

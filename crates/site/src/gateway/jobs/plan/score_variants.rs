@@ -11,7 +11,8 @@ use cofit_core::{Columns, Digest, SecureSum, SiteWarning, VariantIndex};
 use cofit_disclosure::MIN_SITES;
 use cofit_disclosure::checks::ColumnSource;
 use cofit_regression::{
-    CarrierLimit, DosageCounts, Variation, have_few_suppliers, pass_as_covariates, supplier_sets,
+    CalledPeople, CarrierLimit, DosageCounts, Variation, have_few_suppliers, pass_as_covariates,
+    supplier_sets,
 };
 use parking_lot::Mutex;
 
@@ -20,6 +21,7 @@ use crate::blocking::poll_with_permit;
 use crate::gateway::jobs::absent_sites::{self, withheld_in_covariates};
 use crate::gateway::jobs::recipe::is_eligible;
 use crate::gateway::jobs::row_rules::EarlierScans;
+use crate::gateway::jobs::{called_people, missing_calls};
 use crate::gateway::scores;
 use crate::gateway::worker_pool::dosage_matrix::DosageMatrix;
 
@@ -92,16 +94,11 @@ impl Planning<'_> {
             supplier_sets(&others, &site.charter().rules, sum),
         )
         .await;
-        drop(others);
+        others.male = None;
         for score in &used {
-            let found = self
-                .remainder(
-                    &scores::outline(site, &data.manifest, score)?.variants,
-                    columns,
-                    &suppliers,
-                    sum,
-                )
-                .await?;
+            let variants = &scores::outline(site, &data.manifest, score)?.variants;
+            let people = self.called_people(others.clone(), variants).await?;
+            let found = self.remainder(variants, columns, &suppliers, &people, sum).await?;
             let is_few = |count| (1..MIN_HIDDEN).contains(&count);
             let what = match found {
                 Remainder { variants, .. } if is_few(variants) => {
@@ -176,12 +173,28 @@ impl Planning<'_> {
         counts.get_or_init(count).await.clone()
     }
 
+    /// Tallies the `columns` among the people who have calls at these `variants`, as a scan of them would.
+    async fn called_people(
+        &self,
+        columns: Columns,
+        variants: &[VariantIndex],
+    ) -> Result<CalledPeople, Stop> {
+        let Self { site, scan, data, .. } = *self;
+        let variants = variants.iter().copied().collect();
+        let missing = missing_calls::find(site, &data.manifest, &[&variants]).await?;
+        let (patterns, all) =
+            (missing.patterns().map(|it| |sample| it.is_called(sample)), missing.clone());
+        let pattern_of = Arc::new(move |variant| all.pattern_of(variant));
+        Ok(called_people::tally(columns, &scan.request.analysis, patterns, pattern_of))
+    }
+
     /// Counts what the rows of a score's `variants` leave of it. Each step's round opens two capped numbers of people.
     async fn remainder(
         &self,
         variants: &[VariantIndex],
         columns: &Columns,
         suppliers: &[bool],
+        called: &CalledPeople,
         sum: &mut impl SecureSum,
     ) -> Result<Remainder, Stop> {
         let Self { site, data, .. } = *self;
@@ -192,7 +205,7 @@ impl Planning<'_> {
             let counts = self.counts(&columns.analysed, variants).await;
             let all = Vec::from_iter(variants.iter().copied().zip(&counts));
             if found.variants.min(found.carriers) < MIN_HIDDEN {
-                let passing = self.passing(all.clone(), columns, suppliers, sum).await?;
+                let passing = self.passing(all.clone(), columns, suppliers, called, sum).await?;
                 found.variants += all.len() - passing.len();
                 // One person may carry many variants, so only the commonest counts.
                 let withheld = all.iter().filter(|it| passing.binary_search(&it.0).is_err());
@@ -228,6 +241,7 @@ impl Planning<'_> {
         all: Vec<(VariantIndex, &Counted)>,
         columns: &Columns,
         suppliers: &[bool],
+        called: &CalledPeople,
         sum: &mut impl SecureSum,
     ) -> Result<Vec<VariantIndex>, Stop> {
         let Self { site, scan, sites, .. } = *self;
@@ -248,6 +262,14 @@ impl Planning<'_> {
         let carries = Vec::from_iter(kept.iter().map(|it| it.1.0.counted_carriers > 0));
         let mut fails = have_few_suppliers(&carries, suppliers, sum).await.into_iter();
         kept.retain(|_| fails.next() == Some(false));
+        let eligibility = &scan.freeze.record.eligibility;
+        let calls = Vec::from_iter(
+            kept.iter().map(|&(at, it)| (at, it.0.called, eligibility.reducible(at))),
+        );
+        let groups = Vec::from_iter(site.charter().groups.iter().map(|it| it.contains(&site.name)));
+        let are_enough = called.are_enough(&calls, &groups, sum).await;
+        let mut are_enough = are_enough.map_err(|it| it.to_string())?.into_iter();
+        kept.retain(|_| are_enough.next() == Some(true));
         let kept = Vec::from_iter(kept.into_iter().map(|(variant, it)| (variant, it.0)));
         let shares = absent_sites::share_rule(site, scan, columns, self.consents())
             .expect("the rules apply");
