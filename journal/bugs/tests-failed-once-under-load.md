@@ -31,6 +31,8 @@ Later failures:
   The test holds and kills sites just then, and takes any such error for a failure. It neither amends the charter nor retires a scan, so that day's changes to the ledger do not run in it. This comes from reading only.
 - `test_nodes_are_stopped_although_their_locks_are_not_seen` once found two processes after `local down`, at a load of 400. Their ids were no node's. The coordinator's two helpers for SQLite end only when they see their pipe break, so the test now allows those ten seconds, and the nodes none.
 - `test_a_large_site_reads_several_chunks_at_once_and_changes_no_row` once waited in vain for twenty reads ahead. The audit log showed that the scan had begun 108 of the list's 125 chunks before it was held, so only 17 were left. Its list now has the 40,000 variants of that module's other tests.
+- `test_a_hung_site_is_lost_before_one_that_restarts` once blamed the restarting site, at a load of about 300. The test kills that gateway a second after each start. If it then never gets as far as the scan's job, the other site is never asked for the work on which it hangs,
+  and the status is true. That comes from reading, and is not proved. The test is unchanged.
 
 ## Known issue: Smaller broken promises, rank 100
 
