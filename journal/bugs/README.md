@@ -12,6 +12,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A phenotype file that is briefly away changes a scan's last digits](absent-file-changes-digits.md)
 - [Some allowances of the error bound are measured and not proved](allowances-are-measured.md)
 - [An amendment's cost grows with all earlier editions](amendments-send-whole-charter.md)
+- [A retired scan's file at a standby gateway is neither counted nor read](archive-only-at-standby.md)
 - [One lossy link or slow disk slows everybody](bad-links-and-slow-disks.md)
 - [`--by` scans another level than it was given](by-reads-levels-as-numbers.md)
 - [A scan of a trait's cases shows the allele count of a site with another case rate](cases-show-site-of-another-rate.md)
@@ -64,6 +65,8 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [While a shard is unreadable, a new scan gets no rows](lost-shard-stops-new-scans.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
 - [Workers and gateways exceed their limits of memory](memory-is-estimated.md)
+- [`meta` misjudges an outside cohort's share of cases](meta-misjudges-share-of-cases.md)
+- [The new checks of `meta` refused sound files, and dropped harmful alleles](meta-refuses-or-drops-sound-rows.md)
 - [A copied file blocks freezes at a site whose earlier store lacks another](new-date-blocks-freezes.md)
 - [A new freeze forgot which variants had been open without the groups' rules](new-freeze-forgets-groups.md)
 - [A new panel is missed if the array is briefly away](new-panel-missed.md)

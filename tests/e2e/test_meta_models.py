@@ -137,3 +137,42 @@ def test_true_differences_pass_and_an_unchecked_scale_is_named(cluster, level, t
     ]:
         notices = meta(cluster, tmp_path, text, scans=[level[0]])[1]
         assert ("scale is unchecked" in notices) == is_unchecked and "opposite" not in notices
+
+
+def test_a_large_cohort_is_not_judged_where_a_small_scan_was_lucky(cluster, level, tmp_path):
+    """The cohort has a small effect everywhere, and the scan's few chance results are far larger."""
+    rows = level[1][level[1].Z.abs() < 3.3].rename(columns={"ALT_FREQ": "FREQ"})
+    text = without_people(rows.assign(BETA=np.sign(rows.BETA) * rows.SE / 3, SE=rows.SE / 30))
+    assert "typically" not in meta(cluster, tmp_path, text, scans=[level[0]])[1]
+
+
+def with_p_values(rows):
+    names = {"ALT": "EFFECT_ALLELE", "REF": "OTHER_ALLELE", "ALT_FREQ": "EAF"}
+    rows = rows.assign(P=2 * stats.norm.sf(abs(rows.BETA / rows.SE))).rename(columns=names)
+    return rows[["CHROM", "POS", *names.values(), "N", "BETA", "SE", "P"]]
+
+
+def snps_of(rare):
+    rows = rare[1].query("STATUS == 'OK'")
+    return rows[(rows.REF + rows.ALT).isin(["AG", "GA", "CT", "TC"])]
+
+
+def test_a_block_of_ratios_that_round_to_one_passes(cluster, rare, tmp_path):
+    rows = snps_of(rare).query("ALT_FREQ > 0.05")
+    beta = np.random.default_rng(3).normal(0, 0.006, len(rows))
+    beta[:30] = 0.0049
+    rows = with_p_values(rows.assign(BETA=beta, SE=0.006, N=300_000))
+    text = rows.assign(OR=np.exp(rows.BETA).round(2)).drop(columns="BETA").to_csv(index=False)
+    assert (meta(cluster, tmp_path, text, scans=[rare[0]])[0].N_STUDIES == 2).sum() == len(rows)
+
+
+def test_rare_alleles_that_are_all_harmful_are_kept(cluster, rare, tmp_path):
+    """Of 20,000 people 200 are cases. Each rare allele has 75 carriers, of whom six are."""
+    rows = snps_of(rare).assign(N=20_000)
+    is_rare = rows.ALT_FREQ < 0.02
+    se = (2 * 198 * rows.ALT_FREQ * (1 - rows.ALT_FREQ)) ** -0.5
+    rows = rows.assign(BETA=np.random.default_rng(3).normal(0, se), SE=se)
+    rows.loc[is_rare, ["ALT_FREQ", "BETA", "SE"]] = 75 / 40_000, 2.2, 0.41
+    text = with_p_values(rows).to_csv(index=False)
+    table = meta(cluster, tmp_path, text, scans=[rare[0]])[0]
+    assert is_rare.sum() > 20 and (table.N_STUDIES[rows.index[is_rare]] == 2).all()

@@ -28,13 +28,17 @@ impl MetaAnalysis {
     pub(super) fn shared_loci(&self) -> io::Result<Vec<SharedLoci>> {
         let files = &self.inputs[self.scans..];
         let mut found = Vec::from_iter(files.iter().map(|_| (SharedLoci::default(), None)));
-        let all = self.side_by_side();
+        let (all, mut hits) = (self.side_by_side(), vec![0_u32; files.len()]);
         for block in all.blocks().iter().filter(|_| !files.is_empty()) {
             all.for_each(block, |variant, rows| {
                 let Some(scans) = FixedEffects::of(&rows[..self.scans]) else { return };
-                for (row, (loci, last)) in rows[self.scans..].iter().zip(&mut found) {
+                for ((row, (loci, last)), hits) in
+                    rows[self.scans..].iter().zip(&mut found).zip(&mut hits)
+                {
                     let Some(pair) = row.effect().map(|it| [scans.effect, it]) else { continue };
-                    if weaker_z(&pair) < MIN_Z[1] || pair.iter().all(|it| z(it) < MIN_Z[0]) {
+                    let is_hit = pair.iter().any(|it| z(it) >= MIN_Z[0]);
+                    *hits += u32::from(is_hit);
+                    if !is_hit || weaker_z(&pair) < MIN_Z[1] {
                         continue;
                     }
                     let variant = self.list.get(variant);
@@ -48,7 +52,13 @@ impl MetaAnalysis {
                 }
             })?;
         }
-        Ok(found.into_iter().map(|it| it.0).collect())
+        // Among many hits of one input, the other passes by luck at some, where its effects are then far too large.
+        // The largest of n null Z is about √(2 ln n). The limit lies above that, since true effects add to it.
+        let beyond_luck = |((mut loci, _), hits): ((SharedLoci, _), u32)| {
+            loci.0.retain(|pair| weaker_z(pair).powi(2) >= 3.0 * (f64::from(hits) / 3.0).ln());
+            loci
+        };
+        Ok(found.into_iter().zip(hits).map(beyond_luck).collect())
     }
 }
 

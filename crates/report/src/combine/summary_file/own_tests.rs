@@ -62,7 +62,8 @@ impl OwnTests {
         self.has_tests |= !stated.is_nan();
         self.like_ratios.add(USUAL_RATIOS.contains(&beta));
         let (low, high) = (wald.min(stated), wald.max(stated));
-        if stated.is_nan() || high < TELLING_Z[0] || low > TELLING_Z[1] {
+        // A ratio that was rounded to 1 has lost its whole effect.
+        if stated.is_nan() || beta == 0.0 || high < TELLING_Z[0] || low > TELLING_Z[1] {
             return Ok(());
         }
         let for_skewness = if is_linear { 1.0 } else { exp(beta.abs() / 3.0) };

@@ -24,6 +24,8 @@ const MIN_KEPT_INFORMATION: f64 = 0.6;
 /// have a negative effect, even by Firth's fit.
 const TELLING_CASES: Range<f64> = 0.5..1.0;
 const MIN_TELLING_ROWS: usize = 20;
+/// A null variant that was selected for having a case or two has a smaller Z than this.
+const MIN_HARMFUL_Z: f64 = 2.0;
 /// With fewer expected cases, over 2% of the variants have none.
 const MIN_UNSELECTED_CASES: f64 = 4.0;
 
@@ -89,17 +91,20 @@ impl ListedRows {
     }
 
     /// If the file lacks the alleles that no case carries, as maximum likelihood without a fallback does, its other
-    /// rare alleles are selected for having cases. This removes them, and returns their number.
+    /// rare alleles are selected for having cases. This removes them, and returns their number. Alleles that are
+    /// truly harmful lack protective estimates too, but most of them are significant.
     pub(super) fn remove_selected(&mut self, target: &Target, sample: Sample) -> usize {
         let expected = |row: &InputRow| sample.unit_information * row.size(row.frequency);
-        let (mut telling, mut protective) = (0, 0);
+        let (mut telling, mut protective, mut harmful) = (0, 0, 0);
         for row in self.input_rows(target).filter(|row| TELLING_CASES.contains(&expected(row))) {
             telling += 1;
+            harmful += usize::from(row.beta.abs() >= MIN_HARMFUL_Z * row.se);
             protective += usize::from(row.beta * (0.5 - row.frequency) <= 0.0);
         }
         if target.model == ModelKind::Linear
             || telling < MIN_TELLING_ROWS
             || 10 * protective > telling
+            || 2 * harmful > telling
         {
             return 0;
         }
