@@ -709,6 +709,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [The series can lead Firth's null model to another maximum](penalised-null-uses-series.md)
 - [A PheWAS shows no notices](phewas-hides-notices.md)
 - [A pid file begins with spaces](pid-file-begins-with-spaces.md)
+- [A plan published a total of the secure sum as it was](plan-shows-a-total.md)
 - [A scan that 0.5.0 had begun went on without the new checks](plans-of-last-release-go-on.md)
 - [PLINK forces REF without a trace, and flipped A/T and C/G SNPs are used](plink-forces-ref-without-trace.md)
 - [plink2's missing category becomes a level](plink-none-is-a-level.md)

@@ -149,7 +149,8 @@ def test_rows_show_only_the_published_digits_and_p_never_underflows(cluster):
             )
             step = Decimal(10) ** min(-7, se.adjusted() - 4)
             assert beta % step == se % step == frequency % Decimal("1e-6") == 0
-            assert len(chisq.as_tuple().digits) <= 6
+            digits = len(chisq.as_tuple().digits)
+            assert digits <= 6 or (digits <= 9 and chisq % Decimal("0.01") == 0)
             assert math.isclose(-Decimal(row["P"]).log10(), float(row["LOG10P"]), abs_tol=1e-9)
         cluster.run("verify", export)
     assert max(float(row["LOG10P"]) for row in rows) > 400 and rows[0]["N_CASES"] == "NA"

@@ -32,7 +32,7 @@ pub struct ColumnVersion {
     /// The name of the [`VersionedColumn`].
     #[n(0)]
     pub name: String,
-    /// For each group, the sum of its sites' keyed digests of the values of all who have not withdrawn.
+    /// For each group, a hash of the sum of its sites' keyed digests of the values of all who have not withdrawn.
     #[n(1)]
     pub digests: Vec<i64>,
     /// Whether a site's dictionary calls the column categorical.

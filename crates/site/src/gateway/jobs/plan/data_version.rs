@@ -61,6 +61,12 @@ impl Planning<'_> {
     }
 }
 
+/// Hashes a total for the plan, since no total may leave the sites without its mask.
+fn published(total: &i64) -> i64 {
+    let Digest(hash) = Digest::of("cofit version of a group's column", total);
+    i64::from_le_bytes(std::array::from_fn(|index| hash[index]))
+}
+
 impl OwnVersion {
     /// Adds up every site's part. It takes one round.
     pub(super) async fn pooled(self, sum: &mut impl SecureSum) -> DataVersion {
@@ -71,7 +77,7 @@ impl OwnVersion {
         let (totals, scores) = side_by_side(sum, add, gather).await;
         let column = |(name, totals): (String, &[i64])| ColumnVersion {
             name,
-            digests: totals[1..].into(),
+            digests: totals[1..].iter().map(published).collect(),
             is_categorical: totals[0] > 0,
         };
         let decode = |bytes: &Vec<u8>| decode_within::<Vec<_>>(bytes, MAX_SCORES_BYTES);
