@@ -20,18 +20,21 @@ class Cohort(NamedTuple):
     is_on_x: bool = False
     # Whether the traits are highly polygenic, and missing for many people.
     is_hard: bool = False
+    # Whether non-carriers of rare alleles have dosages of exactly zero, even on `diverse`.
+    has_exact_zeros: bool = False
 
     @property
     def name(self) -> str:
         words = [self.preset, self.is_small and "small", self.format != "pgen" and self.format]
-        return "-".join(filter(None, [*words, self.is_on_x and "x", self.is_hard and "hard"]))
+        words += [self.is_on_x and "x", self.is_hard and "hard", self.has_exact_zeros and "zeros"]
+        return "-".join(filter(None, words))
 
     def write(self, data: Path, program: Path, traits: list[str], **size: int) -> None:
         """Does nothing if the cohort is in `data` already. `traits` are those that need offsets."""
         folder = data / self.name
         if not (folder / "variants.tsv").exists():
-            hard = ["--hard-traits"] if self.is_hard else []
-            synth(folder, program, *hard, preset=self.preset, format=self.format, **size)
+            switches = ["--hard-traits"] * self.is_hard + ["--exact-zeros"] * self.has_exact_zeros
+            synth(folder, program, *switches, preset=self.preset, format=self.format, **size)
             if self.is_on_x:
                 move_to_x(folder)
                 for site in (folder / "sites").iterdir():

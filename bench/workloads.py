@@ -21,6 +21,8 @@ COHORTS = {
     "borealis": Cohort("borealis"),
     "hard": Cohort("borealis", is_hard=True),
     "hard-diverse": Cohort("diverse", is_hard=True),
+    "zeros": Cohort("diverse", has_exact_zeros=True),
+    "hard-zeros": Cohort("diverse", is_hard=True, has_exact_zeros=True),
 }
 # So many carriers leave a trait with 0.2% cases few separated rows.
 MANY_CARRIERS = 1000

@@ -68,6 +68,7 @@ Another `borealis` week with shared PCs, at `80a064ad` with seed 8108, took 3.37
 The traits of `borealis` each lack 2% to 5% of the people, and hardly any row is associated. `--hard-traits` keeps a preset's genotypes, and changes only its traits.
 Six are of one sex, and the others lack 20% to 60% of the people, in a share that differs by site. Every eighth variant has a small effect, with heavy tails.
 The weeks `hard` and `hard-diverse` are `borealis` and `diverse` with such traits.
+`diverse` gives every non-carrier of an imputed rare variant a dosage near 0.001, which Minimac4 seldom writes. `--exact-zeros` takes only those residues out, and the weeks `zeros` and `hard-zeros` use it.
 
 | 1,536 of 24,000 variants, seed 5 | median χ² over its null value | rows with \|Z\| over 4 |
 |---|---|---|

@@ -10,6 +10,7 @@
 
 That is the whole week with its faults. TIME is the Unix time at which it begins, which must leave
 room for drawing the shards and freezing them. To rehearse on few variants, shorten `--minute`.
+For a harder week, give `lay-out` the options `--preset diverse --exact-zeros --hard-traits`.
 
 The other commands are the steps, for shorter stretches: `prepare` and BUNDLE/start on each machine,
 with `troubles` or `watch`, `slow` and `churn`; then `freeze`, and `whole-week` or `run`, `snapshot`,
@@ -41,7 +42,8 @@ def command(function, *positional, **options):
     for name in ("bundle", *positional):
         sub.add_argument(name.rstrip("+"), nargs="+" if name.endswith("+") else None)
     for name, default in options.items():
-        sub.add_argument("--" + name.replace("_", "-"), default=default, type=type(default))
+        kind = {"action": "store_true"} if default is False else {"type": type(default)}
+        sub.add_argument("--" + name.replace("_", "-"), default=default, **kind)
 
 
 command(
@@ -52,6 +54,8 @@ command(
     variants=9_000_000,
     seed=1,
     preset="borealis",
+    hard_traits=False,
+    exact_zeros=False,
     coordinators=1,
     workers=112,
     policy="standard",

@@ -22,6 +22,10 @@ class Bundle:
         self.data, self.state = Path(listing["data"]), Path(listing["state"])
         self.cohorts = json.loads((self.folder / "cohorts.json").read_text())
 
+    @property
+    def has_hard_traits(self) -> bool:
+        return "--hard-traits" in self.cohorts
+
     def nodes_on(self, address):
         return [node for node in self.nodes if node["machine"] == address]
 

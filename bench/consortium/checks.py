@@ -117,7 +117,7 @@ def check(bundle: str, samples: list[str], pcs: str) -> None:
         Path(scratch, "ids").write_text("\n".join(ids))
         names = [Path(path).stem for path in samples]
         count = max((int(name[-4:]) for name in names if name not in week(pcs)), default=0)
-        models = week(pcs) | endpoints(pcs, count)
+        models = week(pcs, Bundle(bundle).has_hard_traits) | endpoints(pcs, count)
         Bundle(bundle).synth("--only", f"{scratch}/ids", "--endpoints", count, "--out", data)
         for path in map(Path, samples):
             columns = models[path.stem]._asdict()

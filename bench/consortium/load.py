@@ -34,7 +34,7 @@ def run(bundle: str, load: str, pcs: str, region: str, rate_every: float, second
     scan's wait, and the rate every `rate_every` seconds. Held scans are approved, and that time
     counts. After `seconds` it returns, and the scans run on."""
     consortium, began, waits = Bundle(bundle), time.monotonic(), []
-    named = {"one": {"disease": model(pcs)}, "week": week(pcs)}
+    named = {"one": {"disease": model(pcs)}, "week": week(pcs, consortium.has_hard_traits)}
     models = named.get(load) or endpoints(pcs, int(load))
     options = ["--name", f"{load}-{pcs}", *(["--region", region] if region else [])]
     say(began=time.time(), load=load, pcs=pcs, region=region)
@@ -130,7 +130,8 @@ def look_ups(bundle: str, pcs: str, count: int) -> None:
     places = regions(consortium.data / "variants.tsv")
     with tempfile.TemporaryDirectory() as scratch:
         export = Path(scratch, "rows.tsv")
-        for number, (trait, its_model) in enumerate(islice(week(pcs).items(), count)):
+        models = week(pcs, consortium.has_hard_traits)
+        for number, (trait, its_model) in enumerate(islice(models.items(), count)):
             options = ["--pheno", trait, "--region", places[number // 2 % len(places)]]
             options += ["--condition", common_variant(export)] if number % 2 else []
             began = time.monotonic()

@@ -19,7 +19,11 @@ METRICS_PORT_OFFSET = 1000
 
 def lay_out(bundle, addresses, coordinators, workers, policy, ledger, state, port, **cohorts):
     """Addresses go to the coordinators, the gateways, then the workers, and round again."""
-    options = [f"--{name}={value}" for name, value in cohorts.items() if value != ""]
+    options = [
+        "--" + name.replace("_", "-") + ("" if value is True else f"={value}")
+        for name, value in cohorts.items()
+        if value != "" and value is not False
+    ]
     people = site_sizes([option for option in options if not option.startswith("--variants")])
     nodes = ["coordinator"] * coordinators + [f"gateway {site} {n}" for site, n in people.items()]
     shares = share_out(workers, people)

@@ -135,6 +135,19 @@ def test_diverse_has_distant_sites_and_wholly_fractional_dosages(diverse):
     assert (first != first.round()).all(axis=1).mean() > 0.85
 
 
+def test_exact_zeros_change_only_the_residues_of_rare_variants(diverse, tmp_path):
+    size = {"sites": 4, "people": 12_000, "variants": 600}
+    zeros = Data(synth(tmp_path, None, "--exact-zeros", preset="diverse", **size))
+    old, new = (
+        np.nan_to_num([data.dosages(variant)["site01"] for variant in diverse.listed])
+        for data in (diverse, zeros)
+    )
+    changed = old != new
+    assert 0.2 < changed.any(axis=1).mean() < 0.6
+    np.testing.assert_array_equal(new[changed], old[changed].round())
+    assert abs(new - old).max() < 0.002
+
+
 def test_diverse_has_each_site_s_own_components_and_batches(diverse):
     for site in diverse.sites.values():
         table = read_phenotypes(site.folder)

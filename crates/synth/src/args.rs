@@ -19,6 +19,9 @@ pub struct SynthArgs {
     /// Make the preset's traits highly polygenic, and missing for 20-60% of the people or for one sex
     #[arg(long, requires = "preset")]
     pub hard_traits: bool,
+    /// Give the non-carriers of rare alleles a dosage of exactly zero, as Minimac4 does. Only diverse lacks that
+    #[arg(long, requires = "preset")]
+    pub exact_zeros: bool,
     /// Add a trait ldl whose effects depend on sex, age and smoking, and an outside cohort's results for it
     #[arg(long, conflicts_with = "arrays")]
     pub strata: bool,

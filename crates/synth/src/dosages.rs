@@ -5,7 +5,7 @@
 
 pub(crate) use cofit_genotypes::MISSING;
 
-use crate::genome::{ANCESTRIES, SyntheticVariant, mean_frequency};
+use crate::genome::{ANCESTRIES, SyntheticVariant, is_rare_everywhere, mean_frequency};
 use crate::random::{CounterHash, RandomStream, StreamPurpose};
 use crate::samples::SiteSamples;
 
@@ -55,7 +55,7 @@ impl DosageSampler {
         let error_rate = (uncertainty * random.between(0.6, 1.4)).min(0.95);
         let missing = random.log_between(0.0005, 0.05);
         let (error_rate, missing) = if variant.typed { (0.0, missing) } else { (error_rate, 0.0) };
-        let frequency_shift = if variant.frequency.iter().all(|&f| f < 0.06) { 4 } else { 0 };
+        let frequency_shift = if is_rare_everywhere(&variant.frequency) { 4 } else { 0 };
         let mut block = RandomStream::new(seed, StreamPurpose::BlockAtSite, &[site, variant.block]);
         let residue = match variant.is_wholly_fractional && !variant.typed {
             false => (0, 0),

@@ -88,6 +88,8 @@ pub(crate) struct Genome {
     pub preset: Option<Preset>,
     /// Whether every second block is a [gene](crate::genes).
     pub has_genes: bool,
+    /// Whether rare variants are never [wholly fractional](SyntheticVariant::is_wholly_fractional).
+    pub has_exact_zeros: bool,
 }
 
 impl Genome {
@@ -100,7 +102,7 @@ impl Genome {
             so_far += length;
             *end = (u64::from(variants) * u64::from(so_far) / u64::from(total)) as u32;
         }
-        Self { seed, starts, preset, has_genes: false }
+        Self { seed, starts, preset, has_genes: false, has_exact_zeros: false }
     }
 
     pub(crate) fn is_diverse(&self) -> bool {
@@ -172,12 +174,18 @@ impl Genome {
             recombined: random.log_between(0.02, 0.5),
             typed: random.chance(0.07),
             uncertainty: random.log_between(0.06, 0.63),
-            is_wholly_fractional: self.is_diverse(),
+            is_wholly_fractional: self.is_diverse()
+                && !(self.has_exact_zeros && is_rare_everywhere(&frequency)),
             is_poorly_imputed: self.is_diverse()
                 && mean_frequency(&frequency) < MAX_POORLY_IMPUTED_FREQUENCY
                 && random.chance(0.5),
         }
     }
+}
+
+/// Returns whether an allele with these frequencies is rare in every ancestry.
+pub(crate) fn is_rare_everywhere(frequency: &[f64; ANCESTRIES]) -> bool {
+    frequency.iter().all(|&it| it < 0.06)
 }
 
 /// Returns the consortium's id for a variant. It contains the index, so that the variant can be

@@ -166,6 +166,7 @@ pub fn run(args: SynthArgs) -> Result<SynthSummary, SynthError> {
     }
     let mut consortium = SyntheticConsortium::new(args.seed, sites, people, variants, args.preset);
     consortium.errors = args.site_error;
+    consortium.genome.has_exact_zeros = args.exact_zeros;
     if args.genes {
         consortium.sequence_genes();
     }

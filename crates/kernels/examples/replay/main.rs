@@ -12,6 +12,7 @@
 //!
 //! A shard of a long list has chunks from all over the genome, so hardly any row is associated, as in a
 //! real scan. Times are the CPU time of the site's thread, without the gateway's work and the network.
+//! For a harder week, give each `cofit synth` the options `--preset diverse --exact-zeros --hard-traits`.
 //! `COFIT_SIMD=avx2` chooses the narrower instructions.
 
 mod rows;

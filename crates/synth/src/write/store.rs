@@ -19,6 +19,10 @@ pub(crate) fn store(site: &SyntheticSite, shard: Shard, dir: &Path) -> Result<()
     let source = (env!("CARGO_PKG_VERSION"), consortium.seed, &consortium.sizes, site.number);
     let source =
         Digest::of("cofit synthetic site", &(source, genome.preset.map(|preset| preset as u8)));
+    let source = match genome.has_exact_zeros {
+        true => Digest::of("cofit synthetic site with exact zeros", &source),
+        false => source,
+    };
     let writer =
         StoreWriter::resume(dir, list_digest(genome), variants, site.ids(), shard, source)?;
     // Chunks are taken in order, so that they lie on the disk nearly as a scan will read them.
