@@ -11,20 +11,19 @@ use cofit_genotypes::Chunk;
 
 use super::messages::PinnedChunk;
 
-/// The cache's size limit for each of the worker's threads.
-///
-/// Concurrent scans have about four batches in progress, which this holds for 300,000 samples.
+/// The cache may take this much for each of the worker's threads, however small the chunks are.
 /// Tuned by counting how often ten scans read the store: see `journal/shared-pass.md`.
-const MAX_CACHE_BYTES_PER_THREAD: usize = 320 << 20;
-/// The limit on the cache and the designs together, for each thread. It keeps a worker with thirty
-/// scans below a gigabyte a thread, as measured in the same journal entry.
-const MAX_TOTAL_BYTES_PER_THREAD: usize = 800 << 20;
+const USEFUL_BYTES_PER_THREAD: usize = 320 << 20;
+/// It may also hold this many chunks for each thread, however large they are. Derived: the jobs of a week at full
+/// size have up to 27 chunks in progress at each thread, and a smaller cache drops each before its next visit.
+const USEFUL_CHUNKS_PER_THREAD: usize = 32;
 /// The limit on the number of cached chunks, which matters because a lookup is a linear search.
 const MAX_CHUNKS: usize = 1024;
 
 /// The chunks that a worker has read recently. It keeps none until it is [resized](Self::resize).
 #[derive(Default)]
 pub(crate) struct ChunkCache {
+    threads: usize,
     max_bytes: usize,
     /// The memory that the cached chunks take.
     bytes: usize,
@@ -34,7 +33,7 @@ pub(crate) struct ChunkCache {
 
 impl ChunkCache {
     /// Sets the size limit for a worker that holds the designs of `scans` scans, in `design_bytes`, and
-    /// has `max_bytes` for those and the cache.
+    /// has `max_bytes` for those and the cache. Half of the rest is left to the system's page cache.
     ///
     /// A single scan has more chunks in progress than would fit, so the cache is then turned off.
     pub(crate) fn resize(
@@ -44,14 +43,8 @@ impl ChunkCache {
         design_bytes: usize,
         max_bytes: usize,
     ) {
-        // More scans than fit in one job share a read only through this cache.
-        let total = match scans > cofit_protocol::site::MAX_GROUP_MEMBERS {
-            true => max_bytes,
-            false => max_bytes.min(threads * MAX_TOTAL_BYTES_PER_THREAD),
-        };
-        let available = total.saturating_sub(design_bytes);
-        self.max_bytes =
-            if scans > 1 { available.min(threads * MAX_CACHE_BYTES_PER_THREAD) } else { 0 };
+        self.threads = threads;
+        self.max_bytes = if scans > 1 { max_bytes.saturating_sub(design_bytes) / 2 } else { 0 };
         self.evict();
     }
 
@@ -80,8 +73,14 @@ impl ChunkCache {
         self.evict();
     }
 
+    fn is_larger_than_useful(&self) -> bool {
+        self.chunks.len() > MAX_CHUNKS
+            || self.bytes > self.threads * USEFUL_BYTES_PER_THREAD
+                && self.chunks.len() > self.threads * USEFUL_CHUNKS_PER_THREAD
+    }
+
     fn evict(&mut self) {
-        while (self.bytes > self.max_bytes || self.chunks.len() > MAX_CHUNKS)
+        while (self.bytes > self.max_bytes || self.is_larger_than_useful())
             && let Some((_, oldest)) = self.chunks.pop_front()
         {
             self.bytes -= oldest.memory_bytes();
