@@ -119,10 +119,6 @@ enum DesignLayout {
 
 impl PreparedDesign {
     /// Prepares `design` for the engine that [`Engine::from_env`] returns.
-    ///
-    /// # Panics
-    ///
-    /// Panics if the memory for the design cannot be mapped.
     pub fn new(design: Design) -> Self {
         Self::with_engine(Engine::from_env(), design)
     }
@@ -131,10 +127,6 @@ impl PreparedDesign {
     ///
     /// A malformed design is accepted here, and each task on it then fails with
     /// [`KernelError::Malformed`].
-    ///
-    /// # Panics
-    ///
-    /// Panics if the memory for the design cannot be mapped.
     pub fn with_engine(engine: Engine, mut design: Design) -> Self {
         let cox =
             design.cox.take().filter(|_| design.is_whole()).map(|it| CoxRows::new(it, &design));

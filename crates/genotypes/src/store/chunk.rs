@@ -362,7 +362,12 @@ impl Chunk {
 
     /// Returns whether the site has the variant and some sample's dosage is missing.
     pub fn has_missing(&self, variant: VariantIndex) -> bool {
-        self.slot(variant).is_some_and(|slot| self.entries[slot].missing > 0)
+        self.missing(variant) > 0
+    }
+
+    /// Returns the number of the variant's [missing](VariantSummary::missing) dosages.
+    pub fn missing(&self, variant: VariantIndex) -> u32 {
+        self.slot(variant).map_or(0, |slot| self.entries[slot].missing)
     }
 
     /// Returns whether some sample has no dosage, which includes that the site lacks the variant.

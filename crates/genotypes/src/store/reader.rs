@@ -61,6 +61,14 @@ impl Store {
         &self.inventory
     }
 
+    /// Returns a bound on the stored size of any chunk, or `None` if the data file is gone.
+    pub fn largest_chunk_bytes(&self) -> Option<u64> {
+        let DataLayout { generation, mut offsets } = self.layout.lock().0.clone();
+        offsets.push(data_path(&self.dir, generation).metadata().ok()?.len());
+        offsets.sort_unstable();
+        offsets.windows(2).map(|pair| pair[1] - pair[0]).max()
+    }
+
     /// Returns the counts for each variant of a chunk. This reads only the chunk's table.
     ///
     /// # Errors

@@ -52,15 +52,9 @@ impl Batch {
     };
 }
 
-/// The samples that are set aside, record after record.
+/// The samples that are set aside. It has each record's batches, and the number of samples in them.
 #[derive(Default)]
-pub(super) struct AsideSamples {
-    /// Each record's batches that are still growing, and the number of samples in them.
-    growing: Vec<(Vec<Batch>, usize)>,
-    pub batches: Vec<Batch>,
-    /// Where each record's batches start, and where the last one's end.
-    starts: Vec<usize>,
-}
+pub(super) struct AsideSamples(Vec<(Vec<Batch>, usize)>);
 
 impl AsideSamples {
     /// Notes the samples to be set aside in `span`, which holds these `samples` of the records numbered `lanes`.
@@ -72,7 +66,7 @@ impl AsideSamples {
         (span, lanes): (&mut DecodedSpan, Range<usize>),
         samples: Range<usize>,
     ) {
-        self.growing.resize_with(records.len(), Default::default);
+        self.0.resize_with(records.len(), Default::default);
         V::enabled(
             #[inline(always)]
             || {
@@ -80,7 +74,7 @@ impl AsideSamples {
                 for (row, lane) in
                     lanes.enumerate().filter(|it| fits[it.1].sets_aside(&records[it.1]))
                 {
-                    let (batches, count) = &mut self.growing[lane];
+                    let (batches, count) = &mut self.0[lane];
                     let unit = 1.0 / f64::from(records[lane].denominator);
                     let (codes, kept) =
                         (span.codes(row), fits[lane].kept.unwrap_or([0, MISSING - 1]));
@@ -102,20 +96,22 @@ impl AsideSamples {
         );
     }
 
-    /// Replaces `batches` by the samples that have been noted since the last call.
-    pub(super) fn collect(&mut self) {
-        self.batches.clear();
-        self.starts = vec![0];
-        for (batches, count) in &mut self.growing {
-            self.batches.append(batches);
-            self.starts.push(self.batches.len());
-            *count = 0;
-        }
+    /// Returns the batches of one record.
+    pub(super) fn of(&self, record: usize) -> &[Batch] {
+        &self.0[record].0
     }
 
-    /// Returns the numbers of one record's batches.
-    pub(super) fn of(&self, record: usize) -> Range<usize> {
-        self.starts[record]..self.starts[record + 1]
+    /// Iterates over the batches of each record.
+    pub(super) fn records(&self) -> impl Iterator<Item = &[Batch]> {
+        self.0.iter().map(|(batches, _)| &batches[..])
+    }
+
+    /// Forgets all samples, and keeps their memory.
+    pub(super) fn clear(&mut self) {
+        for (batches, count) in &mut self.0 {
+            batches.clear();
+            *count = 0;
+        }
     }
 }
 

@@ -64,8 +64,8 @@ impl<'a> AsideSums<'a> {
         let records = (&self.group.records[..], self.fits);
         self.aside.extend::<V>(ancestry, records, (span, lanes), samples);
         if ends_stretch {
-            self.aside.collect();
-            dispatch(V::LEVEL, self);
+            dispatch(V::LEVEL, &mut *self);
+            self.aside.clear();
         }
     }
 
@@ -93,20 +93,19 @@ impl Vectorised for &mut AsideSums<'_> {
     /// Adds the listed samples to every row.
     fn run<V: SimdVector<Real = f32>>(self) {
         let AsideSums { tasks, group, sums, aside, factors, .. } = self;
-        let most = (0..group.records.len()).map(|lane| aside.of(lane).len()).max();
+        let most = aside.records().map(<[_]>::len).max();
         factors.resize(factors.len().max(most.unwrap_or(0)), [[0.0; BATCH]; POWERS]);
         for (reader, (rows, sums)) in group.readers.iter().zip(sums).enumerate() {
             let upcoming =
                 group.readers.get(reader + 1).map(|rows| &*tasks[rows[0].0.request].scan.rows);
             let scan = tasks[rows[0].0.request].scan;
-            scan.rows.fetch(aside.batches.iter().map(|batch| &batch.samples));
+            scan.rows.fetch(aside.records().flatten().map(|batch| &batch.samples));
             for (&(row, lane), sums) in rows.iter().zip(sums) {
-                let batches = aside.of(lane);
                 let row = AsideRow {
                     rows: &scan.rows,
                     upcoming,
                     mean: tasks[row.request].points[row.row].mean,
-                    batches: &aside.batches[batches],
+                    batches: aside.of(lane),
                 };
                 if !row.batches.is_empty() {
                     let zeros = || {

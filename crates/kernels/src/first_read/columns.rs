@@ -8,7 +8,8 @@ use std::ops::Range;
 
 use bytemuck::{NoUninit, cast_slice, cast_slice_mut};
 use cofit_core::Digest;
-use memmap2::MmapMut;
+
+use crate::simd::register::Aligned;
 
 /// The number of samples that share a column's step. A block's sum of products fits in an `i32`.
 pub(super) const BLOCK: usize = 256;
@@ -81,7 +82,7 @@ pub(super) struct Columns {
     pub layout: Vec<(Precision, usize)>,
     /// The size of a block, which starts with each column's step in float64.
     pub stride: usize,
-    pub blocks: MmapMut,
+    pub blocks: Aligned,
 }
 
 impl Columns {
@@ -94,7 +95,7 @@ impl Columns {
             stride += precision.block_bytes();
             (precision, stride - precision.block_bytes())
         }));
-        Self { layout, stride, blocks: zero_pages(stride * samples.div_ceil(BLOCK)) }
+        Self { layout, stride, blocks: Aligned::zeros::<u8>(stride * samples.div_ceil(BLOCK)) }
     }
 
     /// Returns one column, which is 1 for the `chosen` samples and 0 for the others.
@@ -246,14 +247,6 @@ impl Columns {
 fn word_step(values: &[f64; BLOCK], plane_top: f64) -> f64 {
     let (largest, total) = sizes(values);
     (largest / MAX_WORD_STEPS).max(total / (f64::from(i32::MAX) / plane_top - (BLOCK + 1) as f64))
-}
-
-/// Maps zeroed memory. It asks for huge pages, which are quicker to fill and spare the TLB.
-fn zero_pages(bytes: usize) -> MmapMut {
-    let pages = MmapMut::map_anon(bytes).expect("there is memory for the columns");
-    #[cfg(target_os = "linux")]
-    let _ = pages.advise(memmap2::Advice::HugePage);
-    pages
 }
 
 /// Returns the greatest absolute value and the sum of them all, in a loop that can be vectorised.

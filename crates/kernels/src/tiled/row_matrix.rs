@@ -1,8 +1,8 @@
 //! Stores a matrix with one row for each sample, so that a variant's carriers are cheap to fetch.
 
 use bytemuck::{cast, cast_slice, cast_slice_mut};
-use memmap2::MmapMut;
 
+use crate::simd::register::Aligned;
 use crate::simd::{HALF_LINE_WORDS, Real, SimdVector, prefetch};
 
 /// A row-major matrix of float32 or float64. One more row follows the samples', which is zero.
@@ -12,20 +12,17 @@ pub(super) struct RowMatrix {
     pub stride: usize,
     /// The number of samples, and so of the row that is zero.
     pub samples: u32,
-    pages: MmapMut,
+    pages: Aligned,
 }
 
 impl RowMatrix {
-    /// Returns zeros. It asks for huge pages, because carriers' rows would otherwise miss the TLB.
+    /// Returns zeros. The program's allocator asks for huge pages, without which carriers' rows would miss the TLB.
     pub(super) fn zeros<T: Real>(samples: usize, width: usize) -> Self {
         let stride = if T::IS_SINGLE { width.next_multiple_of(HALF_LINE_WORDS) } else { 2 * width };
         // The last line that is read of a row may reach beyond it.
         let bytes = ((samples + 1) * stride + 2 * HALF_LINE_WORDS) * size_of::<f32>();
         assert!(u32::try_from(bytes / size_of::<f32>()).is_ok(), "a design takes under 16 GB");
-        let pages = MmapMut::map_anon(bytes).expect("there is memory for the design");
-        #[cfg(target_os = "linux")]
-        let _ = pages.advise(memmap2::Advice::HugePage);
-        Self { stride, samples: samples as u32, pages }
+        Self { stride, samples: samples as u32, pages: Aligned::zeros::<u8>(bytes) }
     }
 
     pub(super) fn memory_bytes(&self) -> usize {

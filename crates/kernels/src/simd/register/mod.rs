@@ -172,3 +172,19 @@ impl Aligned {
         bytemuck::cast_slice_mut(&mut self.0)
     }
 }
+
+impl std::ops::Deref for Aligned {
+    type Target = [u8];
+
+    #[inline(always)]
+    fn deref(&self) -> &[u8] {
+        self.view()
+    }
+}
+
+impl std::ops::DerefMut for Aligned {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut [u8] {
+        self.view_mut()
+    }
+}
