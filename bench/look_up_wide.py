@@ -8,6 +8,7 @@ only a few variants. It prints where each job's rounds waited. DIR keeps the sto
 """
 
 import argparse
+import re
 import shutil
 import signal
 import subprocess
@@ -41,7 +42,7 @@ def lay_out(options: argparse.Namespace) -> Bundle:
     bundle = Bundle(folder)
     # The coordinator's ports would be those of the first gateway.
     for path in folder.glob("site*.toml"):
-        text = path.read_text().replace(":74", ":75").replace(":84", ":85")
+        text = re.sub(r':([78])4(?=\d\d")', r":\g<1>5", path.read_text())
         path.write_text(text + "threads = 1\n" * ("worker" in path.name))
     machines.prepare(folder, ADDRESS)
     return bundle

@@ -25,7 +25,7 @@ const MAX_JOB_BYTES: usize = 512 << 20;
 /// The most memory that a coordinator is invited to fill. Its jobs then stay below [`MAX_JOB_BYTES`].
 const MAX_OFFERED_BYTES: usize = 4 * MAX_JOB_BYTES;
 /// A job gives back its memory, and its place in the coordinator's window, once one in this many rows is left.
-const ROWS_PER_ROW_LEFT: usize = 8;
+pub(crate) const ROWS_PER_ROW_LEFT: usize = 8;
 /// The memory that each row of a job reserves on its link, apart from its uploads. It covers the row's counts
 /// and its expansion at a dozen columns, as far as the reservation for the uploads does not.
 pub const ROW_STATE_BYTES: usize = 256;

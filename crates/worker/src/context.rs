@@ -17,7 +17,7 @@ use super::fused_run::{QueuedFit, run_fused};
 use super::messages::{
     ChunkQuery, PinnedChunk, RequestId, TaskOutput, Urgency, WorkerResponse, weighted_rows,
 };
-use super::precedence::Precedence;
+use super::precedence::Rank;
 use super::read_ahead::ReadAhead;
 use super::run_queue::{RunQueue, Ticket};
 use crate::BoxError;
@@ -39,9 +39,8 @@ pub(crate) struct WorkerContext {
     bulk: Lane,
     /// Look-ups run beside the long scans, so that they never wait for a whole chunk's arithmetic.
     look_ups: Lane,
-    precedence: Arc<Precedence>,
-    /// The idle threads for the kernels, each with its working memory. The last is the most recently used.
-    idle_threads: Mutex<Vec<(DedicatedThread, Scratch)>>,
+    /// So do the last few rows of the long scans' jobs.
+    few_rows: Lane,
     chunk_cache: Mutex<ChunkCache>,
     /// Locks striped by chunk number, so that concurrent requests for one chunk wait for one read.
     read_locks: Vec<tokio::sync::Mutex<()>>,
@@ -52,14 +51,18 @@ pub(crate) struct WorkerContext {
 
 /// The requests of one urgency that wait, and the threads that compute them.
 struct Lane {
+    rank: Rank,
+    /// The idle threads for the kernels, each with its working memory. The last is the most recently used.
+    idle_threads: Mutex<Vec<(DedicatedThread, Scratch)>>,
     /// Has one permit for each thread that may compute.
     thread_permits: Semaphore,
     run_queue: Mutex<RunQueue<(ChunkRecords, QueuedFit)>>,
 }
 
 impl Lane {
-    fn new(threads: u32) -> Self {
-        Self { thread_permits: Semaphore::new(threads as usize), run_queue: Mutex::default() }
+    fn new(rank: Rank, threads: u32) -> Self {
+        let (idle_threads, run_queue) = Default::default();
+        Self { rank, idle_threads, thread_permits: Semaphore::new(threads as usize), run_queue }
     }
 
     fn run_queue(&self) -> MutexGuard<'_, RunQueue<(ChunkRecords, QueuedFit)>> {
@@ -85,10 +88,9 @@ impl WorkerContext {
         Self {
             source: ChunkSource::new(store, importer),
             threads: threads as usize,
-            bulk: Lane::new(threads),
-            look_ups: Lane::new(threads),
-            precedence: Precedence::new(threads as usize),
-            idle_threads: Mutex::default(),
+            bulk: Lane::new(Rank::Bulk, threads),
+            look_ups: Lane::new(Rank::LookUp, threads),
+            few_rows: Lane::new(Rank::FewRows, threads),
             chunk_cache: Mutex::default(),
             read_locks: (0..READ_LOCK_STRIPES).map(|_| Default::default()).collect(),
             read_ahead,
@@ -106,11 +108,10 @@ impl WorkerContext {
         lane: &Lane,
         work: impl FnOnce(&mut Scratch) -> T + Send + 'static,
     ) -> T {
-        let idle_threads = || self.idle_threads.lock().expect("no holder panicked");
+        let idle_threads = || lane.idle_threads.lock().expect("no holder panicked");
         let (mut thread, mut scratch) = idle_threads().pop().unwrap_or_default();
-        let (precedence, is_look_up) =
-            (self.precedence.clone(), std::ptr::eq(lane, &self.look_ups));
-        let work = move || (precedence.run(is_look_up, || work(&mut scratch)), scratch);
+        let (precedence, rank) = (self.read_ahead.turns.precedence.clone(), lane.rank);
+        let work = move || (precedence.run(rank, || work(&mut scratch)), scratch);
         let (result, scratch) = thread.run(work).await;
         idle_threads().push((thread, scratch));
         result
@@ -234,7 +235,11 @@ impl WorkerContext {
             let cached = self.chunk_cache().get(chunk, &wanted);
             cached.map_or(ChunkRecords::Unread(chunk, wanted), ChunkRecords::Read)
         };
-        let lane = if urgency == Urgency::LookUp { &self.look_ups } else { &self.bulk };
+        let lane = match urgency {
+            Urgency::LookUp => &self.look_ups,
+            Urgency::FewRows => &self.few_rows,
+            Urgency::Bulk | Urgency::Deferred => &self.bulk,
+        };
         // A run takes at most half of the requests in flight, so that the next need not wait for more.
         let size = variants.min(2 * weighted_rows(request.rows(), samples));
         let ticket = lane.run_queue().push(size, (records, request));

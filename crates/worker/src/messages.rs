@@ -150,8 +150,8 @@ pub enum ToWorker {
     StandIn(RequestId, Vec<PinnedChunk>),
 }
 
-/// Says whether somebody is waiting for a task's result. Each kind has its own queue at the gateway,
-/// and look-ups have their own threads.
+/// Says what is waiting for a task's result. Each kind has its own queue at the gateway. Look-ups and tasks for
+/// few rows have their own threads, for which the others stand still.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Urgency {
     /// The task belongs to a scan of a few variants.
@@ -161,6 +161,9 @@ pub enum Urgency {
     /// The task is for a long scan's deferred variants. They take many rounds, and in one queue with
     /// younger batches would always be served first.
     Deferred,
+    /// The task is for a small part of a long scan's job, such as its hard rows. They take a dozen visits, and
+    /// none of the job's rows is published before the last.
+    FewRows,
 }
 
 /// One scan's task, with its design, which is represented by a `D`.

@@ -29,7 +29,7 @@ use cofit_core::{CHUNK_VARIANTS, Digest};
 use cofit_protocol::Selection;
 use cofit_protocol::room::Room;
 use cofit_protocol::site::MissingChunks;
-use cofit_regression::{Ancestry, GroupWorkers, Partials, SiteModel, Task};
+use cofit_regression::{Ancestry, GroupWorkers, Partials, SiteModel, Task, Work};
 use cofit_transport::{Frame, Link};
 use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
 
@@ -42,6 +42,7 @@ use scheduler::{PoolEvent, Scheduler};
 use task::{PendingTask, TaskKind};
 use worker_state::MAX_TASK_BYTES;
 
+use crate::row_memory::ROWS_PER_ROW_LEFT;
 use cofit_importer::StoreImporter;
 use cofit_worker::messages::{
     FitTask, ModelPart, PartId, PinnedChunk, TaskOutput, ToWorker, Urgency,
@@ -326,6 +327,7 @@ impl WorkerPool {
             pool: self.clone(),
             priority: self.next_serial(),
             urgency,
+            most_rows: 0,
             cache_keys: Vec::new(),
         }
     }
@@ -383,6 +385,8 @@ pub struct BatchSession {
     pool: WorkerPool,
     priority: u64,
     urgency: Urgency,
+    /// The rows of the job's largest visit to the workers so far.
+    most_rows: usize,
     /// The keys under which the results of this job's tasks are cached.
     cache_keys: Vec<Digest>,
 }
@@ -396,6 +400,19 @@ impl BatchSession {
         GroupSession(self, models)
     }
 
+    /// Returns the urgency of the job's next visit to the workers, which has these `tasks`.
+    ///
+    /// Counts and first reads stay in the bulk however few they are, since a worker may have read them ahead.
+    fn urgency_of(&mut self, tasks: &[(usize, Task)]) -> Urgency {
+        let rows = tasks.iter().map(|(_, task)| task.variants().len()).sum();
+        self.most_rows = self.most_rows.max(rows);
+        let is_few = rows * ROWS_PER_ROW_LEFT <= self.most_rows
+            && !tasks
+                .iter()
+                .any(|(_, it)| matches!(it.work(), Work::Count { .. } | Work::Expand(_)));
+        if is_few && self.urgency == Urgency::Bulk { Urgency::FewRows } else { self.urgency }
+    }
+
     /// Ends a completed batch, and drops its cached partial sums. A session that is dropped instead
     /// leaves them in the cache for the batch's next attempt.
     pub fn finish(self) {
@@ -407,6 +424,7 @@ impl BatchSession {
 impl GroupWorkers for GroupSession<'_> {
     async fn run(&mut self, tasks: Vec<(usize, Task)>) -> Vec<Partials> {
         let Self(session, models) = self;
+        let urgency = session.urgency_of(&tasks);
         let mut piece_counts = Vec::with_capacity(tasks.len());
         let pieces = tasks.into_iter().flat_map(|(member, task)| {
             let pieces = task.split(models[member].model.shape(), MAX_TASK_BYTES);
@@ -418,7 +436,7 @@ impl GroupWorkers for GroupSession<'_> {
             let key = Digest::of("cofit task", &(design.key, &task));
             session.cache_keys.push(key);
             let (chunk, task) = (design.manifest.chunk(task.chunk()), FitTask { design, task });
-            (chunk, TaskKind::Fit { task, urgency: session.urgency, key })
+            (chunk, TaskKind::Fit { task, urgency, key })
         });
         let tasks = tasks.collect();
         let partials = |output| match output {

@@ -22,16 +22,22 @@ pub(super) enum Lane {
 
 impl Lane {
     /// All lanes, in the order in which they are served.
-    pub(super) const ALL: [Self; 5] = [
+    pub(super) const ALL: [Self; 6] = [
         Self::Copies,
         Self::Queries,
         Self::Fits(Urgency::LookUp),
+        Self::Fits(Urgency::FewRows),
         Self::Fits(Urgency::Deferred),
         Self::Fits(Urgency::Bulk),
     ];
 
     pub(super) fn is_for_fits(self) -> bool {
         matches!(self, Self::Fits(_))
+    }
+
+    /// Returns the lane whose share of a worker's memory this one uses.
+    pub(super) fn of_memory(self) -> Self {
+        if self == Self::Fits(Urgency::FewRows) { Self::Fits(Urgency::Bulk) } else { self }
     }
 }
 

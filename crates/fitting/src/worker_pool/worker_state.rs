@@ -143,7 +143,8 @@ impl WorkerState {
     /// still be asked for copies, which are how it gets rid of work. No request follows one that is
     /// suspected of ending workers, unless that hangs instead.
     pub(super) fn has_free_slot(&self, lane: Lane, now: Instant) -> bool {
-        let in_lane = self.requests.values().filter(|request| request.group.lane == lane);
+        let in_lane =
+            self.requests.values().filter(|it| it.group.lane.of_memory() == lane.of_memory());
         let has_suspect = self.requests.values().any(|request| request.is_suspect);
         if in_lane.map(|request| request.bytes).sum::<usize>() >= self.lane_bytes
             || self.sender.backlog_bytes() >= MAX_QUEUED_BYTES
@@ -332,7 +333,8 @@ impl WorkerState {
         if group.lane == Lane::Fits(Urgency::Bulk) {
             self.read_ahead = response.read_ahead.clone().unwrap_or_default();
         }
-        if let Some((kind, rows)) = work {
+        // A request for few rows interrupts another, which is charged with the time of both.
+        if let Some((kind, rows)) = work.filter(|_| group.lane != Lane::Fits(Urgency::FewRows)) {
             let took = now - sent;
             self.mean_latency = Some(self.mean_latency.map_or(took, |mean| (7 * mean + took) / 8));
             match response.shows_speed {

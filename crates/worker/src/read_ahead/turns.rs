@@ -3,16 +3,21 @@
 //! A request never waits for a reader. Instead, a reader stops within its chunk whenever the requests leave it
 //! no thread. It goes on once one is free, or once a request wants that chunk.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
+use crate::precedence::{Precedence, Rank};
+
 /// Counts what wants a worker's threads.
 pub(crate) struct Turns {
     threads: usize,
     load: watch::Sender<Load>,
+    /// Orders the requests among themselves.
+    pub precedence: Arc<Precedence>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -49,7 +54,7 @@ impl Attempt {
 
 impl Turns {
     pub(super) fn new(threads: usize) -> Self {
-        Self { threads, load: watch::Sender::default() }
+        Self { threads, load: watch::Sender::default(), precedence: Precedence::new(threads) }
     }
 
     pub(crate) fn begin_request(self: &Arc<Self>) -> RequestTurn {
@@ -81,10 +86,12 @@ impl Turns {
         if Handle::try_current().is_ok() {
             return work();
         }
-        let (this, attempt) = (self.clone(), attempt.clone());
+        let (this, attempt, for_request) = (self.clone(), attempt.clone(), OnceCell::new());
         let pause = move || {
             let load = *this.load.borrow();
-            if load.requests + load.readers > this.threads && !attempt.is_wanted() {
+            if attempt.is_wanted() {
+                for_request.get_or_init(|| this.precedence.enter(Rank::Bulk)).pause();
+            } else if load.requests + load.readers > this.threads {
                 this.load.send_modify(|load| load.readers -= 1);
                 runtime.block_on(this.resume(&attempt));
             }

@@ -1,6 +1,7 @@
 //! Shows in virtual time that a slow worker with a shard of its own costs its site only its share.
 
 mod failing_workers;
+mod job_order;
 mod model_site;
 
 use futures::StreamExt;
