@@ -89,12 +89,6 @@ impl Site {
         let outcome = self.table[&scan.outcome].clone();
         let used = Vec::from_iter(shared.iter().chain(&own).map(|name| &self.table[name]));
         let is_complete = |i: usize| used.iter().chain([&&outcome]).all(|it| !it[i].is_nan());
-        let analysed = Vec::from_iter((0..outcome.len()).map(is_complete));
-        // Some of the traits of `cofit synth --hard-traits` are of one sex.
-        let mut sexes = self.table["sex"].iter().zip(&analysed).filter(|it| *it.1).map(|it| it.0);
-        if sexes.next().is_some_and(|first| sexes.all(|sex| sex == first)) {
-            shared.retain(|name| name != "sex");
-        }
         let is_linear = scan.outcome == "height" || scan.outcome.starts_with("quant");
         let covariate = |name: String| Covariate { values: self.table[&name].clone(), name };
         let site_covariate = |name: String| SiteCovariate {
@@ -104,7 +98,7 @@ impl Site {
         let mut columns = Columns {
             family: if is_linear { Family::Linear } else { Family::Logistic },
             site_intercepts: true,
-            analysed,
+            analysed: (0..outcome.len()).map(is_complete).collect(),
             covariates: shared.into_iter().map(covariate).collect(),
             site_covariates: own.into_iter().map(site_covariate).collect(),
             outcome,
