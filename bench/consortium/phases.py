@@ -65,7 +65,7 @@ def uses(before: Reading, after: Reading, is_slowed: bool) -> dict[str, float]:
 
 
 def shares(counts: Counter[str], names: Iterable[str]) -> list[str]:
-    return [f"{counts[name] / counts.total():.0%}" for name in names]
+    return [f"{counts[name] / (counts.total() or 1):.0%}" for name in names]
 
 
 def phases(bundle: str, logs: list[str]) -> None:

@@ -158,6 +158,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Accepting a loss made a damaged hash permanent](accepted-loss-seals-damage.md)
 - [One submission can fill every gateway](admission-fills-gateway.md)
 - [A site that recomputes its sets of people loses those of conditional scans](admission-forgets-conditional-scans.md)
+- [An admission of many covariates spent its time waking threads](admission-wakes-threads-for-nothing.md)
 - [Admissions waited for the PCs of a rebuild or of a study's dry run](admissions-wait-for-site-pcs.md)
 - [Analysts did not keep later editions of the charter](analysts-forget-later-editions.md)
 - [An analyst's position has no effect once its signer's key is revoked](analysts-position-of-revoked-key.md)

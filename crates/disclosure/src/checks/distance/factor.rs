@@ -22,6 +22,8 @@ const SOLVED_TOGETHER: usize = 8;
 const BLOCK_PEOPLE: usize = 512;
 /// How many people one thread takes at a time.
 const STRIPE_PEOPLE: usize = 16 * BLOCK_PEOPLE;
+/// Waking another thread costs more than reading fewer values than this.
+const MIN_VALUES_READ_BY_A_THREAD: usize = 1 << 17;
 /// A column with less than this share of its sum of squares left depends on those before it. The
 /// value is well above the rounding error, and below one person in a hundred million.
 const MIN_RESIDUAL_SHARE: f64 = 1e-9;
@@ -62,7 +64,7 @@ impl Factor {
     ) -> Result<(), HistoryError> {
         let new: Vec<usize> = (self.rows.len()..length).collect();
         for positions in new.chunks(BATCH_COLUMNS) {
-            let batch = read_all(positions, read)?;
+            let batch = read_all(positions, people, read)?;
             let (products, old_rank) = (self.coordinates(&batch, people, read)?, self.basis.len());
             let gram = cross_products(&batch, &batch, people);
             for (index, mut coordinates) in products.into_iter().enumerate() {
@@ -92,7 +94,7 @@ impl Factor {
     ) -> Result<Vec<Vec<f64>>, HistoryError> {
         let mut products = vec![Vec::new(); others.len()];
         for old in self.basis.chunks(BATCH_COLUMNS) {
-            let block = cross_products(others, &read_all(old, read)?, people);
+            let block = cross_products(others, &read_all(old, people, read)?, people);
             products.iter_mut().zip(block.rows()).for_each(|(all, more)| all.extend(more));
         }
         products.par_chunks_mut(SOLVED_TOGETHER).for_each(|some| self.solve_forward(some, 0));
@@ -154,13 +156,13 @@ impl Factor {
                     .zip(self.coefficients(position))
                     .for_each(|(x, (_, value))| *x = value);
             }
-            let vectors = read_all(&positions, read)?;
+            let vectors = read_all(&positions, people, read)?;
             let blocks: Vec<_> = ranges(0..people, BLOCK_PEOPLE).collect();
             let mut residuals: Vec<_> =
                 blocks.par_iter().map(|block| expand(&vectors, block)).collect();
             drop(vectors);
             for terms in ranges(0..rank, BATCH_COLUMNS) {
-                let vectors = read_all(&self.basis[terms.clone()], read)?;
+                let vectors = read_all(&self.basis[terms.clone()], people, read)?;
                 let coefficients = coefficients.slice(s![.., terms]);
                 residuals.par_iter_mut().zip(&blocks).for_each(|(residuals, block)| {
                     general_mat_mul(-1.0, &coefficients, &expand(&vectors, block), 1.0, residuals);
@@ -186,8 +188,13 @@ impl Factor {
     }
 }
 
-fn read_all(positions: &[usize], read: &impl Reader) -> Result<Vec<Vector>, HistoryError> {
-    positions.par_iter().map(|&position| read(position)).collect()
+fn read_all(
+    positions: &[usize],
+    people: usize,
+    read: &impl Reader,
+) -> Result<Vec<Vector>, HistoryError> {
+    let columns = MIN_VALUES_READ_BY_A_THREAD.div_ceil(people.max(1));
+    positions.par_iter().with_min_len(columns).map(|&position| read(position)).collect()
 }
 
 /// Returns the inner product of each of `left` with each of `right`.
@@ -276,6 +283,19 @@ mod tests {
             residuals.push(column);
         }
         residuals
+    }
+
+    #[test]
+    fn a_small_sites_columns_are_read_without_waking_other_threads() {
+        let (people, count, caller) = (300, 2 * BATCH_COLUMNS, std::thread::current().id());
+        let read = |column: usize| {
+            assert_eq!(std::thread::current().id(), caller);
+            let value = |person: usize| ((column * people + person).pow(2) as f64).sin();
+            Ok(Vector::Reals((0..people).map(value).collect()))
+        };
+        let mut factor = Factor::default();
+        factor.extend(count, people, &read).unwrap();
+        assert!(factor.capped_residuals(&[(count - 1, 1.0)], people, &read).unwrap()[0] > 0.0);
     }
 
     #[test]
