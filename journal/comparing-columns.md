@@ -28,7 +28,7 @@ Four things were changed.
 - With an even number of sites, each is held against both middle ones. Against either alone, half of the sites could share an error unseen, or only the sound half would be named.
 - A site that has confirmed still votes. If it abstained, the other side of a tie would then agree with itself and pass.
 
-Text labels such as ancestries truly differ between sites, so they are outvoted only if a site has several and shares none with the commonest set.
+Text labels such as ancestries truly differ between sites, and have [rules of their own](#labels).
 
 ## Sex
 
@@ -49,10 +49,10 @@ A second reader, on five sites of 2,000 people, got wrong rows past the first ve
 | A trait under 1% with cases and controls exchanged had only the code 1, as a cohort of cases has | Fixed: any 0 makes the column binary |
 | Shifted codes passed if any site had six levels | Fixed: up to twelve codes are named, and a shift is outvoted among any number of them |
 | `Current` passed beside `current` | Fixed |
-| A reversed yes-or-no covariate with 10% of one answer, and a 2 for unknown beside 0 and 1 | Left. Sound flags, such as that of an ancestry or an array, are as lopsided, and a dictionary stops the second |
+| A reversed yes-or-no covariate with 10% of one answer, and a 2 for unknown beside 0 and 1 | Left at first, since sound flags, such as that of an ancestry or an array, are as lopsided. Trends and polls now find both |
 | Using an outvoted trait as a covariate erased its note, so that it could not be confirmed | Fixed: a note lasts until its column changes |
 
-The command confirms every noted column, also one that an earlier scan found and nobody has mended. It prints their names.
+The command confirms every noted column, also one that an earlier scan found and nobody has mended. It prints their names, and `--column` picks one.
 
 The first version stopped none of the 31 traits of `cofit synth --preset borealis` at 20,000 people, of the 32 of `diverse` at 20,000 and 200,000, or of the 78 scans of `bench/paper`.
 Nor did it stop the ages of 13 adult cohorts of R's `survival`. It stopped both cohorts of children, and the two whose ages really are shifted or in months. Those counts were not repeated after the fixes above.
@@ -68,6 +68,35 @@ So each site also tells whether the trait rises or falls with each compared colu
 - A site that has confirmed either column is not asked, or a cohort of children would have to confirm again for every trait.
 - A trend is confirmed like a column, so no stored format changes. The usual message grew from 128 to 256 bytes, so that it still takes one round.
 
-A scan without covariates, as in the case that first showed this, still has only the notice after its rows.
-
 A second reader found no way to open a person through the trends. The limits are public, so at a site of under 200 people one corrected value can decide whether a trend is told. An analyst cannot move them, since filters are ignored.
+
+## Labels
+
+A site that lacks `Yes` and has `Y` is wrong, and one that lacks `AFR` and has `SAS` is sound. The two have the same structure, so no rule on the sets alone can part them.
+
+| option | verdict |
+|---|---|
+| Outvote every site that lacks a usual label and has its own | It stops each stratified scan of a consortium with another ancestry. |
+| Outvote only if a filter names the lacking label | `--by ancestry` names every label, and a covariate's `Y` would pass. |
+| Use the words too | Built. A name such as `ancestry` or `batch`, or a label such as `EUR`, marks groups that each site has its own share of. Elsewhere an abbreviation, two replaced labels, or one replaced label that a filter names is outvoted. |
+
+One synonym in a covariate, such as `Ex` for `Former`, therefore passes. It gets a coefficient of its own at that site.
+
+## Polls
+
+Three faults passed the profiles, and telling more of each site's values was ruled out. They are put to a secure sum of votes instead. Each site judges itself against the totals, and only the outvoted name themselves.
+The first round shows whether any poll is needed, so a scan of a rare disease with age and known sexes still takes one round.
+
+**Extra codes.** Outvoting any code that only one profile names would stop counts, since a fourth child is over 1% at one site and under it at the next. It would also miss a code in under 1% of the people.
+So the sites say whether anybody at all has a further value. A site with five such people is outvoted if as many sites have none, and would have had eight at its rate. A site with one to four counts twice against that, since it suggests a tail.
+The first weights, in steps of five, missed five people in 600 beside four sites with none. Steps of three find them.
+
+**Times.** A profile of the times would show each site's follow-up, and its unit does not matter. Each site gives only a class: near zero, far from zero, unclear, or calendar dates.
+A ratio of the earliest to the latest time alone was rejected for the last class, since a cohort of 85-year-olds has 0.98. Far from zero needs 50 events, or a trial with few late events would count.
+
+**Trends outside the scan.** Trying every shared column would read thousands, and cases go with batches, arrays and years of recruitment in either direction.
+So the anchors are age, sex and up to fourteen positive measurements, which the sites choose by the hashes of their allowed columns' names. Gathering the names would have cost a round.
+Half of all sites must oppose a trend, and more anchors must be against the site than for it, since an anchor can be wrong too. A case-control cohort with chosen old controls and no other anchor has to confirm once.
+A trait that is mostly cases at one site now counts as reversible, since it passed beside sites that were all balanced.
+
+These limits are judgements, and were tried only on simulated cohorts.

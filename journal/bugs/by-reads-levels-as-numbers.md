@@ -1,6 +1,6 @@
 # `--by` scans another level than it was given
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of strata.
 
@@ -8,12 +8,9 @@
 
 **Cause.** `By::from_str` reads a level as a number.
 
-**Fix.** None has been tried in the program. Declared levels should be kept as they are spelt.
+**Fix.** A level keeps its spelling if the sites have it so. A plan records whether every site took the request's labels as they are spelt, and only then do two spellings of one number count as disjoint.
+Such a column's version is a digest of its labels, so that a person who moves from 2019.1 to 2019.10 changes it.
 
-## Known issue: Wrong answers, rank 30
+**Cost.** One more number for each column in a round of the plan.
 
-**`--by wave=2019.10` scans the people of the level `2019.1`,** although the dictionary lists both.
-
-**Meanwhile.** Begin such levels with a letter.
-
-**Shown by.** `test_a_stratum_has_the_level_as_it_is_spelt`
+**Test.** `tests/e2e/test_stratum_labels.py`.

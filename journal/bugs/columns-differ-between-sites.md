@@ -1,6 +1,6 @@
 # One site's column has another unit, origin or coding
 
-**Status.** Open for a reversed column that has no trend within its scan. Otherwise fixed.
+**Status.** Fixed.
 
 **Found by.** Recreating errors that users of other tools had reported in public.
 
@@ -8,16 +8,9 @@
 
 **Cause.** Each file is sound in itself. The sites compared only the trait and sex, and only once the scan had all its rows.
 
-**Fix.** They [compare the columns](../comparing-columns.md) before the admission. A balanced trait whose cases and controls are exchanged still passes unless [its trend](../comparing-columns.md#trends) with one of the scan's columns shows it. Seeking trends among all of the sites' shared columns is untried.
+**Fix.** They [compare the columns](../comparing-columns.md) before the admission. A column that would look the same if it were reversed is judged by [its trends](../comparing-columns.md#trends), with the scan's columns or else [with others](../comparing-columns.md#polls).
+One that goes with nothing is byte for byte a sound column of other data, and is a [stated limit](../../docs/limits.md).
 
-**Cost.** An unusual cohort confirms its columns once.
+**Cost.** An unusual cohort confirms its columns once. A scan with such a column takes one more round, and reads up to sixteen more columns.
 
-**Test.** `tests/e2e/test_differing_columns.py`.
-
-## Known issue: Wrong answers, rank 16
-
-**One site's balanced trait, standardised trait or yes-or-no covariate can be reversed, which makes every row wrong.** It passes if it has no clear trend with the scan's other columns, as in a scan without covariates.
-
-**Meanwhile.** Adjust for age and sex, and run a `--dry-run` with a covariate that is known to go with the trait.
-
-**Shown by.** `test_a_balanced_trait_that_one_site_has_reversed_is_not_scanned`
+**Test.** `tests/e2e/test_differing_columns.py` and `tests/e2e/test_misread_columns.py`.

@@ -1,6 +1,6 @@
 # A deposit names the wrong sex
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the analyst's commands.
 
@@ -8,12 +8,8 @@
 
 **Cause.** `only_sex` in `crates/cofit` takes the first filter whose column has the word `sex`.
 
-**Fix.** None has been tried in the program. A sex should be stated only for an equality on the column of sexes itself.
+**Fix.** Only an equality on a column of sexes names one. Words such as `M` and names such as `sex_female` outrank `--male-code`, and a label such as 9 names none.
 
-## Known issue: Wrong answers, rank 35
+**Cost.** A scan with `sex!=1` has no `sex` in its metadata.
 
-**GWAS-SSF metadata can name the wrong sex,** after a filter such as `sex_mismatch=0` or `sex!=0`. The rows are right.
-
-**Meanwhile.** Check the line `sex` of each `-meta.yaml` before you deposit it.
-
-**Shown by.** `test_a_deposit_of_both_sexes_names_neither`
+**Test.** `test_a_deposit_names_a_sex_only_if_the_scan_has_no_other`, and `only_an_equality_on_the_column_of_sexes_names_one` in `crates/cofit`.

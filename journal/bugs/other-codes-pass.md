@@ -1,6 +1,6 @@
 # One site's other labels, or its extra code, pass the comparison of columns
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the sites' files.
 
@@ -9,12 +9,9 @@ One site's 2 for unknown, beside 0 and 1, moved rows by up to one `SE` as a cova
 
 **Cause.** `has_other_codes` in `crates/qc` lets a site have further numbers, and asks only that its labels have one in common with the usual ones.
 
-**Fix.** None has been tried in the program. A site should be outvoted if it lacks a usual label and has one of its own, or has an extra code in a column that is used as a number. The levels of a categorical covariate [may differ](sound-columns-are-outvoted.md).
+**Fix.** The vote now knows what a scan uses each column for. A site is outvoted if it abbreviates or respells a usual label, replaces two of them, or replaces one that a filter names.
+Where a code would count as a value, the sites are [polled](../comparing-columns.md#polls) on whether anybody has a further one, so that a count's rare values pass and a 2 in five people does not.
 
-## Known issue: Wrong answers, rank 12
+**Cost.** One more round where the sites' codes differ. A site that alone has a true further code in a column that is used as a number confirms it once.
 
-**A scan uses the wrong people or values if one site has an extra code, or other labels beside a shared one.** Examples are 2 for unknown beside 0 and 1, and `Y` and `Unknown` where the others have `Yes` and `Unknown`.
-
-**Meanwhile.** List each column's levels or range in [the dictionary](../../docs/preparing-data.md#the-dictionary).
-
-**Shown by.** `test_a_code_that_only_one_site_has_is_not_used_as_a_number`, `test_a_shared_label_does_not_hide_a_sites_other_labels`
+**Test.** `tests/e2e/test_misread_columns.py`, and `a_shared_label_does_not_hide_a_sites_other_labels` in `crates/qc`.

@@ -1,6 +1,6 @@
 # Sound columns are outvoted
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the sites' files.
 
@@ -9,12 +9,9 @@ Among cohorts of mostly one sex, the flag `sex_aneuploidy` was said to code the 
 
 **Cause.** The comparison does not know that a column is used as levels, and takes any column whose name has the word `sex` for one of sexes. `phenotypes confirm` takes no column.
 
-**Fix.** None has been tried in the program. Levels should have no scale, and a column should count as sexes only if its labels part them. A confirmation should name its column.
+**Fix.** Levels have no scale, and a site may have its own ancestries and batches. A column that only mentions sex is judged as one of sexes if its labels part them at half of the sites that use several.
+`phenotypes confirm --column` confirms one column, and the failure names that option. Without it the command confirms all, as in 0.5.0.
 
-## Known issue: Smaller broken promises, rank 1
+**Cost.** None.
 
-**Sound scans fail as if one site's column were wrong:** with numbered batches, with ancestries that a site lacks, or with a flag such as `sex_aneuploidy`. `phenotypes confirm` then waives all of that site's outvoted columns, including wrong ones.
-
-**Meanwhile.** Correct the site's wrong columns first, and then confirm.
-
-**Shown by.** `test_a_sound_column_is_not_outvoted`
+**Test.** `tests/e2e/test_sound_columns.py`, `test_a_confirmation_of_one_column_waives_no_other`, and `a_site_may_lack_levels_and_have_others` in `crates/qc`.

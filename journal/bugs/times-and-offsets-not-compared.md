@@ -1,6 +1,6 @@
 # A site's times and offsets are not compared with the others'
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the models.
 
@@ -8,12 +8,10 @@
 
 **Cause.** The comparison of columns covers only the trait, the shared covariates and the filters' columns.
 
-**Fix.** None has been tried in the program. Times should be compared in their origin but not in their unit, which changes no row. Each site can check by itself that its trait rises with its offsets.
+**Fix.** The sites are [polled](../comparing-columns.md#polls) on where their times begin, which does not depend on the unit. Each site also checks by itself that its trait does not fall as its offsets rise.
 
-## Known issue: Wrong answers, rank 14
+Dates that are counted in days cannot be told from ages in days, so those pass beside each other. So do ages beside lengths of follow-up under `--entry`, as a birth cohort does beside adults.
 
-**A Cox scan's rows are wrong if one site's `--time` is a calendar year and not a length of follow-up, and offsets of the wrong sign inflate a scan.** Neither gets a notice.
+**Cost.** A Cox scan's admission takes one more round. Offsets get a few more passes, which were not timed.
 
-**Meanwhile.** Give times a range in [the dictionary](../../docs/preparing-data.md#the-dictionary), and make offsets from the same file that cofit reads.
-
-**Shown by.** `test_a_calendar_year_is_not_taken_for_a_length_of_follow_up`, `test_offsets_of_the_wrong_sign_are_not_used`
+**Test.** `tests/e2e/test_misread_columns.py`, and `only_sizeable_offsets_that_fall_with_the_trait_oppose_it` in `crates/phenotypes`.

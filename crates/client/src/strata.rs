@@ -120,8 +120,15 @@ impl Stratum {
     }
 
     fn is_parted_by(&self, column: &str, other: &Self) -> bool {
+        let are_spelt = self.keeps_spelling(column) && other.keeps_spelling(column);
         self.conditions_on(column)
-            .any(|own| other.conditions_on(column).any(|it| exclude(&own, &it)))
+            .any(|own| other.conditions_on(column).any(|it| exclude(&own, &it, are_spelt)))
+    }
+
+    /// Returns whether the plans show that the sites took the scan's labels of `column` as they are spelt.
+    fn keeps_spelling(&self, column: &str) -> bool {
+        let keeps = |data: &DataVersion| data.column(column).is_some_and(|it| it.keeps_spelling);
+        !self.data.is_empty() && self.data.iter().all(keeps)
     }
 
     fn conditions(&self) -> impl Iterator<Item = (&str, Condition)> {
@@ -136,6 +143,7 @@ impl Stratum {
 
     fn label_of(&self, column: &str) -> Option<String> {
         self.conditions_on(column).find_map(|condition| match condition {
+            Condition::Equal(label) if self.keeps_spelling(column) => Some(label),
             Condition::Equal(label) => Some(usual_label(&label)),
             _ => None,
         })
@@ -172,14 +180,15 @@ fn number(label: &str) -> Option<f64> {
     label.parse().ok().filter(|it: &f64| it.is_finite())
 }
 
-/// Returns whether no value meets both conditions.
-fn exclude(one: &Condition, other: &Condition) -> bool {
+/// Returns whether no value meets both conditions. Two spellings of one number may be one label, unless the labels
+/// `are_spelt` as the sites have them.
+fn exclude(one: &Condition, other: &Condition, are_spelt: bool) -> bool {
     use Condition::{Equal, NotEqual};
     let is_below = |high: (f64, bool), low: (f64, bool)| {
         high.0 < low.0 || (high.0 == low.0 && !(high.1 && low.1))
     };
     match (one, other) {
-        (Equal(a), Equal(b)) => usual_label(a) != usual_label(b),
+        (Equal(a), Equal(b)) => are_spelt && a != b || usual_label(a) != usual_label(b),
         (Equal(a), NotEqual(b)) | (NotEqual(a), Equal(b)) => a == b,
         _ => (interval(one).zip(interval(other)))
             .is_some_and(|(a, b)| is_below(a[1], b[0]) || is_below(b[1], a[0])),
@@ -309,8 +318,8 @@ mod tests {
         let exclude = |a: &str, b: &str| {
             let [a, b] =
                 [a, b].map(|it| format!("x{it}").parse::<cofit_core::Filter>().unwrap().condition);
-            assert_eq!(exclude(&a, &b), exclude(&b, &a));
-            exclude(&a, &b)
+            assert_eq!(exclude(&a, &b, false), exclude(&b, &a, false));
+            exclude(&a, &b, false)
         };
         for (a, b) in
             [("=0", "=1"), ("=EUR", "!=EUR"), ("<50", ">=50"), ("<=50", ">50"), ("=1", ">1")]

@@ -20,24 +20,31 @@ pub(crate) enum PhenotypesCommand {
         /// The gateway's settings
         #[arg(long, visible_alias = "config", value_name = "FILE")]
         gateway: PathBuf,
+        /// Confirm only this outvoted column or trend, by the name in the scan's failure. It can be repeated
+        #[arg(long, value_name = "NAME")]
+        column: Vec<String>,
     },
 }
 
 /// Runs a subcommand of `cofit phenotypes`.
 pub(crate) fn run(command: PhenotypesCommand, output: &Printer) -> Result<()> {
-    let PhenotypesCommand::Confirm { gateway } = command;
+    let PhenotypesCommand::Confirm { gateway, column: named } = command;
     let config = Loaded::<GatewayConfig>::read(&gateway)?;
-    let path = config.path(&config.settings.phenotypes);
-    let people = files_of(&config).confirm()?.sample_count();
+    let confirm_files = || files_of(&config).confirm().map(|table| table.sample_count());
+    let people = named.is_empty().then(confirm_files).transpose()?;
     let history_dir = config.path(&config.settings.history_dir);
     let columns = Confirmations::new(&history_dir)
-        .confirm_outvoted()
-        .with_context(|| format!("cannot save the confirmation in {}", history_dir.display()))?;
-    let mut text = format!("{} is confirmed, with {people} people", path.display());
-    if !columns.is_empty() {
-        text += ". These outvoted columns now count as true, until their codes or scales change: ";
-        text += &columns.join(", ");
-    }
+        .confirm_outvoted(&named)
+        .with_context(|| format!("cannot confirm the columns in {}", history_dir.display()))?;
+    let path = config.path(&config.settings.phenotypes);
+    let of_files = people.map(|it| format!("{} is confirmed, with {it} people", path.display()));
+    let listed = if named.is_empty() { &columns } else { &named }.join(", ");
+    let of_columns = (!listed.is_empty()).then(|| {
+        format!(
+            "These outvoted columns now count as true, until their codes or scales change: {listed}"
+        )
+    });
+    let text = Vec::from_iter(of_files.into_iter().chain(of_columns)).join(". ");
     output.print(&text, &json!({ "people": people, "columns": columns }))
 }
 

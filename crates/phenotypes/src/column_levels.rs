@@ -20,6 +20,8 @@ pub struct ColumnLevels {
     pub has_many_values: bool,
     /// Whether the dictionary calls the column categorical, so that numeric labels have no order.
     pub is_categorical: bool,
+    /// The dictionary's levels that keep their spelling, however few people have them.
+    pub verbatim: BTreeSet<String>,
 }
 
 impl ColumnLevels {
@@ -42,6 +44,19 @@ impl ColumnLevels {
             labels: named.map(|(label, _)| label).collect(),
             has_many_values,
             is_categorical: table.is_categorical(column),
+            verbatim: table.levels(column).map(|it| it.verbatim.clone()).unwrap_or_default(),
+        }
+    }
+
+    /// Returns the label that an analyst means by `text`. It is the [usual spelling](usual_label), unless the sites
+    /// have that text as a level of its own, or tell other levels apart by their spelling.
+    pub fn label_for(&self, text: &str) -> String {
+        let is_fraction = text.parse::<f64>().is_ok_and(|it| it.fract() != 0.0);
+        let is_own = self.labels.contains(text) || self.verbatim.contains(text);
+        if is_own || is_fraction && !self.verbatim.is_empty() {
+            text.into()
+        } else {
+            usual_label(text)
         }
     }
 
@@ -62,6 +77,7 @@ impl ColumnLevels {
                 decode_within(&bytes, MAX_MESSAGE_BYTES).ok_or(ModelError::UndecodableMessage)?;
             all.labels.extend(one.labels);
             all.has_many_values |= one.has_many_values;
+            all.verbatim.extend(one.verbatim);
             all.is_categorical |= one.is_categorical;
         }
         Ok(all)

@@ -89,8 +89,11 @@ impl ColumnReport {
         }
         table.parse_numbers(&analysis.numeric_columns())?;
         let outcome = values(table, samples, &analysis.phenotype)?;
-        let mut notices =
-            offsets::read(table, samples, analysis, has_values(&outcome))?.notices_for(&outcome);
+        let offsets = offsets::read(table, samples, analysis, has_values(&outcome))?;
+        if offsets.oppose(&outcome) {
+            return Err(table.error(TableErrorKind::OpposedOffsets(analysis.phenotype.clone())));
+        }
+        let mut notices = offsets.notices_for(&outcome);
         for filter in &analysis.filters {
             meets(filter, table, samples)?;
             if could_name_people(filter, table, samples)? && Defence::BroadStrata.is_enabled() {

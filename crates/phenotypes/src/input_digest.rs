@@ -52,11 +52,11 @@ pub fn column_digest(table: &PhenotypeTable, samples: &[String], name: &str) -> 
     // Processors differ in the bits of a NaN, and adding zero turns -0 into 0.
     let bits = |value: &f64| if value.is_nan() { u64::MAX } else { (value + 0.0).to_bits() };
     match table.numbers(&[name], samples) {
-        Ok(numbers) => {
+        Ok(numbers) if !table.parts_equal_numbers(name) => {
             let bytes = Vec::from_iter(numbers[0].iter().flat_map(|it| bits(it).to_le_bytes()));
             Digest::of_bytes("cofit numbers of a column", &bytes)
         }
-        Err(_) => Digest::of("cofit labels of a column", &table.labels(name, samples).ok()),
+        _ => Digest::of("cofit labels of a column", &table.labels(name, samples).ok()),
     }
 }
 

@@ -38,6 +38,11 @@ pub struct ColumnVersion {
     /// Whether a site's dictionary calls the column categorical.
     #[n(2)]
     pub is_categorical: bool,
+    /// Whether every site takes the request's labels of this column as they are spelt, as it does `2019.10` if the
+    /// dictionary lists that beside `2019.1`.
+    #[n(3)]
+    #[cbor(default)]
+    pub keeps_spelling: bool,
 }
 
 /// What a [`ColumnVersion`] covers of the named column.
@@ -116,7 +121,12 @@ mod tests {
     fn version(groups: &[(&str, i64)]) -> DataVersion {
         let sites = |it: &(&str, i64)| it.0.split(' ').map(Into::into).collect();
         let digests = groups.iter().map(|it| it.1).collect();
-        let columns = vec![ColumnVersion { name: "age".into(), digests, is_categorical: false }];
+        let columns = vec![ColumnVersion {
+            name: "age".into(),
+            digests,
+            is_categorical: false,
+            keeps_spelling: true,
+        }];
         DataVersion { groups: groups.iter().map(sites).collect(), columns, ..Default::default() }
     }
 

@@ -27,7 +27,8 @@ const WORDS_FOR_SEX: [&str; 4] = ["sex", "gender", "male", "female"];
 const QUALIFIERS: &str =
     "is genetic biological imputed inferred self reported submitted at birth code numeric f";
 
-fn words(name: &str) -> impl Iterator<Item = String> {
+/// Returns the words of a column's name, in lower case.
+pub(crate) fn words(name: &str) -> impl Iterator<Item = String> {
     let words = name.split(|letter: char| !letter.is_alphabetic());
     words.filter(|word| !word.is_empty()).map(str::to_lowercase)
 }
@@ -172,6 +173,18 @@ impl SexCoding {
         self.is_male.iter().any(Option::is_some)
     }
 
+    fn has_both_sexes(&self) -> bool {
+        self.is_male.contains(&Some(false)) && self.is_male.contains(&Some(true))
+    }
+
+    /// Returns whether a column's labels part the sexes at half of the sites that use several. Otherwise it records
+    /// something else, whose usual label goes with each cohort's usual sex.
+    pub(crate) fn part_the_sexes<'a>(codings: impl Iterator<Item = &'a Self> + Clone) -> bool {
+        let parting = codings.clone().filter(|it| it.has_both_sexes()).count();
+        let has_several = |it: &&Self| it.is_used.iter().filter(|&&is_used| is_used).count() > 1;
+        parting > 0 && 2 * parting >= codings.filter(has_several).count()
+    }
+
     pub(crate) fn tally<'a>(codings: impl Iterator<Item = &'a Self>) -> SexVotes {
         let mut totals = SexVotes::default();
         for (label, sex) in codings.flat_map(Self::votes) {
@@ -195,7 +208,7 @@ impl SexCoding {
     pub(crate) fn difference(&self, totals: &SexVotes, is_sex: bool) -> Option<OtherCoding> {
         let Self { is_male, is_used } = self;
         // Where most people have one sex, any common label goes with it, as PLINK's 0 for an unknown sex does.
-        let has_both_sexes = is_male.contains(&Some(false)) && is_male.contains(&Some(true));
+        let has_both_sexes = self.has_both_sexes();
         let loses_ties = |label| has_both_sexes && (label != 0 || !is_used[2]);
         let is_outvoted = |(label, sex): (usize, usize)| {
             totals[label][1 - sex] + usize::from(loses_ties(label)) > totals[label][sex]

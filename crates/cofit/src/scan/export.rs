@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use cofit_client::{Analyst, snapshot};
-use cofit_core::{Analysis, Condition, Digest, RowCounts};
+use cofit_core::{Analysis, Digest, RowCounts};
 use cofit_genotypes::usual_build_name;
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanState, Snapshot};
@@ -142,7 +142,8 @@ impl MetadataArgs {
 
     /// Adds the fields of GWAS-SSF's metadata to the `results` of an analysis, whose list may have a known `build`.
     pub(crate) fn add_to(&self, results: &mut Results, analysis: &Analysis, build: Option<String>) {
-        let sex = only_sex(analysis, self.male_code.as_deref()).map(String::from);
+        let sex =
+            super::deposited_sex::only_sex(analysis, self.male_code.as_deref()).map(String::from);
         let fields = [("assembly", self.assembly.clone().or(build)), ("sex", sex)];
         let known = fields.into_iter().filter_map(|(name, value)| Some((name.into(), value?)));
         results.provenance.fields.extend(known);
@@ -159,37 +160,6 @@ async fn check_assembly(analyst: &mut Analyst, freeze: Digest, stated: &str) -> 
         None => eprintln!("notice: --assembly was not checked, as no freeze records the build"),
     }
     Ok(())
-}
-
-/// Returns GWAS-SSF's letter for the sex to which an analysis is restricted, if it is.
-fn only_sex(analysis: &Analysis, male_code: Option<&str>) -> Option<&'static str> {
-    let stratum = analysis.stratum.iter().map(|it| (&it.column, &it.label, true));
-    let filters = analysis.filters.iter().filter_map(|filter| match &filter.condition {
-        Condition::Equal(label) => Some((&filter.column, label, true)),
-        Condition::NotEqual(label) => Some((&filter.column, label, false)),
-        _ => None,
-    });
-    let names_sex = |column: &str| {
-        let mut words = column.split(|it: char| !it.is_ascii_alphabetic());
-        words.any(|word| ["sex", "gender"].contains(&word.to_lowercase().as_str()))
-    };
-    let (column, label, is_kept) = stratum.chain(filters).find(|it| names_sex(it.0))?;
-    let is_male = match (male_code, label.to_lowercase().as_str()) {
-        (Some(code), _) => code == label,
-        (None, "m" | "male" | "males" | "man" | "men") => true,
-        (None, "f" | "female" | "females" | "woman" | "women") => false,
-        (None, code @ ("0" | "1" | "2")) => {
-            eprintln!(
-                "notice: the metadata take {column}=1 for male; if it is not, pass --male-code"
-            );
-            code == "1"
-        }
-        _ => {
-            eprintln!("notice: the metadata do not say which sex {label} is; pass --male-code");
-            return None;
-        }
-    };
-    Some(if is_male == is_kept { "M" } else { "F" })
 }
 
 /// Writes a scan's published rows to `asked`, or beside it if that file may have more.

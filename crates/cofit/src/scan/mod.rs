@@ -1,6 +1,7 @@
 //! `cofit scan`, with which an analyst submits, follows, controls and exports scans.
 
 pub(crate) mod coloc;
+mod deposited_sex;
 mod disk_need;
 pub(crate) mod export;
 mod follow;

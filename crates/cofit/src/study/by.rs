@@ -5,7 +5,6 @@ use std::str::FromStr;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use cofit_client::Analyst;
 use cofit_core::{ColumnValue, Condition, Filter};
-use cofit_phenotypes::usual_label;
 use cofit_protocol::analyst::ScanState;
 use cofit_protocol::{ColumnLevels, ScanRequest, StudyRow};
 
@@ -39,8 +38,7 @@ impl FromStr for By {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let (column, strata) = match (text.split_once('='), text.rsplit_once(':')) {
             (Some((column, labels)), _) => {
-                let labels =
-                    labels.split(',').map(|it| usual_label(cofit_core::unquoted(it.trim())));
+                let labels = labels.split(',').map(|it| cofit_core::unquoted(it.trim()).to_owned());
                 let labels = Vec::from_iter(labels);
                 let is_new =
                     |(place, it): (usize, &String)| !it.is_empty() && !labels[..place].contains(it);
@@ -128,12 +126,12 @@ fn bands(whole: &ScanRequest, column: &str, cuts: &[f64]) -> Vec<ScanRequest> {
 /// Returns a request for each level, in ascending order. None adjusts for the column, which is constant there.
 async fn levels(analyst: &mut Analyst, whole: &ScanRequest, by: &By) -> Result<Vec<ScanRequest>> {
     let (column, answer) = (&by.column, analyst.levels(&by.column).await?);
-    let ColumnLevels { labels: known, has_many_values, is_categorical } = answer.levels;
+    let ColumnLevels { labels: ref known, has_many_values, is_categorical, .. } = answer.levels;
     let cuts = format!("give cuts, as in --by {column}:50,60");
     ensure!(!has_many_values, "it has too many values to scan each; {cuts}");
     let listed = Vec::from_iter(known.iter().map(String::as_str)).join(", ");
     let mut labels = match &by.strata {
-        Division::Levels(labels) => labels.clone(),
+        Division::Levels(texts) => texts.iter().map(|it| answer.levels.label_for(it)).collect(),
         _ => Vec::from_iter(known.iter().cloned()),
     };
     let away =
@@ -154,10 +152,12 @@ async fn levels(analyst: &mut Analyst, whole: &ScanRequest, by: &By) -> Result<V
     } else if let Some(unknown) = labels.iter().find(|it| away.is_empty() && !known.contains(*it)) {
         bail!("no site has the level {unknown}; the levels are: {listed}");
     }
+    labels.sort();
+    if let Some(pair) = labels.windows(2).find(|pair| pair[0] == pair[1]) {
+        bail!("the level {} is named twice, in two spellings; the levels are: {listed}", pair[0]);
+    }
     if labels.iter().all(|it| it.parse::<f64>().is_ok()) {
         labels.sort_by(|a, b| a.parse().unwrap_or(0.0_f64).total_cmp(&b.parse().unwrap_or(0.0)));
-    } else {
-        labels.sort();
     }
     let level = |label: String| {
         // The name is also that of an export's file.
@@ -221,9 +221,8 @@ mod tests {
         let strata = |text: &str| text.parse::<By>().map(|by| by.strata);
         assert_eq!(strata("sex"), Ok(Division::AllLevels));
         assert_eq!(strata("age:-1, 60.5"), Ok(Division::Bands(vec![-1.0, 60.5])));
-        assert_eq!(strata("x=1.0,a:b"), Ok(Division::Levels(vec!["1".into(), "a:b".into()])));
-        for text in
-            ["", ":50", "age:", "age:60,50", "age:50,50", "age:inf", "x=1", "x=1,1.0", "a,b"]
+        assert_eq!(strata("x=1.0,a:b"), Ok(Division::Levels(vec!["1.0".into(), "a:b".into()])));
+        for text in ["", ":50", "age:", "age:60,50", "age:50,50", "age:inf", "x=1", "x=1,1", "a,b"]
         {
             assert!(strata(text).is_err(), "{text}");
         }

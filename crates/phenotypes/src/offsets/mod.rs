@@ -29,6 +29,12 @@ const LIST_SUFFIX: &str = "_pred.list";
 /// judgement, since step 1 leaves out those who lack a covariate.
 const MAX_LACKING_PERCENT: usize = 5;
 
+/// Offsets oppose a trait if their correlation with it is this many standard errors below zero.
+const MIN_OPPOSING_Z: f64 = 4.0;
+/// They must also have this standard deviation, in log odds or in the trait's own deviations. Where nothing predicts
+/// a trait, cross-validation leaves tiny offsets that oppose it, and those change no test.
+const MIN_OPPOSING_DEVIATION: f64 = 0.05;
+
 /// A trait's offsets at one site.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Offsets {
@@ -39,6 +45,24 @@ pub(crate) struct Offsets {
 }
 
 impl Offsets {
+    /// Returns whether the `outcome` clearly falls as the offsets of some chromosome rise.
+    pub(crate) fn oppose(&self, outcome: &[f64]) -> bool {
+        self.by_chromosome.values().any(|offsets| {
+            let pairs = offsets.iter().zip(outcome).filter(|&(x, y)| !(x + y).is_nan());
+            let people = pairs.clone().count() as f64;
+            let mean = |term: &dyn Fn(f64, f64) -> f64| {
+                pairs.clone().map(|(&x, &y)| term(x, y)).sum::<f64>() / people
+            };
+            let (mean_x, mean_y) = (mean(&|x, _| x), mean(&|_, y| y));
+            let deviation_x = mean(&|x, _| (x - mean_x).powi(2)).sqrt();
+            deviation_x >= MIN_OPPOSING_DEVIATION && {
+                let deviation_y = mean(&|_, y| (y - mean_y).powi(2)).sqrt();
+                let covariance = mean(&|x, y| (x - mean_x) * (y - mean_y));
+                covariance * people.sqrt() < -MIN_OPPOSING_Z * deviation_x * deviation_y
+            }
+        })
+    }
+
     /// Returns the notices, with one more if many people who have an `outcome` lack an offset.
     pub(crate) fn notices_for(mut self, outcome: &[f64]) -> Vec<String> {
         let measured = (0..outcome.len()).filter(|&sample| !outcome[sample].is_nan());
@@ -319,6 +343,19 @@ mod tests {
             let by_chromosome = BTreeMap::from([(2, vec![0.5, f64::NAN])]);
             let offsets = Offsets { by_chromosome, notices: Vec::new() };
             assert_eq!(offsets.notices_for(&outcome).len(), notices);
+        }
+    }
+
+    #[test]
+    fn only_sizeable_offsets_that_fall_with_the_trait_oppose_it() {
+        let outcome = Vec::from_iter((0..400).map(|it| f64::from(it % 2)).chain([f64::NAN]));
+        for (slope, noise, opposes) in
+            [(-0.3, 1.0, true), (0.3, 1.0, false), (0.0, 1.0, false), (-0.01, 0.0, false)]
+        {
+            let offset = |it: u32| slope * f64::from(it % 2) + noise * f64::from(it / 2 % 2);
+            let by_chromosome = BTreeMap::from([(2, Vec::from_iter((0..401).map(offset)))]);
+            let offsets = Offsets { by_chromosome, notices: Vec::new() };
+            assert_eq!(offsets.oppose(&outcome), opposes, "{slope}");
         }
     }
 

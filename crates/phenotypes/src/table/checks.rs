@@ -27,6 +27,13 @@ fn label_columns(analysis: &Analysis) -> impl Iterator<Item = (&String, Option<&
 }
 
 impl PhenotypeTable {
+    /// Returns whether this site takes a label that `analysis` asks of the named column for another spelling, such as
+    /// `1.0` for `1`.
+    pub fn respells_a_label(&self, name: &str, analysis: &Analysis) -> bool {
+        let mut labels = label_columns(analysis).filter_map(|it| it.1.filter(|_| it.0 == name));
+        self.has(name) && labels.any(|text| self.requested_label(name, text).as_ref() != Some(text))
+    }
+
     /// Returns the first problem that `samples` have in the columns of `analysis`. The answer does not
     /// depend on whom its filters keep.
     pub fn value_problem(&self, samples: &[String], analysis: &Analysis) -> Option<ValueProblem> {

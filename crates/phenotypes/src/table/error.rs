@@ -168,6 +168,11 @@ pub(crate) enum TableErrorKind {
          beside the list, and write only the file's name in the list"
     )]
     DoubtfulOffsets(String, &'static str),
+    #[error(
+        "the trait {0} falls as its offsets rise, so one of the two is reversed. Check its coding, and \
+         run REGENIE's step 1 on the values that cofit reads, after any recoding"
+    )]
+    OpposedOffsets(String),
     #[error("has no line for chromosome {0}. Check that the file is whole")]
     NoChromosome(u8),
 }

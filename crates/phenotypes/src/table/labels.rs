@@ -59,13 +59,20 @@ impl PhenotypeTable {
         }
     }
 
+    /// Returns whether a declaration keeps a label of the named column from its number's usual spelling.
+    pub(crate) fn parts_equal_numbers(&self, name: &str) -> bool {
+        let rules = self.recodings.columns.get(name).into_iter().flat_map(|all| all.values());
+        let listed = self.levels(name).into_iter().flat_map(|levels| &levels.verbatim);
+        rules.flatten().chain(listed).any(|label| *label != code_of(label.as_bytes()))
+    }
+
     /// Returns whether the dictionary calls the named column categorical.
     pub fn is_categorical(&self, name: &str) -> bool {
         self.levels(name).is_some()
     }
 
     /// Returns the levels of the named column, if the dictionary calls it categorical.
-    pub(super) fn levels(&self, name: &str) -> Option<&Levels> {
+    pub(crate) fn levels(&self, name: &str) -> Option<&Levels> {
         match self.entry(name)? {
             Entry::Categorical(levels) => Some(levels),
             _ => None,

@@ -23,6 +23,16 @@ impl Stored for ColumnProfiles {
     const FORMAT: u8 = 1;
 }
 
+/// The columns that a site's operator has declared true.
+pub(super) struct Confirmed(BTreeMap<String, Profile>);
+
+impl Confirmed {
+    /// Returns whether the named column was confirmed, and its `profile` has not changed much since.
+    pub(super) fn covers(&self, name: &str, profile: &Profile) -> bool {
+        self.0.get(name).is_some_and(|then| profile.resembles(then))
+    }
+}
+
 /// A site's record of its outvoted and its confirmed columns.
 pub struct Confirmations {
     /// The lock is held while the gateway changes this file.
@@ -37,14 +47,21 @@ impl Confirmations {
         Self { outvoted: path("outvoted-columns").into(), confirmed: path("confirmed-columns") }
     }
 
-    /// Declares true every column on which the site was last outvoted, as it was then. Returns the names of
-    /// those that were not confirmed before.
+    /// Declares true the columns on which the site was last outvoted, as they were then: those that are `named`, or
+    /// all if none is. Returns the names of those that were not confirmed before.
     ///
     /// # Errors
     ///
-    /// Fails if the confirmation cannot be saved.
-    pub fn confirm_outvoted(&self) -> io::Result<Vec<String>> {
+    /// Fails if a named column is not outvoted, or if the confirmation cannot be saved.
+    pub fn confirm_outvoted(&self, named: &[String]) -> io::Result<Vec<String>> {
         let mut outvoted = load(&self.outvoted.lock().unwrap_or_else(PoisonError::into_inner)).0;
+        if let Some(name) = named.iter().find(|&name| !outvoted.contains_key(name)) {
+            let noted = Vec::from_iter(outvoted.keys().map(|it| format!("{it:?}"))).join(", ");
+            let noted = if noted.is_empty() { "nothing" } else { &noted };
+            let problem = format!("the site was not outvoted on {name:?}, but on {noted}");
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, problem));
+        }
+        outvoted.retain(|name, _| named.is_empty() || named.contains(name));
         let mut confirmed = load(&self.confirmed);
         outvoted.retain(|name, profile| confirmed.0.get(name) != Some(profile));
         let names = Vec::from_iter(outvoted.keys().cloned());
@@ -55,8 +72,8 @@ impl Confirmations {
         Ok(names)
     }
 
-    pub(super) fn confirmed(&self) -> BTreeMap<String, Profile> {
-        load(&self.confirmed).0
+    pub(super) fn confirmed(&self) -> Confirmed {
+        Confirmed(load(&self.confirmed).0)
     }
 
     /// Notes the result of a comparison, which gives each column's profile and whether it lost its vote.

@@ -7,23 +7,34 @@
 //!
 //! A profile describes all of a site's people who have not withdrawn, whatever the scan's filters keep. An
 //! analyst therefore cannot vary it from scan to scan.
+//!
+//! What the profiles leave open is put to a [`poll`], which opens only numbers of sites.
 
+mod anchors;
 mod confirmations;
+mod extra_codes;
+mod labels;
+mod poll;
 mod profile;
+mod role;
+mod time_origin;
 mod trends;
 mod vote;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, OnceLock, PoisonError};
 
 use cofit_core::decode::decode_within;
-use cofit_core::{Analysis, Expression, SecureSum, SiteName};
-use cofit_phenotypes::{PhenotypeTable, is_principal_component};
+use cofit_core::{Analysis, SecureSum, SiteName, side_by_side};
+use cofit_phenotypes::PhenotypeTable;
 
 pub use self::confirmations::Confirmations;
+use self::confirmations::Confirmed;
+use self::poll::Poll;
 use self::profile::Profile;
+use self::role::{Role, compared_columns};
 use self::vote::Difference;
-use crate::{SexColumn, is_sex_column, mentions_sex};
+use crate::{SexColumn, mentions_sex};
 
 /// The length of a site's message about a trait, age and sex, and their trends.
 const USUAL_MESSAGE_BYTES: usize = 256;
@@ -33,12 +44,20 @@ const MAX_MESSAGE_BYTES: usize = 1 << 20;
 /// Each column's profile at one site, and whether the site has confirmed that column.
 type Ballot = BTreeMap<String, (Profile, bool)>;
 
+/// A site, with its ballots of columns and of trends.
+type SiteBallots = (SiteName, Ballot, Ballot);
+
+/// The sites that differ in each way on each column or trend.
+type Outvoted = BTreeMap<(String, Difference), Vec<SiteName>>;
+
 /// What one site brings to the comparison.
 pub struct OwnColumns<'a> {
     /// The site's name.
     pub site: &'a SiteName,
     /// Its phenotypes.
     pub table: &'a PhenotypeTable,
+    /// The columns that it lets scans use, unless it allows all.
+    pub allowed: Option<&'a [String]>,
     /// The ids in the store's order, with those of withdrawn people hidden.
     pub samples: &'a [String],
     /// Whether each sample is male, where its genotypes or its sample file say. It may be empty.
@@ -51,14 +70,18 @@ pub struct OwnColumns<'a> {
 
 /// Keeps the profiles of one table, since the scans of a job share most of their columns.
 #[derive(Default)]
-pub struct ProfileCache(Mutex<BTreeMap<ProfileKey, Option<Profile>>>);
+pub struct ProfileCache {
+    profiles: Mutex<BTreeMap<ProfileKey, Option<Profile>>>,
+    counts: Mutex<BTreeMap<String, extra_codes::Counts>>,
+    anchors: OnceLock<anchors::Candidates>,
+}
 
 /// A column's name and, for a column of sexes, whether any sexes were known.
 type ProfileKey = (String, Option<bool>);
 
 /// The columns on which some sites are outvoted. Its text names each, and gives the remedy.
 #[derive(Debug, PartialEq)]
-pub struct OutvotedColumns(BTreeMap<(String, Difference), Vec<SiteName>>);
+pub struct OutvotedColumns(Outvoted);
 
 impl std::fmt::Display for OutvotedColumns {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -71,8 +94,8 @@ impl std::fmt::Display for OutvotedColumns {
         }
         f.write_str(
             ". Each such site converts its column, or recodes it in recode.txt. If its values are true, \
-             as in a cohort of children, it runs `cofit phenotypes confirm --gateway FILE`. Then submit \
-             the scan again",
+             as in a cohort of children, it runs `cofit phenotypes confirm --gateway FILE`, with `--column NAME` \
+             unless all of its outvoted columns are true. Then submit the scan again",
         )
     }
 }
@@ -84,7 +107,51 @@ pub fn compares_sex(analysis: &Analysis) -> bool {
     analysis.males.is_some() || analysis.required_columns().any(mentions_sex)
 }
 
-/// Compares the columns of `analysis`, usually in one round. Every site gets the same result.
+impl OwnColumns<'_> {
+    fn cached(&self, key: ProfileKey, make: impl FnOnce() -> Option<Profile>) -> Option<Profile> {
+        let mut profiles = self.profiles.profiles.lock().unwrap_or_else(PoisonError::into_inner);
+        profiles.entry(key).or_insert_with(make).clone()
+    }
+
+    /// Returns the named column's profile, with the sex of each label if it `may_be_sex`.
+    fn profile(&self, name: &str, may_be_sex: bool) -> Option<Profile> {
+        self.cached((name.into(), may_be_sex.then_some(self.males.is_empty())), || {
+            let count = || SexColumn::count(name, self.table, self.samples, &[], self.males);
+            Profile::of(self.table, self.samples, name, may_be_sex.then(|| count().coding()))
+        })
+    }
+
+    /// Returns this site's ballots of the columns of `analysis`, and of the trait's trends with them.
+    fn ballots(&self, analysis: &Analysis, confirmed: &Confirmed) -> (Ballot, Ballot) {
+        let entry = |name: String, profile: Profile| {
+            let is_confirmed = confirmed.covers(&name, &profile);
+            (name, (profile, is_confirmed))
+        };
+        let describe = |name: &str| {
+            let is_males = analysis.males.iter().any(|males| males.column == name);
+            Some(entry(name.into(), self.profile(name, is_males || mentions_sex(name))?))
+        };
+        let columns: Ballot =
+            compared_columns(analysis, self.table).into_iter().filter_map(describe).collect();
+        let outcome = analysis.phenotype.as_str();
+        let is_ordered = |name: &str| columns.get(name).is_some_and(|it| trends::is_ordered(&it.0));
+        let ordered =
+            columns.keys().filter(|&it| it != outcome && is_ordered(it) && is_ordered(outcome));
+        let own_trends = Ballot::from_iter(ordered.filter_map(|column| {
+            let name = trends::name(outcome, column);
+            let trend = self.cached((name.clone(), None), || {
+                let both = self.table.numbers(&[outcome, column], self.samples).ok()?;
+                trends::measure(&both[0], &both[1])
+            })?;
+            Some(entry(name, trend))
+        }));
+        (columns, own_trends)
+    }
+}
+
+/// Compares the columns of `analysis`. Every site gets the same result.
+///
+/// This takes one round if the profiles settle everything, and usually two otherwise.
 ///
 /// # Errors
 ///
@@ -98,61 +165,68 @@ pub async fn compare_columns(
     analysis: &Analysis,
     sum: &mut impl SecureSum,
 ) -> Result<(), OutvotedColumns> {
-    let of_males = analysis.males.as_ref().map(|males| males.column.as_str());
     let confirmed = own.confirmations.confirmed();
-    let cached = |key: ProfileKey, make: &dyn Fn() -> Option<Profile>| {
-        let mut profiles = own.profiles.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let name = key.0.clone();
-        let profile = profiles.entry(key).or_insert_with(make).clone()?;
-        let is_confirmed = confirmed.get(&name).is_some_and(|then| profile.resembles(then));
-        Some((name, (profile, is_confirmed)))
-    };
-    let describe = |name: &str| {
-        let is_sex = of_males == Some(name) || mentions_sex(name);
-        let make = || {
-            let sexes = is_sex
-                .then(|| SexColumn::count(name, own.table, own.samples, &[], own.males).coding());
-            Profile::of(own.table, own.samples, name, sexes)
-        };
-        cached((name.to_owned(), is_sex.then_some(own.males.is_empty())), &make)
-    };
-    let names = compared_columns(analysis, own.table);
-    let outcome = analysis.phenotype.as_str();
-    let mut mine: Ballot = names.iter().copied().filter_map(describe).collect();
-    let is_ordered = |name: &str| mine.get(name).is_some_and(|it| trends::is_ordered(&it.0));
-    let ordered =
-        names.iter().filter(|&&it| it != outcome && is_ordered(it) && is_ordered(outcome));
-    let own_trends = Ballot::from_iter(ordered.filter_map(|&name| {
-        let make = || {
-            let both = own.table.numbers(&[outcome, name], own.samples).ok()?;
-            trends::measure(&both[0], &both[1])
-        };
-        cached((trends::name(outcome, name), None), &make)
-    }));
+    let (columns, own_trends) = own.ballots(analysis, &confirmed);
     let message =
-        postcard::to_stdvec(&(own.site, &mine, &own_trends)).expect("our own types serialise");
-    let messages = sum.all_gather_within(message, USUAL_MESSAGE_BYTES).await;
+        postcard::to_stdvec(&(own.site, &columns, &own_trends)).expect("our own types serialise");
+    let candidates = own.profiles.anchors.get_or_init(|| anchors::Candidates::of(&own));
+    let mut votes = vec![i64::from(extra_codes::has_unnamed(&own, &columns, analysis))];
+    votes.extend(candidates.votes());
+    let (messages, totals) = side_by_side(
+        sum,
+        |mut sum| async move { sum.all_gather_within(message, USUAL_MESSAGE_BYTES).await },
+        |mut sum| async move { sum.sum_i64(votes).await },
+    )
+    .await;
     let decode = |bytes: &Vec<u8>| decode_within(bytes, MAX_MESSAGE_BYTES);
-    let ballots: Vec<(SiteName, Ballot, Ballot)> = messages.iter().filter_map(decode).collect();
+    let ballots: Vec<SiteBallots> = messages.iter().filter_map(decode).collect();
+    let (&sites_with_unnamed, of_anchors) = totals.split_first().unwrap_or((&0, &[]));
 
-    let mut outvoted = BTreeMap::<_, Vec<_>>::new();
+    let (mut outvoted, mut polls) = (Outvoted::new(), Vec::<Box<dyn Poll>>::new());
+    let mut reversible = Vec::new();
     for name in BTreeSet::from_iter(ballots.iter().flat_map(|it| it.1.keys())) {
         let voters = ballots.iter().filter_map(|(site, all, _)| Some((site, all.get(name)?)));
         let profiles = Vec::from_iter(voters.clone().map(|(_, (profile, _))| profile));
-        let role = vote::Role {
-            is_trait: analysis.phenotype == *name,
-            is_sex: of_males == Some(name) || is_sex_column(name),
-        };
-        for ((site, (_, is_confirmed)), found) in voters.zip(vote::differences(&profiles, role)) {
+        let role = Role::of(name, analysis);
+        for ((site, (_, is_confirmed)), found) in voters.zip(vote::differences(&profiles, &role)) {
             if let Some(difference) = found.filter(|_| !is_confirmed) {
                 outvoted.entry((name.clone(), difference)).or_default().push(site.clone());
             }
         }
+        if let Some(usual) = extra_codes::disputed(&profiles, &role, sites_with_unnamed > 0) {
+            let profile = columns.get(name).map(|it| &it.0);
+            polls.push(Box::new(extra_codes::ExtraCodes::new(&own, name, profile, &usual)));
+        }
+        if ballots.iter().any(|it| anchors::is_unsettled(name, it, &ballots, analysis)) {
+            reversible.push((name, profiles.len()));
+        }
     }
-    outvote_trends(&ballots, outcome, &mut outvoted);
-    mine.extend(own_trends);
-    let is_lost = |name: &str| outvoted.iter().any(|it| it.0.0 == name && it.1.contains(own.site));
-    let verdicts = mine.iter().map(|(name, (profile, _))| (name, profile, is_lost(name)));
+    outvote_trends(&ballots, &analysis.phenotype, &mut outvoted);
+    let shared =
+        if reversible.is_empty() { Vec::new() } else { candidates.shared(&own, of_anchors) };
+    for (name, sites) in reversible {
+        let mine = ballots.iter().find(|it| it.0 == *own.site);
+        let is_judged = mine.is_some_and(|it| anchors::is_unsettled(name, it, &ballots, analysis));
+        let poll = anchors::AnchoredTrends::new(&own, name, &shared, sites);
+        polls.push(Box::new(if is_judged { poll.judged(&confirmed) } else { poll }));
+    }
+    if let Some(time) = &analysis.options.time {
+        polls.push(Box::new(time_origin::TimeOrigin::new(&own, time, analysis)));
+    }
+
+    let is_lost = |outvoted: &Outvoted, name: &str| {
+        outvoted.iter().any(|it| it.0.0 == name && it.1.contains(own.site))
+    };
+    let is_new = |loss: &poll::Loss| {
+        !(confirmed.covers(&loss.name, &loss.profile) || is_lost(&outvoted, &loss.column))
+    };
+    let (losses, named) = poll::hold(&polls, own.site, is_new, sum).await;
+    for (site, name, difference) in named {
+        outvoted.entry((name, difference)).or_default().push(site);
+    }
+    let profiles = columns.iter().chain(&own_trends).map(|(name, (profile, _))| (name, profile));
+    let verdicts = profiles.chain(losses.iter().map(|it| (&it.name, &it.profile)));
+    let verdicts = verdicts.map(|(name, profile)| (name, profile, is_lost(&outvoted, name)));
     if let Err(error) = own.confirmations.note_votes(verdicts) {
         tracing::warn!("cannot note the outvoted columns, so they cannot be confirmed: {error}");
     }
@@ -161,11 +235,7 @@ pub async fn compare_columns(
 
 /// Adds the sites whose trend is `outvoted`, if either column could be reversed unseen. A site whose column is
 /// already outvoted or confirmed is known to be unlike the others, and is not asked about it again.
-fn outvote_trends(
-    ballots: &[(SiteName, Ballot, Ballot)],
-    outcome: &str,
-    outvoted: &mut BTreeMap<(String, Difference), Vec<SiteName>>,
-) {
+fn outvote_trends(ballots: &[SiteBallots], outcome: &str, outvoted: &mut Outvoted) {
     for (site, columns, own_trends) in ballots {
         for column in columns.keys() {
             let name = trends::name(outcome, column);
@@ -184,38 +254,6 @@ fn outvote_trends(
             {
                 outvoted.entry((name, Difference::Trend)).or_default().push(site.clone());
             }
-        }
-    }
-}
-
-/// Returns the columns of the files whose values must mean the same at every site.
-///
-/// That leaves out site covariates, a Cox model's times and ranked columns, which are only compared within
-/// a site. Principal components and scores are exempt, since a site of another ancestry truly differs in them.
-fn compared_columns<'a>(analysis: &'a Analysis, table: &'a PhenotypeTable) -> BTreeSet<&'a str> {
-    let unranked = |text: &'a String| {
-        Expression::parse(text).map(|it| unranked_columns(&it)).unwrap_or_default()
-    };
-    let outcome = Some(&analysis.phenotype).filter(|_| !analysis.options.rint_residuals);
-    let categorical =
-        analysis.categorical.iter().filter(|it| cofit_core::decile_argument(it).is_none());
-    let labels = categorical.chain(analysis.selecting_columns());
-    let others = analysis.covariates.iter().flat_map(unranked).chain(labels.map(String::as_str));
-    let others = others.filter(|name| !is_principal_component(name));
-    let read = outcome.into_iter().flat_map(unranked).chain(others);
-    let is_written = |name: &&str| {
-        table.with_inputs(name).all(|input| input == *name) && table.score(name).is_none()
-    };
-    read.flat_map(|name| table.with_inputs(name)).filter(is_written).collect()
-}
-
-fn unranked_columns<'a>(expression: &Expression<'a>) -> Vec<&'a str> {
-    match expression {
-        Expression::Rint(_) => Vec::new(),
-        Expression::Log(inner) | Expression::Power(inner, _) => unranked_columns(inner),
-        Expression::Product(factors) => factors.iter().flat_map(unranked_columns).collect(),
-        Expression::Column(_) | Expression::Number(_) | Expression::Arithmetic(..) => {
-            expression.columns()
         }
     }
 }

@@ -10,7 +10,7 @@ use crate::sex::SexCoding;
 /// The most codes that a coded column has. With more, numbers are a quantity, and text is not compared.
 const MAX_CODES: usize = 12;
 /// The fewest people who have a code that is named, or who lie at or beyond an end of a range.
-const MIN_PEOPLE_OF_VALUE: usize = 5;
+pub(super) const MIN_PEOPLE_OF_VALUE: usize = 5;
 /// One in this many people lie beyond each end of a range, and at least as many have each named code.
 const TAIL_DIVISOR: usize = 100;
 /// The fewest values from which a site describes a quantity, or says which of 0 and 1 is usual.
@@ -76,6 +76,20 @@ impl Profile {
             }
         };
         Some(Self { values: values?, sexes })
+    }
+
+    /// Returns a profile with one code, such as the direction of a trend, which is confirmed as a column is.
+    pub(super) fn of_answer(answer: &str) -> Self {
+        let common = BTreeSet::from([answer.into()]);
+        Self { values: ProfiledValues::Codes { common, is_mostly_one: None }, sexes: None }
+    }
+
+    /// Returns the common codes, if a few make up the column.
+    pub(super) fn codes(&self) -> Option<&BTreeSet<String>> {
+        match &self.values {
+            ProfiledValues::Codes { common, .. } => Some(common),
+            ProfiledValues::Quantity(_) => None,
+        }
     }
 
     /// Returns whether the column still has the codes or the scale that it had in an `earlier` profile.

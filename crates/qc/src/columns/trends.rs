@@ -4,8 +4,6 @@
 //! But the trait then falls with age or with the covariate, where it rises at the other sites. Each site tells
 //! only the direction, and only where that is clear.
 
-use std::collections::BTreeSet;
-
 use super::profile::{Profile, ProfiledValues, Scale};
 
 /// A trend is clear from this many standard errors.
@@ -17,7 +15,9 @@ const MIN_PEOPLE: f64 = 20.0;
 /// A larger site takes a sample of about this many, since scans are admitted on one thread.
 const MAX_PEOPLE: usize = 20_000;
 /// A site is outvoted by this many others for each that has its own direction, itself included.
-const MIN_MAJORITY: usize = 2;
+pub(super) const MIN_MAJORITY: usize = 2;
+/// The codes of a trend's profile.
+pub(super) const DIRECTIONS: [&str; 2] = ["falling", "rising"];
 
 /// Returns the name under which the trend of a trait with another column is voted on and confirmed.
 pub(super) fn name(outcome: &str, column: &str) -> String {
@@ -34,7 +34,7 @@ pub(super) fn is_reversible(profile: &Profile, is_trait: bool) -> bool {
     match profile.values {
         ProfiledValues::Codes { is_mostly_one, .. } => {
             let has_known_sexes = profile.sexes.as_ref().is_some_and(|it| it.names_a_sex());
-            !(has_known_sexes || is_trait && is_mostly_one.is_some())
+            !(has_known_sexes || is_trait && is_mostly_one == Some(false))
         }
         ProfiledValues::Quantity(Scale { low, high, .. }) => 2.0 * (low + high).abs() < high - low,
     }
@@ -58,10 +58,8 @@ pub(super) fn measure(outcome: &[f64], column: &[f64]) -> Option<Profile> {
     let halves = [a + b, c + d, a + c, b + d];
     let correlation = (a * d - b * c) / halves.iter().product::<f64>().sqrt();
     let least = MIN_CORRELATION.max(MIN_Z / (a + b + c + d).sqrt());
-    (halves.iter().all(|&it| it >= MIN_PEOPLE) && correlation.abs() >= least).then(|| {
-        let common = BTreeSet::from([if correlation > 0.0 { "rising" } else { "falling" }.into()]);
-        Profile { values: ProfiledValues::Codes { common, is_mostly_one: None }, sexes: None }
-    })
+    (halves.iter().all(|&it| it >= MIN_PEOPLE) && correlation.abs() >= least)
+        .then(|| Profile::of_answer(DIRECTIONS[usize::from(correlation > 0.0)]))
 }
 
 /// Returns whether a site's `own` trend is outvoted among `all` that are clear.

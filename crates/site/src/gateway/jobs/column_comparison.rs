@@ -30,6 +30,7 @@ pub(super) async fn compare(
     let own = OwnColumns {
         site: &site.name,
         table: &data.inputs.table,
+        allowed: site.settings.allowed_columns.as_deref(),
         samples: data.samples_with_values(),
         males: males.as_deref().unwrap_or_default(),
         confirmations: &site.confirmations,

@@ -21,7 +21,8 @@ const MAX_SCORES_BYTES: usize = 1 << 20;
 pub(super) struct OwnVersion {
     groups: Vec<SiteSet>,
     names: Vec<String>,
-    /// For each column, whether it is categorical, and then a number for each group, which is zero but for its own.
+    /// For each column, whether it is categorical and whether a requested label is respelt, and then a number for each
+    /// group, which is zero but for its own.
     numbers: Vec<i64>,
     scores: Vec<(String, String)>,
 }
@@ -48,6 +49,7 @@ impl Planning<'_> {
             let word = u64::from_le_bytes(std::array::from_fn(|index| keyed.0[index]));
             let digest = (word >> (u64::BITS - DIGEST_BITS)).cast_signed();
             numbers.push(table.is_categorical(name).into());
+            numbers.push(table.respells_a_label(name, &request.analysis).into());
             numbers.extend(groups.iter().map(|it| digest * i64::from(it.contains(&site.name))));
         }
         let scores = scores::used_by(site, &request.analysis).into_iter();
@@ -77,12 +79,13 @@ impl OwnVersion {
         let (totals, scores) = side_by_side(sum, add, gather).await;
         let column = |(name, totals): (String, &[i64])| ColumnVersion {
             name,
-            digests: totals[1..].iter().map(published).collect(),
+            digests: totals[2..].iter().map(published).collect(),
             is_categorical: totals[0] > 0,
+            keeps_spelling: totals[1] == 0,
         };
         let decode = |bytes: &Vec<u8>| decode_within::<Vec<_>>(bytes, MAX_SCORES_BYTES);
         DataVersion {
-            columns: names.into_iter().zip(totals.chunks(1 + groups.len())).map(column).collect(),
+            columns: names.into_iter().zip(totals.chunks(2 + groups.len())).map(column).collect(),
             scores: BTreeSet::from_iter(scores.iter().filter_map(decode).flatten()),
             groups,
         }
