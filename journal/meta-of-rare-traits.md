@@ -47,3 +47,32 @@ Power is at an odds ratio of 2.5, where the pooled test has 0.40. cofit's own tw
 Two first attempts failed. With `--firth-se`, a protective row was read as fewer than no cases, and overstated by up to 2 in `LOG10P`, so the shorter of two steps now counts.
 Eight files without any fallback had 3.65 times the nominal rate at 1e-4, because they lack just the rows without a case. Such a file now loses its rows with under four expected cases, and those count as not significant in the last line.
 That is noticed only if it has 20 rows at which a half to one case is expected.
+
+## An unknown share of cases
+
+The first version took `N` for the number of people and cases for the minority, and [both can be false](bugs/meta-misjudges-share-of-cases.md).
+
+| option | verdict |
+|---|---|
+| Use only stated numbers of cases | GWAS-SSF and REGENIE's default output have none. |
+| Always take the weaker of no cases and no controls | Calibrated, but every protective allele of an ordinary rare trait would be read as skewed the wrong way. |
+| Estimate the skewness of Z | By arithmetic, a fit's Z has minus twice a score test's skewness, and real files' harmful rare alleles would swamp it. |
+| Start from the whole range, and narrow it by two signs | Built. An allele that the rarer class lacks has a bounded Z, whatever the test. A fit's weight grows with an excess in the rarer class. |
+
+Each cell has three files of 7,000 people beside one scan of 2,400 people with 1% cases, and 84,104 rows: eight draws of 10,513 null variants. The files came from `tests/e2e/null_cohorts.py`, with seeds that nothing was tuned on.
+These are false positives over nominal at 1e-3 and 1e-4, where 8 rows are expected.
+
+| files | cases | `N` | before | after |
+|---|---|---|---|---|
+| score tests | 1% | effective | 1.24, 1.31 | 0.54, 0.59 |
+| score tests | 99% | true | 2.76, 10.2 | 0.95, 0.95 |
+| the same without alleles under 3%, 63,936 rows | 99% | true | 2.11, 4.54 | 0.75, 0.47 |
+| score tests | 99% | effective | 1.36, 1.55 | 0.61, 0.36 |
+| score tests | 50% | true | 0.96, 0.95 | 0.70, 0.71 |
+| REGENIE with `--firth` | 1% | effective | 2.97, 7.02 | 0.54, 0.59 |
+| REGENIE with `--firth` | 99% | effective | 2.77, 5.95 | 0.36, 0.12 |
+| SAIGE | 99% | none | 0.77, 0.71 | 0.88, 0.48 |
+| plink2 | 99% | effective | 1.87, 3.09 | 0.51, 0.36 |
+
+With two files of 10,000 people and about 400 to 670 true variants, half of them protective, power at 1e-4 stayed at 0.61 and 0.65 for REGENIE's files of 1% and 10% cases.
+For score tests it fell from 0.66 to 0.64 with 10% cases, and from 0.76 to 0.75 and 0.72 to 0.71 with 50%.

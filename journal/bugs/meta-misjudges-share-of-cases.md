@@ -1,6 +1,6 @@
 # `meta` misjudges an outside cohort's share of cases
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the fixes of `meta`, with three simulated files and 9,600 null variants.
 
@@ -9,12 +9,8 @@ With score tests of 99% cases, 21 were under 1e-3, where the pooled test and 0.5
 
 **Cause.** `ListedRows::sample` infers the share from the standard errors and `N`, and takes cases for the minority.
 
-**Fix.** None yet. It should use a file's stated numbers of cases, and take a file that looks balanced as one without `N`.
+**Fix.** A file's stated cases and controls count. Otherwise the share's range has both sides of one half, and every lopsidedness that an effective `N` could hide, until [the rows narrow it](../meta-of-rare-traits.md#an-unknown-share-of-cases).
 
-## Known issue: Wrong answers, rank 25
+**Cost.** A file that states no cases, and whose rows do not show them, loses up to 2 points of power at 1e-4 in the cohorts that were simulated. Each file takes up to five more passes in memory, which were not timed.
 
-**`meta` gives false positives at rare variants if an outside file's `N` is an effective sample size, or if it has score tests of a cohort that is nearly all cases.**
-
-**Meanwhile.** Give the true number of people as `N`, or no `N`. Use Firth's or SAIGE's tests for a cohort of mostly cases.
-
-**Shown by.** none yet
+**Test.** `test_a_file_is_not_overstated_for_its_n_or_its_share_of_cases` in `tests/e2e/test_meta_models.py`.

@@ -16,6 +16,28 @@ def deviance(ill, carried, cases, alleles):
     return 2 * (fit(ill, carried) + fit(cases - ill, alleles - carried) - fit(cases, alleles))
 
 
+def common_deviance(tables):
+    """Returns that statistic for one odds ratio in several tables, each of which has its own intercept."""
+
+    def likelihood(beta, ill, carried, cases, alleles):
+        # The fitted odds of the other allele solve a quadratic equation.
+        ratio, others = np.exp(beta), alleles - carried
+        a, b = ratio * (alleles - cases), ratio * (carried - cases) + others - cases
+        odds = (np.sqrt(b * b + 4 * a * cases) - b) / (2 * a)
+        fitted = carried * np.log1p(odds * ratio) + others * np.log1p(odds)
+        return ill * beta + cases * np.log(odds) - fitted
+
+    def total(beta):
+        return sum(likelihood(beta, *table) for table in tables)
+
+    low, high = (np.full(len(tables[0][0]), end) for end in (-12.0, 12.0))
+    for _ in range(50):
+        left, right = (2 * low + high) / 3, (low + 2 * high) / 3
+        rises = total(left) < total(right)
+        low, high = np.where(rises, left, low), np.where(rises, high, right)
+    return 2 * (total(low) - total(0 * low)).clip(0)
+
+
 def _fit(ill, carried, cases, alleles, added):
     """Returns BETA and SE, with a count `added` to each cell. A half gives Firth's fit."""
     a, b = ill + added, carried - ill + added
@@ -54,7 +76,7 @@ def cohort(tool, variants, frequencies, people, cases, random, odds_ratio=1.0):
         elif "regenie" in tool:
             corrected = [*firth, _firth_statistic(*table)]
             beta, se, chisq = np.where(is_corrected, corrected, [beta, se, chisq])
-        else:
+        elif tool != "score":
             is_firth = (ill == 0) | (ill == carried) | (tool == "plink2_firth")
             beta, se = np.where(is_firth & (tool != "wald"), firth, _fit(*table, 0))
             chisq = (beta / se) ** 2

@@ -58,18 +58,24 @@ def meta(cluster, folder, *files, scans=None):
 
 
 def described(rows):
-    """Adds the least and the greatest share of cases, which a file's standard errors show."""
+    """Adds the least and the greatest share of cases, which a file states or its standard errors allow."""
     if "N_CASES" in rows:
         return rows.assign(SHARES=[(it, it) for it in rows.N_CASES / rows.N])
     information = rows.SE**-2 / (2 * rows.N * rows.FREQ * (1 - rows.FREQ))
     products = information[rows.BETA.abs() <= 0.25].median() / np.array([1, 0.6])
-    shares = [0.5 - np.sqrt((0.25 - products).clip(0))] * len(rows)
+    least, most = 0.5 - np.sqrt((0.25 - products).clip(0))
+    # The errors of fits show that cases are the minority, and those of drawn rows do not.
+    shares = [(least, most if "METHOD" in rows else 1 - least)] * len(rows)
     return rows.assign(
         SHARES=shares,
         METHOD=rows.get("METHOD", "SCORE"),
         ALT_FREQ=rows.FREQ,
         CHISQ=rows.get("CHISQ", np.nan),
     )
+
+
+def with_saiges_cases(rows):
+    return rows.assign(N_CASES=100, METHOD="SCORE", ALT_FREQ=rows.FREQ, CHISQ=np.nan)
 
 
 def check(table, inputs, tolerance=1e-9):
@@ -123,6 +129,8 @@ def test_each_tools_file_is_aligned_in_either_order_and_on_either_strand(
     # With mixed strands, an A/T or C/G SNP needs a frequency that shows which allele is the rarer.
     scanned = cluster.exports[0].ALT_FREQ.fillna(cluster.exports[1].ALT_FREQ)[cohort.index]
     is_telling = ((scanned - 0.5).abs() > 0.1) & ((scanned < 0.5) == (cohort.FREQ < 0.5))
+    if tool is tools.saige:
+        cohort = with_saiges_cases(cohort)
     check(table, [*cluster.exports, cohort[is_telling | ~tools.is_palindromic(cohort)]])
     assert "were complemented" in notices and "seem" not in notices
     assert {0, 1, 2, 3} == set(table.N_STUDIES)
@@ -165,7 +173,7 @@ def test_joined_files_are_read_and_two_different_rows_cancel(cluster, cohort, tm
         gzip.compress((tools.saige(cohort) + tools.saige(again)).encode())
     )
     table, notices = meta(cluster, tmp_path, tmp_path / "a.gz")
-    check(table, [*cluster.exports, cohort.drop(cohort.index[5:8])])
+    check(table, [*cluster.exports, with_saiges_cases(cohort.drop(cohort.index[5:8]))])
     assert "3 variants have two different rows" in notices
     (tmp_path / "a.gz").write_bytes((tmp_path / "a.gz").read_bytes()[:-2000])
     with pytest.raises(Failed, match=r"a.gz: line \d+: it is damaged or cut short"):
@@ -310,8 +318,7 @@ def test_nobody_counts_twice(cluster, cohort, tmp_path):
     with pytest.raises(Failed, match="would count twice"):
         meta(cluster, tmp_path, cluster.results(men).read_text())
     table, notices = meta(cluster, tmp_path, cluster.results(men), scans=[women])
-    as_file = cluster.exports[1].drop(columns="N_CASES").rename(columns={"ALT_FREQ": "FREQ"})
-    check(table, [cluster.exports[0], as_file])
+    check(table, cluster.exports)
     assert "share people" not in notices
     everybody = cluster.scan("--pheno", "disease", "--site-intercepts").read_text()
     assert "seems to share people" in meta(cluster, tmp_path, everybody, scans=[women])[1]

@@ -78,15 +78,56 @@ def test_small_cohorts_files_of_a_rare_trait_get_the_pooled_test(cluster, rare, 
         is_rare = 2 * cases * rows.ALT_FREQ < 1.5
         assert is_rare.sum() > 20 and (table.N_STUDIES[rows.index][is_rare] == 1).all()
         return
+    excess = excess_over_pooled(table, rows, cohorts, people, cases)
+    assert len(excess) > 200 and excess.quantile(0.99) < 0.5 and abs(excess.mean()) < 0.1
+
+
+@pytest.mark.parametrize(
+    "tool, cases, columns",
+    [
+        ("score", 30, "effective N"),
+        ("score", 2970, "N"),
+        ("score", 2970, "no N"),
+        ("score", 2970, "effective N and both classes"),
+        ("regenie", 30, "effective N"),
+        ("regenie", 2970, "N"),
+        ("saige", 2970, "effective N"),
+        ("plink2", 2970, "N"),
+    ],
+)
+def test_a_file_is_not_overstated_for_its_n_or_its_share_of_cases(
+    cluster, rare, tmp_path, tool, cases, columns
+):
+    rows, random = rare[1].query("STATUS == 'OK' and ALT_FREQ < 0.05"), np.random.default_rng(3)
+    rows, people = rows[rows.REF.str.len() == rows.ALT.str.len()], 3000
+    frequencies = rows.ALT_FREQ.to_numpy()
+    cohorts = [null_cohorts.cohort(tool, rows, frequencies, people, cases, random) for _ in "abcd"]
+    stated = {"N": people} if columns == "N" else {}
+    if "effective" in columns:
+        stated["N"] = round(4 / (1 / cases + 1 / (people - cases)))
+    if "classes" in columns:
+        stated |= {"N_CASES": cases, "N_CONTROLS": people - cases}
+    files = [
+        it[0].drop(columns=["N", "OBS_CT"], errors="ignore").assign(**stated) for it in cohorts
+    ]
+    table = meta(cluster, tmp_path, *(it.to_csv(index=False) for it in files), scans=[rare[0]])[0]
+    excess = excess_over_pooled(table, rows, cohorts, people, cases)
+    assert len(excess) > 200 and excess.max() < 0.25 and excess.mean() > -0.1
+
+
+def excess_over_pooled(table, rows, cohorts, people, cases):
+    """Returns LOG10P less that of the likelihood ratio of the scan's and the cohorts' tables of alleles."""
     found = table.LOG10P[rows.index]
     # The scan has no covariate but its sites, so its BETA gives its own table of alleles nearly.
     carried = (2 * rows.N * rows.ALT_FREQ).to_numpy()
     odds = np.exp(rows.BETA) * rows.N_CASES / (rows.N - rows.N_CASES)
     ill = np.where(rows.METHOD == "LOGF", 0, carried * odds / (1 + odds))
-    ill, carried = ill + sum(it[1] for it in cohorts), carried + sum(it[2] for it in cohorts)
-    totals = 2 * (rows.N_CASES + 8 * cases), 2 * (rows.N + 8 * people)
-    excess = found + stats.chi2.logsf(null_cohorts.deviance(ill, carried, *totals), 1) / np.log(10)
-    assert len(excess) > 200 and excess.quantile(0.99) < 0.5 and abs(excess.mean()) < 0.1
+    outside = [sum(it[at] for it in cohorts) for at in (1, 2)]
+    tables = [
+        (np.asarray(ill), carried, 2 * rows.N_CASES.to_numpy(), 2 * rows.N.to_numpy()),
+        (*outside, 2 * len(cohorts) * cases, 2 * len(cohorts) * people),
+    ]
+    return found + stats.chi2.logsf(null_cohorts.common_deviance(tables), 1) / np.log(10)
 
 
 @pytest.fixture(scope="module")

@@ -14,6 +14,9 @@ const EFFECTS: [&str; 3] = ["BETA", "Effect", "BETA.Y1"];
 const RATIOS: [&str; 4] = ["OR", "odds_ratio", "hazard_ratio", "HR"];
 const ERRORS: [&str; 5] = ["SE", "LOG(OR)_SE", "standard_error", "StdErr", "sebeta"];
 const PEOPLE: [&str; 5] = ["N", "OBS_CT", "TotalSampleSize", "N_TOTAL", "TotalN"];
+const CASES: [&str; 6] = ["N_case", "N_cases", "N_event", "N_cas", "num_cases", "CASE_CT"];
+const CONTROLS: [&str; 7] =
+    ["N_ctrl", "N_controls", "N_censor", "N_control", "N_con", "num_controls", "CTRL_CT"];
 const P_VALUES: [&str; 5] = ["P", "p_value", "pval", "P_BOLT_LMM_INF", "P_BOLT_LMM"];
 const LOG_P_VALUES: [&str; 4] = ["LOG10P", "LOG10P.Y1", "neg_log_10_p_value", "mlogp"];
 const QUALITIES: [&str; 3] = ["INFO", "imputationInfo", "MACH_R2"];
@@ -45,6 +48,11 @@ pub(super) struct Columns {
     estimator: Estimator,
     /// The columns whose sum is the number of people.
     pub people: Vec<usize>,
+    /// The numbers of cases and of controls.
+    cases: Option<usize>,
+    controls: Option<usize>,
+    /// Whether the people are counted. A column `N` may instead have an effective sample size.
+    pub is_counted: bool,
     test: Option<usize>,
     /// plink2's and REGENIE's columns for a fit that failed.
     error_code: Option<usize>,
@@ -96,7 +104,7 @@ impl Columns {
             }
             .into());
         }
-        let groups = both(&["N_case", "N_cases", "N_event"], &["N_ctrl", "N_controls", "N_censor"]);
+        let groups = both(&CASES, &CONTROLS);
         let is_plink_linear = both(&["T_STAT"], &["OBS_CT"]).is_some();
         let is_binary = beta.is_none() || find(&["N_case", "N_event", "A1FREQ_CASES"]).is_some();
         // With only Firth's fits, plink2 says so in nothing but the file's name.
@@ -121,6 +129,9 @@ impl Columns {
             is_bolts: find(&["P_BOLT_LMM_INF", "P_BOLT_LMM"]).is_some()
                 || both(&["F_MISS"], &["GENPOS"]).is_some(),
             people: find(&PEOPLE).map_or(groups.map(Vec::from).unwrap_or_default(), |it| vec![it]),
+            cases: find(&CASES),
+            controls: find(&CONTROLS),
+            is_counted: groups.is_some() || find(&["OBS_CT", "METHOD"]).is_some(),
             test: find(&["TEST"]),
             error_code: find(&["ERRCODE"]),
             extra: find(&["EXTRA"]),
@@ -186,6 +197,15 @@ impl Columns {
         let is_usable = beta.abs() < 1e50 && (1e-50..1e50).contains(&se);
         let row = Reported { beta, se, chisq, frequency, people, quality, estimator };
         Ok(is_usable.then_some((row, stated)))
+    }
+
+    /// Returns the row's stated numbers of cases and of everybody, who are its `people` unless it states the controls.
+    pub(super) fn cases(&self, table: &TextTable, people: u32) -> Option<[f64; 2]> {
+        let count =
+            |column| table.number(column).ok().flatten().filter(|it| (1.0..2e9).contains(it));
+        let cases = count(self.cases?)?;
+        let all = self.controls.map_or(Some(people.into()), |at| Some(cases + count(at)?))?;
+        (cases < all).then_some([cases, all])
     }
 
     /// Returns the row's effect from whichever column has it, or NaN.

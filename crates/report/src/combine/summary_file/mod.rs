@@ -3,6 +3,7 @@
 //! The files are those of REGENIE, SAIGE, plink2, METAL, BOLT-LMM, fastGWA, the GWAS Catalog and cofit itself. Their
 //! rows may come in any order.
 
+mod case_share;
 mod columns;
 mod own_tests;
 mod rows;
@@ -136,7 +137,7 @@ impl SummaryFile {
             }
             notices.push(format!("{problem}, and are left out"));
         }
-        let sample = rows.sample(target);
+        let sample = rows.sample(target, self.columns.is_counted);
         if let selected @ 1.. = rows.remove_selected(target, sample) {
             report.used = rows.used();
             notices.push(format!(
@@ -193,6 +194,10 @@ impl SummaryFile {
             own_tests
                 .add([estimate.beta, estimate.se, stated], is_linear)
                 .map_err(|problem| table.lines.error(problem))?;
+            if let Some([cases, people]) = columns.cases(table, estimate.people) {
+                rows.stated.cases += cases;
+                rows.stated.people += people;
+            }
             if must_be_risk && estimate.beta < 0.0 {
                 return Err(table.lines.error(
                     "its risk allele lowers the risk, so the columns do not show which allele the effect \

@@ -6,6 +6,7 @@ use cofit_core::ModelKind;
 use cofit_genotypes::{Mismatch, RowMatch, RowOutcome};
 
 use super::Target;
+use super::case_share::{StatedCases, case_shares};
 use super::columns::Reported;
 use crate::combine::arithmetic::median;
 use crate::combine::{InputRow, Sample};
@@ -17,8 +18,6 @@ const CONTRADICTED: f64 = -1.0;
 /// if it has so many. The values are choices.
 const MAX_SMALL_EFFECT: f64 = 0.25;
 const MIN_SMALL_EFFECTS: usize = 10;
-/// The least share of a person's information that covariates and relatives are taken to leave. It is a choice.
-const MIN_KEPT_INFORMATION: f64 = 0.6;
 
 /// Where this many cases are expected to carry an allele, none does at over a third of the variants, and just those
 /// have a negative effect, even by Firth's fit.
@@ -37,12 +36,14 @@ pub(super) struct ListedRows {
     pub contradicted: (u64, Option<u32>),
     /// The number of rows whose variant the list lacks.
     pub unlisted: u64,
+    /// What the rows state of their cases.
+    pub stated: StatedCases,
 }
 
 impl ListedRows {
     pub(super) fn new(variants: u32) -> Self {
         let estimates = vec![Reported::default(); variants as usize];
-        Self { estimates, contradicted: (0, None), unlisted: 0 }
+        Self { estimates, contradicted: (0, None), unlisted: 0, stated: StatedCases::default() }
     }
 
     /// Adds a row's estimate for its effect allele.
@@ -62,7 +63,7 @@ impl ListedRows {
     }
 
     /// Returns each listed variant's row. One without a frequency has the scans'.
-    pub(super) fn input_rows(&self, target: &Target) -> impl Iterator<Item = InputRow> {
+    pub(super) fn input_rows(&self, target: &Target) -> impl Iterator<Item = InputRow> + Clone {
         self.estimates.iter().zip(target.frequencies).map(|(row, &scanned)| {
             let Reported { beta, se, chisq, frequency, people, quality, estimator } = *row;
             let people = if people == 0 { f64::NAN } else { people.into() };
@@ -73,26 +74,26 @@ impl ListedRows {
         })
     }
 
-    /// Returns what the standard errors show of the file's people. With a share c of cases, each has an information
-    /// of at most c (1 − c). Cases are taken for the minority.
-    pub(super) fn sample(&self, target: &Target) -> Sample {
+    /// Returns what the rows show of the file's people. `is_counted` says that their number is no effective one.
+    pub(super) fn sample(&self, target: &Target, is_counted: bool) -> Sample {
         let typical = |max_effect, min_count| {
             let rows = self.input_rows(target).filter(|row| row.beta.abs() <= max_effect);
             median(rows.map(|row| row.se.powi(-2) / row.size(row.frequency)), min_count)
         };
         let unit = typical(MAX_SMALL_EFFECT, MIN_SMALL_EFFECTS).or_else(|| typical(f64::MAX, 1));
-        let share = |product: f64| 0.5 - (0.25 - product).max(0.0).sqrt();
-        let case_shares = match unit.filter(|_| self.estimates.iter().any(|row| row.people > 0)) {
-            _ if target.model != ModelKind::Logistic => [0.0; 2],
-            Some(unit) => [unit, unit / MIN_KEPT_INFORMATION].map(share),
-            None => [0.0, 0.5],
+        let unit_information = unit.unwrap_or(f64::NAN);
+        let people = [self.estimates.iter().any(|row| row.people > 0), is_counted];
+        let case_shares = match target.model == ModelKind::Logistic {
+            true => case_shares(self.input_rows(target), unit_information, self.stated, people),
+            false => [0.0; 2],
         };
-        Sample { case_shares, unit_information: unit.unwrap_or(f64::NAN) }
+        Sample { case_shares, unit_information }
     }
 
     /// If the file lacks the alleles that no case carries, as maximum likelihood without a fallback does, its other
     /// rare alleles are selected for having cases. This removes them, and returns their number. Alleles that are
-    /// truly harmful lack protective estimates too, but most of them are significant.
+    /// truly harmful lack protective estimates too, but most of them are significant. Where controls are the rarer
+    /// class, the same holds for them.
     pub(super) fn remove_selected(&mut self, target: &Target, sample: Sample) -> usize {
         let expected = |row: &InputRow| sample.unit_information * row.size(row.frequency);
         let (mut telling, mut protective, mut harmful) = (0, 0, 0);
@@ -101,9 +102,12 @@ impl ListedRows {
             harmful += usize::from(row.beta.abs() >= MIN_HARMFUL_Z * row.se);
             protective += usize::from(row.beta * (0.5 - row.frequency) <= 0.0);
         }
+        let [least, most] = sample.case_shares;
+        let lacks_absent = least < 0.5 && 10 * protective <= telling
+            || most > 0.5 && 10 * (telling - protective) <= telling;
         if target.model == ModelKind::Linear
             || telling < MIN_TELLING_ROWS
-            || 10 * protective > telling
+            || !lacks_absent
             || 2 * harmful > telling
         {
             return 0;
