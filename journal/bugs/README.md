@@ -14,16 +14,13 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [An amendment's cost grows with all earlier editions](amendments-send-whole-charter.md)
 - [A retired scan's file at a standby gateway is neither counted nor read](archive-only-at-standby.md)
 - [One lossy link or slow disk slows everybody](bad-links-and-slow-disks.md)
-- [`--by` scans another level than it was given](by-reads-levels-as-numbers.md)
 - [A scan of a trait's cases shows the allele count of a site with another case rate](cases-show-site-of-another-rate.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [A changed pool shows one person's trait](changed-pool-shows-person.md)
-- [One site's column has another unit, origin or coding](columns-differ-between-sites.md)
 - [The rules on conditioning ignore earlier lists](conditioning-rules-ignore-earlier-lists.md)
 - [Copies at some sites hide a column from the subtraction check](copies-hide-the-nearest-column.md)
 - [A worker that is cut off keeps a withdrawn person's columns](cut-off-worker-keeps-columns.md)
 - [Some deployments are misjudged](deployments-misread.md)
-- [A deposit names the wrong sex](deposit-names-wrong-sex.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
 - [Dishonest or faulty parties are outside the protocol](dishonest-parties.md)
 - [The vote on alleles misses many reversals in the array of a distant ancestry](distant-array-keeps-reversals.md)
@@ -65,7 +62,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [While a shard is unreadable, a new scan gets no rows](lost-shard-stops-new-scans.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
 - [Workers and gateways exceed their limits of memory](memory-is-estimated.md)
-- [`meta` misjudges an outside cohort's share of cases](meta-misjudges-share-of-cases.md)
 - [The new checks of `meta` refused sound files, and dropped harmful alleles](meta-refuses-or-drops-sound-rows.md)
 - [A copied file blocks freezes at a site whose earlier store lacks another](new-date-blocks-freezes.md)
 - [A new freeze forgot which variants had been open without the groups' rules](new-freeze-forgets-groups.md)
@@ -77,7 +73,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A site keeps the survey of only one variant list](one-survey-is-kept.md)
 - [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)
 - [Two strata could differ by one carrier among cases, or by one site's term of heterogeneity](options-in-overlapping-strata.md)
-- [One site's other labels, or its extra code, pass the comparison of columns](other-codes-pass.md)
 - [Several coordinators serve nothing while too few sites count](outage-blocks-complete-scans.md)
 - [Two scans show an outlier among the people by whom they differ](outlier-in-difference.md)
 - [An export does not tell which rows lack an outvoted site](outvoted-rows-are-unmarked.md)
@@ -110,7 +105,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
 - [Some scans cost more CPU with the shared pass](shared-pass-costs-more.md)
 - [A coordinator that has lost its database reads the whole log](slow-takeover.md)
-- [Sound columns are outvoted](sound-columns-are-outvoted.md)
 - [Sound commands fail or mislead](sound-commands-fail.md)
 - [Age and its square cost a band of ages half of its rows](square-of-age-withholds-rows.md)
 - [The backup of a full former leader succeeds without the newer results](stale-backup-of-full-leader.md)
@@ -125,7 +119,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
 - [A separator of thousands is a decimal mark if the file has no fractions](thousands-without-other-evidence.md)
-- [A site's times and offsets are not compared with the others'](times-and-offsets-not-compared.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
 - [Two conditioned rows can show one person's genotype at the conditioning variant](two-conditioned-rows.md)
 - [An id with two wrong letters passes in a note or as an FID](two-wrong-letters-pass.md)
@@ -213,6 +206,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A primary gateway without its files displaced a working standby](broken-primary-displaces-standby.md)
 - [A busy site counted as failing its checks](busy-site-fails-checks.md)
 - [A busy site confirms writes to files that were cut or overwritten under it](busy-site-misses-overwritten-files.md)
+- [`--by` scans another level than it was given](by-reads-levels-as-numbers.md)
 - [Calls that plink2 made from stale dosages are used](calls-from-stale-dosages.md)
 - [Two links could overwrite a site's note of a cancel](cancel-note-overwritten.md)
 - [A confirmed cancel or resume was undone](cancel-or-resume-undone.md)
@@ -235,6 +229,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A code for missing values can leave out people who are not separated](coded-people-left-out.md)
 - [Separated people with a code for missing values stayed in `N`](coded-people-stay-in-n.md)
 - [A column's name was taken for an expression](column-named-like-expression.md)
+- [One site's column has another unit, origin or coding](columns-differ-between-sites.md)
 - [Participants' values stay on a site's disk](columns-kept-after-scan.md)
 - [Results are combined without proof that they belong together](combined-on-requests-alone.md)
 - [A command hung if its caller had locked the charter's folder](command-hangs-in-locked-folder.md)
@@ -317,6 +312,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A declining site's timeout stood still while the pass waited for admissions](decline-uncounted-while-pass-waits.md)
 - [Each scan that a site declined delayed every sound scan by a second](declined-scans-delay-sound-ones.md)
 - [A public deposit has the approver's name and reason](deposit-names-approver.md)
+- [A deposit names the wrong sex](deposit-names-wrong-sex.md)
 - [A miswritten dictionary is ignored without a word](dictionary-bounds-ignored.md)
 - [Men who are diploid beside haploid ones are read as women](diploid-men-read-as-women.md)
 - [A scan that had lost its slot blamed a site that was back](displaced-scan-blames-sound-site.md)
@@ -605,6 +601,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Males of a merged batch without calls were halved on X](merged-batch-without-calls-halved.md)
 - [`meta` gave false positives for a rare trait](meta-inflates-rare-traits.md)
 - [PLINK 1.9 could not clump `meta`'s table](meta-lacks-p.md)
+- [`meta` misjudges an outside cohort's share of cases](meta-misjudges-share-of-cases.md)
 - [`meta` misread a file with both `beta` and `odds_ratio`](meta-mixes-beta-and-ratio.md)
 - [`meta` lost two refusals beside a scan of a region](meta-of-region-skips-checks.md)
 - [`meta` took the `ADD` rows of an interaction model](meta-takes-interaction-model.md)
@@ -674,6 +671,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [With `--polygenic`, options such as `--info` moved `BETA`](options-moved-polygenic-offsets.md)
 - [A genome of another ancestry showed its single carriers](other-ancestry-shows-carriers.md)
 - [A sequenced file of another build becomes REF](other-build-filled-with-reference.md)
+- [One site's other labels, or its extra code, pass the comparison of columns](other-codes-pass.md)
 - [A person gets another family's line](other-familys-phenotype.md)
 - [A site with another label for women gives wrong rows](other-label-for-one-sex.md)
 - [After an outage, a sound site was accused of mismatched people](outage-accuses-sound-site.md)
@@ -940,6 +938,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [With two coordinators, neither started on a ledger that was slow to read](slow-ledger-never-starts.md)
 - [The page shows one search's row under another's name](slow-search-replaces-later.md)
 - [One small site makes a bound on age in days fail](small-site-refuses-bound.md)
+- [Sound columns are outvoted](sound-columns-are-outvoted.md)
 - [Sound dosages are left out as stale](sound-dosages-taken-for-stale.md)
 - [A sound file with haploid GP from plink2 is refused](sound-haploid-gp-refused.md)
 - [After an upgrade, a site declined scans although its halved X had been left out](sound-store-taken-for-halved.md)
@@ -1018,6 +1017,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Three analysing sites suffice, whatever the groups' size](three-analysing-sites.md)
 - [Rows are published with no more copies than the disks that may be lost](three-copies-of-nine.md)
 - [One correction at each of three sites needed no consent](three-corrections-pass.md)
+- [A site's times and offsets are not compared with the others'](times-and-offsets-not-compared.md)
 - [A tiny mean dosage lost digits, and moved huge estimates](tiny-mean-loses-digits.md)
 - [A `P` below 1e-308 misleads some readers of the text export](tiny-p-breaks-readers.md)
 - [A text copy of a Parquet export did not verify if a `P` was under 1e-300](tiny-p-in-a-copy.md)

@@ -185,6 +185,7 @@ def test_a_trait_of_ones_and_twos_is_not_a_quantity_for_one_sites_third_code(clu
     status = cluster.outcome(cluster.submit("--pheno", "one_two"))
     assert status["state"] == "failed" and not status["published"], status
     assert "site02, site03" in status["reason"] and f"other values at {SITE}" in status["reason"]
+    cluster.confirm_columns(Scan("one_two", model="linear").arguments())
     require_true_rows(cluster, Scan("one_two", model="linear"))
 
 

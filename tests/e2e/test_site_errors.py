@@ -23,7 +23,6 @@ from .cohorts import (
 # The second site is wholly of a distant ancestry, and the third is admixed.
 DIVERSE = ["--preset", "diverse", "--sites", 6, "--people", 24_000, "--variants", 1500, "--seed", 2]
 MODEL = ["--covar", "age,sex,PC1-PC4", "--site-intercepts"]
-# With age or sex, a reversed trait would be stopped by its trend before any row.
 WITHOUT_TRENDS = ["--covar", "PC1-PC4", "--site-intercepts"]
 
 
@@ -31,6 +30,13 @@ def diverse(out, *errors, options=()):
     planted = [word for error in errors for word in ("--site-error", error)]
     cofit("synth", "--out", out, *DIVERSE, *planted, *options)
     return out
+
+
+def remove_trends(data, trait):
+    """Leaves only a trait and the PCs, since its trend with age or sex would stop a scan before any row."""
+    for site in (data / "sites").iterdir():
+        write_phenotypes(site, read_phenotypes(site).filter(regex=rf"^(FID|IID|PC\d+|{trait})$"))
+    return data
 
 
 def notices(cluster, *arguments):
@@ -88,6 +94,7 @@ def standardise(cluster, negated_at):
         table = read_phenotypes(site)
         height = (table["height"] - table["height"].mean()) / table["height"].std()
         write_phenotypes(site, table.assign(height=-height if site.name == negated_at else height))
+    remove_trends(cluster.data, "height")
 
 
 @pytest.mark.parametrize("trait", ["height", "disease", "rare_disease", "common17", "null_trait"])
@@ -114,6 +121,7 @@ def test_real_genotypes_raise_no_alarm(cohort, tmp_path):
 )
 def test_an_error_in_the_phenotypes_names_its_site(clean, tmp_path, error, trait, words):
     copy_phenotypes(diverse(tmp_path, error, options=["--no-genotypes"]), clean.data)
+    remove_trends(clean.data, trait)
     site = error.split(":")[0]
     found = verdicts(clean, "--pheno", trait, *WITHOUT_TRENDS)
     assert_only(found, {site: words})
