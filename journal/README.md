@@ -32,6 +32,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [versions-of-data](versions-of-data.md) | How does a reader know that two results have one version of the sites' data? |
 | [study-report](study-report.md) | What does a study's report hold in memory, replace and leave out? |
 | [a-paper-from-the-manual](a-paper-from-the-manual.md) | Can a newcomer carry out a multi-ancestry paper from the manual, and at what cost in holds? |
+| [pricing-loans](pricing-loans.md) | What does it cost to lend a chunk to another worker, and when does that pay? |
 | [private-folders](private-folders.md) | How are people's data kept from a machine's other users, in existing installations too? |
 | [operating](operating.md) | How do keys rotate, and what may the doctor and the metrics touch? |
 | [python-package](python-package.md) | Why does the Python package run the program, and how is the wheel built? |

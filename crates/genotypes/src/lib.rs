@@ -73,8 +73,9 @@ pub use record::{FloatDecoder, QuantisedDecoder};
 pub use score::{SCORE_FREQUENCIES, ScoreWeights, WEIGHTS_EXTENSION, Weight};
 pub use simd_level::SimdLevel;
 pub use store::{
-    Chunk, EncodedChunk, IMPORTER_VERSION, Inventory, RoughFrequency, Shard, Store, StoreRepair,
-    StoreWriter, TRUSTED_IMPORT, UNCONFIRMED_IMPORT, VariantSummary, trust_earlier_import,
+    Chunk, ChunkPiece, EncodedChunk, IMPORTER_VERSION, Inventory, RoughFrequency, Shard, Store,
+    StoreRepair, StoreWriter, TRUSTED_IMPORT, UNCONFIRMED_IMPORT, VariantSummary,
+    trust_earlier_import,
 };
 pub use text_table::{Header, TextLines, TextTable};
 pub use variants::{

@@ -4,6 +4,7 @@
 //! handles the link to the gateway, and `context.rs` executes the requests that arrive on it.
 
 mod activity;
+mod borrowed;
 mod chunk_cache;
 mod chunk_source;
 mod compressed;
@@ -21,7 +22,6 @@ mod read_ahead;
 mod run_queue;
 mod store_watch;
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -35,6 +35,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use self::activity::Activity;
+use self::borrowed::Borrowed;
 use self::context::{RequestKind, WorkerContext};
 use self::designs::Designs;
 use self::messages::{FOREIGN_STORE, ToWorker, WorkerHello, WorkerResponse};
@@ -197,7 +198,7 @@ impl Worker {
             WORKING_BYTES_PER_THREAD_AND_SAMPLE * samples,
             message_bytes,
         );
-        let mut borrowed = BTreeMap::new();
+        let mut borrowed = Borrowed::default();
         let mut running = JoinSet::new();
         running.spawn(watch.clone().confirm_when_files_return());
         loop {
@@ -246,17 +247,8 @@ impl Worker {
                     designs.lock().note_withdrawals(digest);
                     continue;
                 }
-                ToWorker::Lend(chunk, copy) => {
-                    let context = context.clone();
-                    let adopt =
-                        move || context.source.store.adopt(chunk.number, chunk.digest, &copy);
-                    // Without the chunk a request for it fails, and the gateway asks another worker.
-                    match run_blocking(adopt).await {
-                        Ok(records) => {
-                            drop(borrowed.insert(chunk, records.hiding(chunk.hidden).into()))
-                        }
-                        Err(error) => tracing::warn!("{error}"),
-                    }
+                ToWorker::Lend(chunk, piece) => {
+                    borrowed.add(&context.source.store, chunk, &piece);
                     continue;
                 }
                 ToWorker::StandIn(request, chunks) => {
@@ -270,7 +262,7 @@ impl Worker {
                     continue;
                 }
                 ToWorker::Release(chunk) => {
-                    borrowed.remove(&chunk);
+                    borrowed.remove(chunk);
                     continue;
                 }
                 ToWorker::Describe(request, chunk, query) => {
@@ -279,11 +271,7 @@ impl Worker {
                 ToWorker::Fit(request, chunk, urgency, tasks) => {
                     let tasks = tasks.into_iter().map(|task| designs.lock().resolve(task));
                     let tasks = tasks.collect::<Option<_>>().ok_or(UNKNOWN_DESIGN)?;
-                    (
-                        request,
-                        chunk,
-                        RequestKind::Fit(urgency, tasks, borrowed.get(&chunk).cloned()),
-                    )
+                    (request, chunk, RequestKind::Fit(urgency, tasks, borrowed.get(chunk)))
                 }
             };
             while running.try_join_next().is_some() {}

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cofit_core::{CHUNK_VARIANTS, ChromosomeLayout, Digest, VariantIndex};
-use cofit_genotypes::{EncodedChunk, Inventory, RoughFrequency, VariantSummary};
+use cofit_genotypes::{ChunkPiece, Inventory, RoughFrequency, VariantSummary};
 use cofit_protocol::Selection;
 use cofit_qc::Survey;
 use cofit_regression::{Partials, Task};
@@ -131,9 +131,9 @@ pub enum ToWorker {
         /// Describes each of the site's workers that is much slower than the others.
         slow_workers: Vec<String>,
     },
-    /// Tells the worker to keep a chunk of another worker's shard in memory, for later `Fit` requests.
-    Lend(PinnedChunk, Box<EncodedChunk>),
-    /// Tells the worker to drop a chunk that it was lent.
+    /// Gives the worker a piece of another shard's chunk. Once it has them all, it can answer `Fit` requests.
+    Lend(PinnedChunk, ChunkPiece),
+    /// Tells the worker to drop a chunk that it was lent, or its pieces.
     Release(PinnedChunk),
     /// Names the variants that a long scan fits with a design, so that the worker can read ahead.
     Expect(PartId, Selection, HiddenVariants),
@@ -207,8 +207,8 @@ pub enum ChunkQuery {
     Dosages(VariantIndex),
     /// Asks for the counts that quality control examines, in everybody or among the flagged people.
     Survey(ChromosomeLayout, Option<Vec<bool>>),
-    /// Asks for the whole chunk, so that it can be lent to another worker.
-    Copy,
+    /// Asks for the records of these variants, so that the chunk can be lent to another worker.
+    Copy(Range<VariantIndex>),
     /// Asks a question about the whole list with this digest.
     List(Digest, crate::list_query::ListQuery),
     /// Asks about the dosages of some variants in this chunk and in others.
@@ -280,7 +280,7 @@ pub enum TaskOutput {
     /// The answer to [`ChunkQuery::Survey`].
     Survey(Survey),
     /// The answer to [`ChunkQuery::Copy`].
-    Copy(Box<EncodedChunk>),
+    Copy(ChunkPiece),
     /// The answer to [`ChunkQuery::List`], if the worker can read the file of that list.
     List(Option<Vec<u8>>),
     /// The answer to [`ChunkQuery::Matrix`].

@@ -31,7 +31,9 @@ impl ChunkQuery {
         chunk: PinnedChunk,
     ) -> Result<TaskOutput, BoxError> {
         Ok(match self {
-            Self::Copy => TaskOutput::Copy(Box::new(source.store.export(chunk.number)?)),
+            Self::Copy(variants) => {
+                TaskOutput::Copy(source.store.export_piece(chunk.number, variants)?)
+            }
             Self::Summary { enough, genotype } => {
                 TaskOutput::Summary(summarise(source, chunk, enough, genotype)?)
             }

@@ -19,7 +19,7 @@ use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::loans::{Loans, is_worth_a_loan};
+use super::loans::{ChunkWork, Loans};
 use super::manifest::{ManifestTest, SiteManifest};
 use super::model_registry::ModelRegistry;
 use super::partial_sum_cache::PartialSumCache;
@@ -403,15 +403,12 @@ impl Scheduler {
     /// Asks busy workers for copies of their chunks, on behalf of those that have run out of work.
     fn lend_to_idle_workers(&mut self, now: Instant) {
         let mut loans = std::mem::take(&mut self.loans);
-        let stuck = Vec::from_iter(self.workers.values().filter(|it| it.is_stuck()));
-        let is_worth_copying = |group: &TaskGroup| {
-            let is_stuck = stuck.iter().any(|it| it.stores(group.chunk));
+        let work_left = |group: &TaskGroup| {
             let fits = group.tasks.iter().filter_map(|id| self.pending.get(id)?.kind.fit());
-            is_worth_a_loan(fits.map(|fit| &fit.task), is_stuck)
-                && self.counter_of(group).is_none()
-                && self.reader_ahead(group).is_none()
+            let is_undone = self.counter_of(group).is_none() && self.reader_ahead(group).is_none();
+            is_undone.then(|| ChunkWork::of(fits.map(|fit| &fit.task)))
         };
-        let copies = loans.arrange(&self.workers, &self.queue, is_worth_copying, now);
+        let copies = loans.arrange(&self.workers, &self.queue, work_left, now);
         self.loans = loans;
         if !copies.is_empty() {
             copies.into_iter().for_each(|copy| self.enqueue(copy, now));

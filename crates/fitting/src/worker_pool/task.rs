@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cofit_core::{CHUNK_VARIANTS, Digest};
+use cofit_core::Digest;
 use cofit_regression::Work;
 use tokio::sync::oneshot;
 
@@ -57,7 +57,7 @@ pub(super) enum TaskKind {
 impl TaskKind {
     pub(super) fn lane(&self) -> Lane {
         match *self {
-            Self::Describe(ChunkQuery::Copy) => Lane::Copies,
+            Self::Describe(ChunkQuery::Copy(_)) => Lane::Copies,
             Self::Describe(_) => Lane::Queries,
             Self::Fit { urgency, .. } => Lane::Fits(urgency),
         }
@@ -68,7 +68,7 @@ impl TaskKind {
         match self {
             Self::Fit { task, .. } => task.task.exchange_bytes(task.design.model.shape()),
             Self::Describe(ChunkQuery::Matrix(query)) => query.exchange_bytes(),
-            Self::Describe(ChunkQuery::Copy) => CHUNK_VARIANTS as usize * samples,
+            Self::Describe(ChunkQuery::Copy(variants)) => variants.len() * samples,
             Self::Describe(ChunkQuery::Carriers(of)) => {
                 of.len() * samples * size_of::<(u32, f64)>()
             }
@@ -108,7 +108,7 @@ impl TaskKind {
             | (Self::Describe(ChunkQuery::List(..)), TaskOutput::List(_))
             | (Self::Describe(ChunkQuery::MissingCalls), TaskOutput::MissingCalls(_))
             | (Self::Describe(ChunkQuery::Checksums), TaskOutput::Checksums(_))
-            | (Self::Describe(ChunkQuery::Copy), TaskOutput::Copy(_))
+            | (Self::Describe(ChunkQuery::Copy(_)), TaskOutput::Copy(_))
             | (Self::Describe(ChunkQuery::Summary { .. }), TaskOutput::Summary(_)) => true,
             (Self::Describe(ChunkQuery::Linkage(variants)), TaskOutput::Linkage(measured)) => {
                 measured.fits(variants)

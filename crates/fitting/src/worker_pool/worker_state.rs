@@ -1,6 +1,7 @@
 //! What the scheduler knows about one connected worker.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::discriminant;
 use std::ops::Range;
 use std::sync::Weak;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use cofit_core::{CHUNK_VARIANTS, VariantIndex};
 use cofit_protocol::room::Room;
 use cofit_protocol::site::MAX_GROUP_MEMBERS;
+use cofit_regression::{SampleGroup, Work};
 use cofit_transport::Sender;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -62,6 +64,10 @@ pub(super) struct WorkerState {
     share: Option<StoreShare>,
     /// The chunks within which it has read its share ahead, as of its last response.
     read_ahead: Range<u32>,
+    /// The chunk after the last of its own that it has counted.
+    next_uncounted: u32,
+    /// Whether it has ever read a chunk ahead.
+    reads_ahead: bool,
     /// The chunks that it has lately been the last to count, each with the time. It has their first reads too.
     pub counted: BTreeMap<u32, Instant>,
     pub borrowed: BorrowedChunks,
@@ -79,7 +85,7 @@ pub(super) struct WorkerState {
     pub failures: BTreeMap<PinnedChunk, u32>,
     meter: SpeedMeter,
     /// Whether the worker was slow when the speeds were last compared.
-    is_slow: bool,
+    pub is_slow: bool,
 }
 
 /// A request that has been sent to a worker and not answered.
@@ -124,6 +130,8 @@ impl WorkerState {
             expected: BTreeSet::new(),
             share: None,
             read_ahead: 0..0,
+            next_uncounted: 0,
+            reads_ahead: false,
             counted: BTreeMap::new(),
             requests: BTreeMap::new(),
             mean_latency: None,
@@ -185,6 +193,14 @@ impl WorkerState {
             && self.stores(chunk)
             && self.share.and_then(first) == Some(chunk)
             && self.is_sound_for(chunk)
+    }
+
+    /// Returns how many chunks it has read ahead as of its last response, or `None` if it never reads ahead.
+    pub(super) fn stock(&self) -> Option<usize> {
+        let place = |number| self.store.inventory.chunks.partition_point(|chunk| chunk.0 < number);
+        let (start, end) = (self.read_ahead.start.max(self.next_uncounted), self.read_ahead.end);
+        let sharers = self.share.map_or(1, |share| share.count);
+        self.reads_ahead.then(|| place(end).saturating_sub(place(start)) / sharers)
     }
 
     /// Returns whether the worker has taken the first reads of `chunk` with its counts, and can be expected to
@@ -332,6 +348,11 @@ impl WorkerState {
         let InFlightRequest { group, work, sent, .. } = self.requests.remove(&response.request)?;
         if group.lane == Lane::Fits(Urgency::Bulk) {
             self.read_ahead = response.read_ahead.clone().unwrap_or_default();
+            self.reads_ahead |= response.read_ahead.is_some();
+            let count = discriminant(&Work::Count { group: SampleGroup::All, enough: 0 });
+            if work.is_some_and(|(kind, _)| kind == count) && self.stores(group.chunk) {
+                self.next_uncounted = group.chunk.number + 1;
+            }
         }
         // A request for few rows interrupts another, which is charged with the time of both.
         if let Some((kind, rows)) = work.filter(|_| group.lane != Lane::Fits(Urgency::FewRows)) {

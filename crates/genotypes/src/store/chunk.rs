@@ -64,6 +64,12 @@ impl TableEntry {
         }
     }
 
+    pub(super) fn to_bytes(self) -> impl Iterator<Item = u8> {
+        let counts = [self.length, self.carriers, self.missing].into_iter();
+        let counts = counts.flat_map(u32::to_le_bytes);
+        counts.chain([self.major_homozygote]).chain(self.checksum.to_le_bytes())
+    }
+
     pub(super) fn matches(&self, record: &[u8]) -> bool {
         XxHash3_128::oneshot(record) == self.checksum || !Defence::RecordChecksums.is_enabled()
     }
@@ -149,11 +155,14 @@ impl EncodedChunk {
 
     fn push_entry(&mut self, start: usize, stats: RecordStats) {
         let record = &self.records[start..];
-        self.table.extend((record.len() as u32).to_le_bytes());
-        self.table.extend(stats.carriers.to_le_bytes());
-        self.table.extend(stats.missing.to_le_bytes());
-        self.table.push(stats.major_homozygote);
-        self.table.extend(XxHash3_128::oneshot(record).to_le_bytes());
+        let entry = TableEntry {
+            length: record.len() as u32,
+            carriers: stats.carriers,
+            missing: stats.missing,
+            major_homozygote: stats.major_homozygote,
+            checksum: XxHash3_128::oneshot(record),
+        };
+        self.table.extend(entry.to_bytes());
     }
 
     pub(crate) fn table(&self) -> &[u8] {

@@ -121,12 +121,12 @@ impl Store {
         self.read(chunk, &self.inventory.variants_of(chunk).collect::<Vec<_>>()).map(drop)
     }
 
-    /// Reads and verifies a whole chunk, in the form that [`adopt`](Self::adopt) takes.
+    /// Reads and verifies a whole chunk, in the form in which it was encoded.
     ///
     /// # Errors
     ///
     /// Fails as [`read`](Self::read) does.
-    pub fn export(&self, chunk: u32) -> Result<EncodedChunk, StoreError> {
+    pub(crate) fn export(&self, chunk: u32) -> Result<EncodedChunk, StoreError> {
         let mut copy = EncodedChunk::new(self.inventory.sample_ids.len());
         copy.table = self.retry_after_reimport(|| self.open_chunk(chunk))?.table;
         let read = self.read(chunk, &Vec::from_iter(self.inventory.variants_of(chunk)))?;
@@ -134,24 +134,8 @@ impl Store {
         Ok(copy)
     }
 
-    /// Verifies a chunk that another shard of the same genotypes has exported, and returns it as if
-    /// it had been read here. Nothing is written to the disk.
-    ///
-    /// # Errors
-    ///
-    /// Fails unless `copy` has the contents that `digest` stands for.
-    pub fn adopt(
-        &self,
-        chunk: u32,
-        digest: Digest,
-        copy: &EncodedChunk,
-    ) -> Result<Chunk, StoreError> {
-        let adopted = self.adopt_some(chunk, digest, &copy.table, |_| true, copy);
-        adopted.ok_or_else(|| self.corrupt(chunk, "another worker's copy of it is damaged".into()))
-    }
-
-    /// Does the same for a `copy` that has only the records that `is_held` accepts. `table` is that of
-    /// the whole chunk.
+    /// Verifies a `copy` of the records that `is_held` accepts, and returns them as if they had been read here.
+    /// `table` is that of the whole chunk.
     pub(crate) fn adopt_some(
         &self,
         chunk: u32,
@@ -177,6 +161,20 @@ impl Store {
         let (store, spare_buffers) = (self.dir.clone(), self.spare_buffers.clone());
         let sample_count = samples as u32;
         Some(Chunk { store, number: chunk, sample_count, entries, spans, bytes, spare_buffers })
+    }
+
+    /// Returns a chunk with this verified `table` and room for all its records, of which it has none yet.
+    pub(super) fn unread_chunk(&self, number: u32, table: &[u8]) -> Chunk {
+        let entries = Vec::from_iter(table.as_chunks().0.iter().map(TableEntry::parse));
+        Chunk {
+            store: self.dir.clone(),
+            number,
+            sample_count: self.inventory.sample_ids.len() as u32,
+            spans: vec![None; entries.len()],
+            bytes: self.spare_buffers.take(entries.iter().map(|it| it.length as usize).sum()),
+            entries,
+            spare_buffers: self.spare_buffers.clone(),
+        }
     }
 
     pub(super) fn read_records(
@@ -287,7 +285,7 @@ impl Store {
         }
     }
 
-    fn corrupt(&self, chunk: u32, problem: String) -> StoreError {
+    pub(super) fn corrupt(&self, chunk: u32, problem: String) -> StoreError {
         StoreError::CorruptChunk { store: self.dir.to_path_buf(), chunk, problem }
     }
 

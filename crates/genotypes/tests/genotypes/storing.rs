@@ -144,3 +144,29 @@ fn a_chunk_of_the_wrong_shape_is_refused() {
         &["one dosage per sample"],
     );
 }
+
+#[test]
+fn a_chunk_travels_in_pieces_which_are_verified() {
+    let folder = written();
+    let store = Store::open(&folder.path("")).unwrap();
+    let [first, last] = store.inventory().chunks[..] else { panic!("there are two chunks") };
+    for pinned @ (number, _) in [first, last] {
+        let add = |earlier, start| {
+            let piece = store.export_piece(number, start..start + 50).unwrap();
+            Some(store.adopt_piece(pinned, earlier, &piece).unwrap())
+        };
+        let copy = [0, 50, 100].map(|it| 128 * number + it).into_iter().fold(None, add).unwrap();
+        for variant in copy.variants() {
+            let mut dosages = Dosages::default();
+            copy.decode(variant, &mut dosages).unwrap();
+            assert_eq!(row_of(&dosages), expected_rows()[variant as usize]);
+        }
+    }
+    let piece = store.export_piece(0, 0..2).unwrap();
+    assert!(store.adopt_piece(last, None, &piece).is_err());
+    let begun = store.adopt_piece(first, None, &piece).unwrap();
+    assert!(begun.holds(1) && !begun.holds(2));
+    let mut bytes = postcard::to_stdvec(&store.export_piece(0, 2..3).unwrap()).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    assert!(store.adopt_piece(first, Some(begun), &postcard::from_bytes(&bytes).unwrap()).is_err());
+}

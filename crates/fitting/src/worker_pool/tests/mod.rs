@@ -3,6 +3,7 @@
 mod failing_workers;
 mod job_order;
 mod model_site;
+mod uneven_site;
 
 use futures::StreamExt;
 use model_site::{Costs, ModelSite, Speeds};

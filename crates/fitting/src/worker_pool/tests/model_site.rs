@@ -1,10 +1,11 @@
 //! A site in virtual time, with the real scheduler and workers that only wait for as long as a task says.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cofit_core::{CHUNK_VARIANTS, Columns, Digest, Family};
-use cofit_genotypes::{EncodedChunk, IMPORTER_VERSION, Inventory};
+use cofit_genotypes::{ChunkPiece, IMPORTER_VERSION, Inventory};
 use cofit_masking::Identity;
 use cofit_protocol::room::Room;
 use cofit_regression::{GroupWorkers, Partials, SampleGroup, SiteModel, Task, Work, fit_null};
@@ -19,7 +20,7 @@ use crate::worker_pool::scheduler::{PoolEvent, Scheduler};
 use crate::worker_pool::{SharedModel, WorkerPool};
 use cofit_importer::worker_link::WorkerId;
 use cofit_worker::messages::{
-    FitTask, ModelPart, TaskOutput, ToWorker, Urgency, WorkerHello, WorkerResponse,
+    ChunkQuery, FitTask, ModelPart, TaskOutput, ToWorker, Urgency, WorkerHello, WorkerResponse,
 };
 
 const SCANS: usize = 30;
@@ -35,6 +36,8 @@ pub(super) struct Costs {
     counting_visits: u32,
     /// Whether the workers have read the first visits ahead.
     has_stock: bool,
+    /// The size of a chunk. A visit has only four rows for each scan, and this is in proportion.
+    chunk_bytes: u64,
     /// What a copy of a chunk takes of its lender's core, and of its borrower's.
     copy_ms: [u32; 2],
     /// The further time that a copy takes.
@@ -51,6 +54,7 @@ impl Costs {
         visits: &[(30, 200), (30, 950), (20, 550), (2, 50), (2, 50), (2, 50)],
         counting_visits: 2,
         has_stock: false,
+        chunk_bytes: 0,
         copy_ms: [0; 2],
         copy_delay: Duration::from_millis(250),
         slice_ms: 50,
@@ -61,6 +65,7 @@ impl Costs {
         visits: &[(30, 800), (20, 200), (2, 10), (2, 10), (2, 10), (2, 10)],
         counting_visits: 1,
         has_stock: false,
+        chunk_bytes: 300_000,
         copy_ms: [230, 180],
         copy_delay: Duration::ZERO,
         slice_ms: 10,
@@ -226,24 +231,26 @@ async fn serve(
     let [thread, core] = [1, 1].map(Semaphore::new);
     let worker =
         Arc::new(ModelWorker { index, costs, speeds, start: Instant::now(), thread, core });
+    let mut arriving = BTreeSet::new();
     while let Ok(message) = far.receiver.recv().await {
         let (request, tasks) = match message {
-            ToWorker::Fit(request, _, _, tasks) => (request, Some(tasks)),
-            ToWorker::Describe(request, ..) => (request, None),
-            ToWorker::Lend(..) => {
+            ToWorker::Fit(request, _, _, tasks) => (request, Ok(tasks)),
+            ToWorker::Describe(request, _, ChunkQuery::Copy(piece)) => (request, Err(piece.start)),
+            ToWorker::Lend(chunk, _) if arriving.insert(chunk) => {
                 worker.spend(costs.copy_ms[1]).await;
+                continue;
+            }
+            ToWorker::Release(chunk) => {
+                arriving.remove(&chunk);
                 continue;
             }
             _ => continue,
         };
         let (worker, events) = (worker.clone(), pool.events.clone());
         tokio::spawn(async move {
-            let outputs = Ok(if let Some(tasks) = tasks {
-                worker.compute(&tasks).await
-            } else {
-                worker.spend(costs.copy_ms[0]).await;
-                sleep(costs.copy_delay).await;
-                vec![TaskOutput::Copy(Box::new(EncodedChunk::new(0)))]
+            let outputs = Ok(match tasks {
+                Ok(tasks) => worker.compute(&tasks).await,
+                Err(first_variant) => worker.copy(first_variant).await,
             });
             let read_ahead = costs.has_stock.then_some(0..u32::MAX);
             let response = WorkerResponse { request, outputs, read_ahead, shows_speed: true };
@@ -274,6 +281,15 @@ impl ModelWorker {
         self.spend(ms).await;
         let output = |_| TaskOutput::Partials(Partials::Counts(vec![Default::default(); counts]));
         tasks.iter().map(output).collect()
+    }
+
+    /// Returns a piece of a chunk. The first takes the whole chunk's time.
+    async fn copy(&self, first_variant: u32) -> Vec<TaskOutput> {
+        if first_variant.is_multiple_of(CHUNK_VARIANTS) {
+            self.spend(self.costs.copy_ms[0]).await;
+            sleep(self.costs.copy_delay).await;
+        }
+        vec![TaskOutput::Copy(ChunkPiece::empty(self.costs.chunk_bytes))]
     }
 
     /// Uses the core for this many milliseconds at the usual speed.
