@@ -200,6 +200,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [recorded-load](recorded-load.md) | Do the promises hold under a load with faults? |
 | [week-rehearsals](week-rehearsals.md) | What limits a week of 30 scans on separate machines? |
 | [the-whole-week](the-whole-week.md) | What limits the week at full size, and how wide should the window be? |
+| [the-hard-week](the-hard-week.md) | Where does a week of hard traits spend its time, and why were its workers slower than the replay? |
 | [where-the-time-goes](where-the-time-goes.md) | How far is the week from the hardware's limit, and what do the machines do meanwhile? |
 | [earlier-scale](earlier-scale.md) | What did releases 0.1.0 and 0.2.0 do on separate machines? |
 | [oracle](oracle.md) | How is a fit checked to 1e-6 by code that shares nothing with it? |

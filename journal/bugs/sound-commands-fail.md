@@ -21,7 +21,6 @@
 | A fit that timed out said that the tests of heterogeneity were refused. | Both share one message. |
 | Without the variant list, `qc --reversed` wrote only comments. | It has no names to write. |
 | `meta` wrote no `P`, so PLINK's `--clump` refused its table. | It has only `LOG10P`. |
-| `bench/consortium phases` divided by zero. | Some kind of machine never waited. |
 
 **Cause.** The table gives each one, from reading.
 
