@@ -89,6 +89,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [first-read-roofline](first-read-roofline.md) | What stands between the first read and its roofline? |
 | [each-change-with-avx2](each-change-with-avx2.md) | What did each change to the kernels gain by itself, without VNNI? |
 | [leaner-first-read](leaner-first-read.md) | Is there a large gain left in the counts and the first read, and what do the small ones add up to? |
+| [absent-samples](absent-samples.md) | Why did the first read cost more for traits that many people lack, and what won that back? |
 | [review-of-recipes](review-of-recipes.md) | Do the thinner recipes keep the promises, and where did float64 not? |
 | [reduced-scans](reduced-scans.md) | How often can a scan not go on without a lost group, and what does that cost later ones? |
 | [small-leaks](small-leaks.md) | Which of the known gaps could be closed simply? |

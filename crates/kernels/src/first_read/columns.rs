@@ -122,6 +122,20 @@ impl Columns {
         (&cast_slice(&block[self.layout[column].1..])[..BLOCK], cast_slice(block)[column])
     }
 
+    /// Writes one block of a column of bytes or words, and returns its step.
+    pub(super) fn copy_integers(&self, (block, column): (usize, usize), to: &mut [i16]) -> f64 {
+        let (block, (precision, start)) =
+            (&self.blocks[block * self.stride..], self.layout[column]);
+        let bytes = &block[start..][..precision.block_bytes()];
+        match precision {
+            Precision::Byte => {
+                to.iter_mut().zip(bytes).for_each(|(to, &it)| *to = (it as i8).into())
+            }
+            _ => to.copy_from_slice(cast_slice(bytes)),
+        }
+        cast_slice(block)[column]
+    }
+
     /// Writes some samples' values in a column of words.
     #[inline(always)]
     pub(super) fn gather(&self, column: usize, samples: &[u32], to: &mut [f64]) {

@@ -12,6 +12,7 @@ mod ancestry;
 mod aside;
 mod aside_sums;
 mod columns;
+mod compact;
 mod counted_samples;
 mod counts;
 mod cutter;

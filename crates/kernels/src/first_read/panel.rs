@@ -25,6 +25,7 @@ macro_rules! unrolled {
         }
     })*}};
 }
+pub(super) use unrolled;
 
 /// One block of `C` columns.
 pub(super) struct Panel<'a, O: Operand, const C: usize> {
@@ -76,32 +77,10 @@ impl<O: Operand, const C: usize> Panel<'_, O, C> {
                             );
                         });
                     }
-                    self.finish::<V, K>(partial, sums, column_stride);
+                    add_block_sums::<V, O, C, K>(partial, self.steps, (sums, column_stride));
                 }
             },
         );
-    }
-
-    /// Adds a block's sums to the running ones.
-    #[inline(always)]
-    fn finish<V: Register, const K: usize>(
-        &self,
-        partial: [[[V; 2]; K]; C],
-        sums: &mut [V],
-        column_stride: usize,
-    ) {
-        let sums = &mut sums[..(C - 1) * column_stride + 2 * K];
-        unrolled!(c < C, {
-            let (step, sums) =
-                (V::splat_f64(*self.steps[c]), &mut sums[c * column_stride..][..2 * K]);
-            unrolled!(k < K, {
-                let halves = O::finish(partial[c][k]);
-                unrolled!(
-                    half < 2,
-                    sums[2 * k + half] = halves[half].fma_f64(step, sums[2 * k + half])
-                );
-            });
-        });
     }
 
     /// Returns each column's product of its block's two halves. They must be words.
@@ -162,10 +141,30 @@ impl<O: Operand, const C: usize> Panel<'_, O, C> {
                         });
                     });
                 }
-                self.finish::<V, K>(partial, sums, column_stride);
+                add_block_sums::<V, O, C, K>(partial, self.steps, (sums, column_stride));
             },
         );
     }
+}
+
+/// Adds a block's sums to the running ones, whose columns are `column_stride` apart.
+#[inline(always)]
+pub(super) fn add_block_sums<V: Register, O: Operand, const C: usize, const K: usize>(
+    partial: [[[V; 2]; K]; C],
+    steps: [&f64; C],
+    (sums, column_stride): (&mut [V], usize),
+) {
+    let sums = &mut sums[..(C - 1) * column_stride + 2 * K];
+    unrolled!(c < C, {
+        let (step, sums) = (V::splat_f64(*steps[c]), &mut sums[c * column_stride..][..2 * K]);
+        unrolled!(k < K, {
+            let halves = O::finish(partial[c][k]);
+            unrolled!(
+                half < 2,
+                sums[2 * k + half] = halves[half].fma_f64(step, sums[2 * k + half])
+            );
+        });
+    });
 }
 
 /// Returns how many of a panel's columns use Winograd's product. With two thirds, the adders and the

@@ -5,9 +5,10 @@
 //! products are added in the order of the samples, and blocks are added in order. So a sum does not
 //! depend on the other columns or variants.
 
+use std::marker::PhantomData;
 use std::ops::Range;
 
-use bytemuck::{cast_slice, cast_slice_mut};
+use bytemuck::{cast_slice, cast_slice_mut, pod_read_unaligned};
 use cofit_regression::linalg::lanes::{Lanes, from_fn};
 
 use super::columns::{BLOCK, Columns, Precision};
@@ -71,6 +72,26 @@ impl<V: Register> Planes<'_, V> {
     pub(super) fn only(&self, registers: Range<usize>) -> Self {
         let skipped = registers.start - self.registers.start;
         Self { buffers: &self.buffers[skipped * self.stride..], registers, ..*self }
+    }
+}
+
+/// The length of a [`PlaneWindow`]. A buffer needs so many bytes beyond its planes.
+pub(super) const WINDOW_BYTES: usize = (1 << u16::BITS) + 64;
+
+/// A plane with what follows it. That is so long that a load at a 16-bit offset needs no check.
+#[derive(Clone, Copy)]
+pub(super) struct PlaneWindow<'a, V>(&'a [u8; WINDOW_BYTES], PhantomData<V>);
+
+impl<'a, V: Register> PlaneWindow<'a, V> {
+    #[inline(always)]
+    pub(super) fn new(plane: &'a [V]) -> Self {
+        Self(cast_slice(plane).first_chunk().expect("the buffer has room"), PhantomData)
+    }
+
+    /// Returns the register that starts after so many bytes.
+    #[inline(always)]
+    pub(super) fn at(self, offset: u16) -> V {
+        pod_read_unaligned(&self.0[usize::from(offset)..][..size_of::<V>()])
     }
 }
 

@@ -11,7 +11,7 @@ use super::cutter::PlaneCutter;
 use super::expansion::{RecordLanes, RowSums, VariantSizes};
 use super::group::{Group, Row, RowBlocks};
 use super::planes::{PLANE_REGISTERS, Plane};
-use super::product::Planes;
+use super::product::{Planes, WINDOW_BYTES};
 use super::records::{DenseRecord, SPAN};
 use super::scan::ScanColumns;
 use super::sums::GroupSums;
@@ -73,9 +73,9 @@ fn read<V: Register>(
     let mut cutters = Vec::from_iter(
         registers.map(|(records, fits)| PlaneCutter::<V>::new(records, fits, wanted)),
     );
-    let mut sums = GroupSums::new(&scans, cutters.len() * V::LANES, spare);
+    let mut sums = GroupSums::new::<V>(&scans, records.len(), spare);
     let mut aside = AsideSums::new(tasks, group, fits);
-    buffer.grow::<V>(cutters.len() * PLANE_REGISTERS);
+    buffer.grow::<V>(cutters.len() * PLANE_REGISTERS + WINDOW_BYTES / size_of::<V>());
 
     for start in (0..ancestry.samples).step_by(SPAN) {
         let end = ancestry.samples.min(start + SPAN);

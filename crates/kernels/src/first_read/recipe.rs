@@ -48,6 +48,19 @@ pub(super) enum Sum {
     ExcessSquares,
 }
 
+impl Sum {
+    /// Returns the number of its columns, for a basis with so many.
+    pub(super) fn entries(self, basis_columns: usize) -> usize {
+        match self {
+            Self::Covariates(_) => basis_columns - 1,
+            Self::Pairs => basis_columns * (basis_columns - 1) / 2,
+            Self::Score => SCORE_DIGITS,
+            Self::SixthMomentBound => 0,
+            _ => 1,
+        }
+    }
+}
+
 /// How one sum is computed. Its columns have the precision of its plane.
 #[derive(Clone, Copy)]
 pub(super) struct Term {

@@ -8,9 +8,10 @@ use cofit_regression::{BasisSummary, Design, SiteBasis};
 
 use super::ancestry::{PreparedAncestry, SampleBlock};
 use super::columns::{BLOCK, Columns, Dither, RUN, RUNS, block_dot, sizes};
+use super::compact::{CompactColumns, choose_compact, is_worth_compacting};
 use super::places::Places;
 use super::planes::Plane;
-use super::recipe::{SCORE_DIGITS, Sum, Term, mean_derivatives, recipe};
+use super::recipe::{Sum, Term, mean_derivatives, recipe};
 use crate::simd::register::Register;
 use crate::small_matrix::SmallMatrix;
 use crate::tiled::DesignRows;
@@ -24,8 +25,9 @@ const _: () = assert!(RUN == 8);
 /// Everything that the first read needs of one logistic scan.
 pub(crate) struct ScanColumns {
     pub(super) ancestry: Arc<PreparedAncestry>,
-    /// The columns of all terms but a sampled one, and then its columns.
+    /// The columns of the [`Layout::Plain`] terms, and those of the [`Layout::Sampled`] ones.
     pub(super) columns: [Columns; 2],
+    pub(super) compact: CompactColumns,
     /// The terms of the scan's recipe, in its order.
     pub(super) terms: Vec<TermColumns>,
     pub(super) summary: BasisSummary,
@@ -37,10 +39,22 @@ pub(crate) struct ScanColumns {
     pub(super) rows: Arc<DesignRows>,
 }
 
+/// The samples for which a term's columns have values.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Layout {
+    /// All of the store's.
+    Plain,
+    /// Those that are drawn for a sampled plane.
+    Sampled,
+    /// Only the analysed ones.
+    Compact,
+}
+
 /// The columns of one sum, and the sizes that its rounding errors are proportional to.
 pub(super) struct TermColumns {
     pub term: Term,
-    /// The numbers of its columns, one for each of the sum's entries or digits.
+    pub layout: Layout,
+    /// The numbers of its columns among those with that layout, one for each of the sum's entries or digits.
     pub columns: Range<usize>,
     /// The sum of each entry's rounded column.
     pub totals: Vec<f64>,
@@ -62,16 +76,31 @@ impl ScanColumns {
         rows: Arc<DesignRows>,
     ) -> Self {
         let ancestry = PreparedAncestry::shared(&design.ancestry);
-        let (mut terms, mut precisions) = (Vec::new(), [Vec::new(), Vec::new()]);
-        for term in recipe(design) {
-            let precisions = &mut precisions[usize::from(term.plane.is_sampled())];
-            let builder = TermBuilder::new(term, precisions.len(), basis.columns.len());
-            precisions.resize(builder.result.columns.end, term.plane.slot().precision);
-            terms.push(builder);
+        let (mut terms, mut precisions) = (Vec::new(), <[Vec<_>; 3]>::default());
+        let (compacts, mut compact_planes) = (is_worth_compacting(&design.analysed), Vec::new());
+        for alike in Vec::from_iter(recipe(design)).chunk_by(|a, b| a.plane == b.plane) {
+            let (plane, first) = (alike[0].plane, precisions[Layout::Compact as usize].len());
+            let sizes = Vec::from_iter(alike.iter().map(|it| it.sum.entries(basis.columns.len())));
+            for (&term, is_chosen) in alike.iter().zip(choose_compact(&sizes)) {
+                let layout = match plane {
+                    _ if plane.is_sampled() => Layout::Sampled,
+                    Plane::Rounded(_) if compacts && is_chosen => Layout::Compact,
+                    _ => Layout::Plain,
+                };
+                let precisions = &mut precisions[layout as usize];
+                let builder =
+                    TermBuilder::new(term, (layout, precisions.len()), basis.columns.len());
+                precisions.resize(builder.result.columns.end, plane.slot().precision);
+                terms.push(builder);
+            }
+            let added = first..precisions[Layout::Compact as usize].len();
+            compact_planes.extend((!added.is_empty()).then_some((plane.slot(), added)));
         }
-        let ([all, sampled], samples) = (precisions.map(Vec::into_iter), design.analysed.len());
-        let mut columns =
-            [Columns::zeros(all, samples), Columns::zeros(sampled, samples.div_ceil(RUN))];
+        let samples = design.analysed.len();
+        let mut columns = [Layout::Plain, Layout::Sampled, Layout::Compact].map(|layout| {
+            let length = if layout == Layout::Sampled { samples.div_ceil(RUN) } else { samples };
+            Columns::zeros(precisions[layout as usize].iter().copied(), length)
+        });
         let mut ancestry_coordinates = vec![vec![0.0; basis.columns.len()]; ancestry.columns()];
         let (mut dither, mut places) = (Dither::new(&design.dither_key, "columns"), Places::new());
         let (mut block, mut residual_total) = (BasisBlock::new(basis), 0.0);
@@ -84,18 +113,15 @@ impl ScanColumns {
                     residual_total += block_dot(&block.residuals, &[1.0; BLOCK]);
                     let samples_block = &ancestry.blocks[number];
                     for term in &mut terms {
-                        if !term.result.term.plane.is_sampled() {
+                        let columns = &mut columns[term.result.layout as usize];
+                        if term.result.layout != Layout::Sampled {
                             term.take(&block, samples_block);
-                            term.round((number, 1), &mut columns[0], &mut dither);
+                            term.round((number, 1), columns, &mut dither);
                             continue;
                         }
                         term.draw((number, &block), samples_block);
                         if (number + 1).is_multiple_of(RUN) || (number + 1) * BLOCK >= samples {
-                            term.round(
-                                (number / RUN, number % RUN + 1),
-                                &mut columns[1],
-                                &mut dither,
-                            );
+                            term.round((number / RUN, number % RUN + 1), columns, &mut dither);
                         }
                     }
                     for (column, sums) in
@@ -106,7 +132,14 @@ impl ScanColumns {
                 },
             );
         }
+        let ([plain, sampled, compact], planes) = (columns, compact_planes.into_iter());
         Self {
+            compact: CompactColumns::new::<V>(
+                &compact,
+                &design.analysed,
+                planes,
+                V::MULTIPLIES_BYTES,
+            ),
             rows,
             ancestry,
             terms: terms.into_iter().map(TermBuilder::finish).collect(),
@@ -116,14 +149,15 @@ impl ScanColumns {
                 [basis.columns.len(), ancestry_coordinates.len()],
                 |column, source| ancestry_coordinates[source][column],
             ),
-            columns,
+            columns: [plain, sampled],
         }
     }
 
     /// Returns the memory that the scan takes, with its share of what it has in common with others.
     pub(super) fn memory_bytes(&self) -> usize {
         let own = self.columns.iter().map(|it| it.blocks.len()).sum::<usize>();
-        own + self.ancestry.memory_bytes() / Arc::strong_count(&self.ancestry)
+        own + self.compact.memory_bytes()
+            + self.ancestry.memory_bytes() / Arc::strong_count(&self.ancestry)
     }
 }
 
@@ -211,17 +245,12 @@ struct TermBuilder {
 
 impl TermBuilder {
     /// Starts a term whose columns are numbered from `first`, for a basis with this many columns.
-    fn new(term: Term, first: usize, basis_columns: usize) -> Self {
-        let entries = match term.sum {
-            Sum::Covariates(_) => basis_columns - 1,
-            Sum::Pairs => basis_columns * (basis_columns - 1) / 2,
-            Sum::Score => SCORE_DIGITS,
-            Sum::SixthMomentBound => 0,
-            _ => 1,
-        };
+    fn new(term: Term, (layout, first): (Layout, usize), basis_columns: usize) -> Self {
+        let entries = term.sum.entries(basis_columns);
         Self {
             result: TermColumns {
                 term,
+                layout,
                 columns: first..first + entries,
                 totals: vec![0.0; entries],
                 with_dither: vec![0.0; entries],

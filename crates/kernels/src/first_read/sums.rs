@@ -2,11 +2,13 @@
 //! sums of squares, from which the rounding errors' variances follow.
 
 use super::columns::{BLOCK, RUN};
+use super::compact::CompactProduct;
 use super::cutter::PlaneCutter;
 use super::planes::{Plane, ROUNDED_PLANES, SAMPLED_REGISTERS};
 use super::product::{Planes, Product};
 use super::recipe::TERMS;
-use super::scan::ScanColumns;
+use super::scan::{Layout, ScanColumns};
+use super::sweeps;
 use crate::simd::register::{Aligned, Register};
 
 /// The number of powers of h whose squares are summed. The last stands in for the higher ones.
@@ -21,7 +23,10 @@ pub(super) struct GroupSums<'a> {
     /// The sampled planes of each register of variants, and their product.
     sampled_planes: Aligned,
     sampled: Product<'a>,
-    /// The first column of each scan's terms, in one of those products.
+    compact: CompactProduct<'a>,
+    /// One scan's sums from that, by column and variant.
+    of_compact: Aligned,
+    /// The first column of each scan's terms that are not compact, in their product.
     first_columns: Vec<[usize; TERMS]>,
     /// The product of the fractions with each scan's residuals. Those come first in `product` too.
     fractions: Product<'a>,
@@ -44,20 +49,22 @@ pub(super) struct ScanSums<'a> {
 }
 
 impl<'a> GroupSums<'a> {
-    /// Returns zeros for this many records, which must fill whole registers.
-    pub(super) fn new(
+    /// Returns zeros for this many records.
+    pub(super) fn new<V: Register>(
         scans: &'a [&'a ScanColumns],
-        lanes: usize,
+        records: usize,
         spare: &mut Vec<Aligned>,
     ) -> Self {
+        let lanes = records.next_multiple_of(V::LANES);
         let [mut product, mut sampled, mut fractions] = [lanes; 3].map(Product::new);
         let mut first_columns = vec![[0; TERMS]; scans.len()];
         for plane in Plane::ALL {
             let all = (0..scans.len())
                 .flat_map(|scan| (0..scans[scan].terms.len()).map(move |term| (scan, term)));
-            let terms = Vec::from_iter(
-                all.filter(|&(scan, term)| scans[scan].terms[term].term.plane == plane),
-            );
+            let terms = Vec::from_iter(all.filter(|&(scan, term)| {
+                let term = &scans[scan].terms[term];
+                term.term.plane == plane && term.layout != Layout::Compact
+            }));
             let columns = || {
                 terms.iter().map(|&(scan, term)| {
                     (
@@ -80,6 +87,8 @@ impl<'a> GroupSums<'a> {
         let (blocks, mut energies) =
             (scans[0].ancestry.samples.div_ceil(BLOCK), spare.pop().unwrap_or_default());
         energies.grow::<f32>(lanes * ENERGIES * blocks);
+        let sweeps = sweeps::<V>(records, scans.len()).map(|sweep| sweep.0);
+        let compact = CompactProduct::new::<V>(scans.iter().map(|it| &it.compact), sweeps, spare);
         let noises = Aligned::zeros::<f64>(TERMS * lanes);
         Self {
             scans,
@@ -88,6 +97,8 @@ impl<'a> GroupSums<'a> {
             product,
             sampled_planes,
             sampled,
+            compact,
+            of_compact: Aligned::default(),
             first_columns,
             fractions,
             energies,
@@ -97,6 +108,7 @@ impl<'a> GroupSums<'a> {
 
     /// Gives the memory back.
     pub(super) fn finish(self, spare: &mut Vec<Aligned>) {
+        self.compact.finish(spare);
         spare.push(self.energies);
         spare.push(self.sampled_planes);
         self.fractions.finish(spare);
@@ -117,6 +129,7 @@ impl<'a> GroupSums<'a> {
         has_fractions: bool,
     ) {
         self.product.add(planes);
+        self.compact.add(planes);
         if (planes.block + 1).is_multiple_of(RUN) || planes.block + 1 == self.blocks {
             // What lies beyond the last sample is arbitrary, and meets columns of zeros.
             let (stride, registers) = (SAMPLED_REGISTERS, planes.registers.clone());
@@ -146,11 +159,14 @@ impl<'a> GroupSums<'a> {
                 *noise = weighted_sum::<V>(energies, &term.squared_steps);
             }
         }
-        let products = std::array::from_fn(|term| {
-            let is_sampled =
-                self.scans[scan].terms.get(term).is_some_and(|it| it.term.plane.is_sampled());
-            if is_sampled { &self.sampled } else { &self.product }
-                .sums(self.first_columns[scan][term])
+        self.compact.write::<V>(scan, &mut self.of_compact);
+        let products = std::array::from_fn(|number| {
+            let Some(term) = self.scans[scan].terms.get(number) else { return &[][..] };
+            match term.layout {
+                Layout::Plain => self.product.sums(self.first_columns[scan][number]),
+                Layout::Sampled => self.sampled.sums(self.first_columns[scan][number]),
+                Layout::Compact => &self.of_compact.view()[term.columns.start * self.lanes..],
+            }
         });
         ScanSums {
             lanes: self.lanes,

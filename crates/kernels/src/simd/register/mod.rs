@@ -9,7 +9,7 @@ mod portable;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
-use bytemuck::{Pod, Zeroable};
+use bytemuck::{Pod, Zeroable, bytes_of};
 use cofit_genotypes::SimdLevel;
 
 /// The number of 32-bit lanes in the widest register.
@@ -76,6 +76,11 @@ pub(crate) trait Register: Pod {
 
     /// Takes the low 16 bits of each lane from `self`, and the high ones from `high`.
     fn blend_words(self, high: Self) -> Self;
+    /// Takes the bits that `mask` has from `self`, and the rest from `others`.
+    #[inline(always)]
+    fn blend_bits(self, others: Self, mask: Self) -> Self {
+        mask.and(self).add_i32(mask.clear_in(others))
+    }
     /// Puts the low 16 bits of the two registers' lanes side by side.
     fn pack_words(words: [Self; 2]) -> Self;
     /// Adds to each lane the products of its two signed 16-bit halves in `a` and `b`.
@@ -86,9 +91,14 @@ pub(crate) trait Register: Pod {
         unreachable!("bytes are multiplied as words")
     }
 
-    /// Adds to each lane the products of its four bytes in `unsigned` and `signed`.
-    fn dot_bytes(self, _unsigned: Self, _signed: Self) -> Self {
-        unreachable!("bytes are multiplied as words")
+    /// Adds to each lane the products of its four bytes in `unsigned` and `signed`. Without an instruction for it,
+    /// this is slow, and serves only to test the loops that use it.
+    fn dot_bytes(mut self, unsigned: Self, signed: Self) -> Self {
+        let sums: &mut [i32] = bytemuck::cast_slice_mut(std::slice::from_mut(&mut self));
+        for (place, (&a, &b)) in bytes_of(&unsigned).iter().zip(bytes_of(&signed)).enumerate() {
+            sums[place / 4] += i32::from(a) * i32::from(b as i8);
+        }
+        self
     }
 
     #[inline(always)]

@@ -170,6 +170,7 @@ impl Register for Vnni {
         fma_f64(factor, addend) _mm512_fmadd_pd;
         i32_to_f32() _mm512_cvtepi32_ps;
         f32_to_i32() _mm512_cvtps_epi32;
+        blend_bits(others, mask) _mm512_ternarylogic_epi32::<0xe4>;
         dot_words(a, b) dot_words_512;
         dot_bytes(unsigned, signed) _mm512_dpbusd_epi32;
     }
