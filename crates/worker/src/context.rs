@@ -4,11 +4,13 @@
 mod idle_time;
 
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use cofit_core::VariantIndex;
 use cofit_genotypes::{Chunk, Store};
 use cofit_kernels::Scratch;
-use tokio::sync::{Semaphore, SemaphorePermit, oneshot, watch};
+use tokio::sync::{AcquireError, Semaphore, SemaphorePermit, oneshot, watch};
+use tokio::time::timeout;
 
 use super::chunk_cache::ChunkCache;
 use super::chunk_source::ChunkSource;
@@ -31,6 +33,9 @@ const READ_LOCK_STRIPES: usize = 1024;
 const MAX_INLINE_READ_VARIANTS: usize = 8;
 /// So are up to this many dosages of a chunk that has been counted, which is then in the page cache.
 const MAX_INLINE_READ_DOSAGES: usize = 1 << 21;
+/// How long a request for few rows waits before it interrupts the bulk. A longer wait saves processor time, and
+/// makes jobs longer. Tuned in `journal/shorter-jobs.md`.
+const MAX_FUSION_WAIT: Duration = Duration::from_millis(400);
 
 /// The state that all requests on one link to the gateway share.
 pub(crate) struct WorkerContext {
@@ -247,9 +252,21 @@ impl WorkerContext {
         tokio::select! {
             biased;
             outputs = &mut answer => return Ok(outputs??),
-            permit = lane.thread_permits.acquire() => self.run_group(lane, ticket, permit?).await,
+            permit = self.thread_for(lane) => self.run_group(lane, ticket, permit?).await,
         }
         Ok(answer.await??)
+    }
+
+    /// Waits for the right to compute in `lane`.
+    ///
+    /// A request for few rows first queues with the bulk for a while, so that others can join its run.
+    async fn thread_for<'a>(&'a self, lane: &'a Lane) -> Result<SemaphorePermit<'a>, AcquireError> {
+        if matches!(lane.rank, Rank::FewRows)
+            && let Ok(permit) = timeout(MAX_FUSION_WAIT, self.bulk.thread_permits.acquire()).await
+        {
+            return permit;
+        }
+        lane.thread_permits.acquire().await
     }
 
     /// Computes the request with this `ticket` together with some later ones, unless another run has taken it.
