@@ -14,6 +14,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "consortium"))
@@ -23,7 +24,7 @@ import machines
 from bundle import Bundle
 from rounds import rounds
 from slow_site import ADDRESS, Throttle, count_rows
-from wide_area import FAR_ADDRESS
+from wide_area import FAR_ADDRESS, add_link_options
 
 PORT = 7400
 # The rate of the week has settled after so long.
@@ -53,6 +54,14 @@ def carried_bytes() -> int:
     return next(int(line.split()[1]) for line in lines if "wide:" in line)
 
 
+def report_rate(label: str, bundle: Bundle, sites: int, wait: Callable[[], object]) -> None:
+    rows, sent, began = count_rows(bundle), carried_bytes(), time.time()
+    wait()
+    seconds = time.time() - began
+    mbit = 8e-6 * (carried_bytes() - sent) / seconds / (2 * sites)
+    print(f"{label} {(count_rows(bundle) - rows) / seconds:.0f} rows and {mbit:.1f} Mbit a second")
+
+
 def measure(bundle: Bundle, options: argparse.Namespace) -> None:
     folder, region = bundle.folder, load.regions(bundle.data / "variants.tsv")[-1]
     if options.week:
@@ -62,12 +71,13 @@ def measure(bundle: Bundle, options: argparse.Namespace) -> None:
         time.sleep(WARM_UP_S)
     else:
         load.run(folder, "week", "own", region, 1e9, float("inf"))
-    rows, sent, began = count_rows(bundle), carried_bytes(), time.time()
-    load.look_ups(folder, "own", options.count)
-    seconds = time.time() - began
-    mbit = 8e-6 * (carried_bytes() - sent) / seconds / (2 * options.sites)
-    print(
-        f"meanwhile {(count_rows(bundle) - rows) / seconds:.0f} rows and {mbit:.0f} Mbit a second"
+    if options.alone_s:
+        report_rate("alone", bundle, options.sites, lambda: time.sleep(options.alone_s))
+    if not options.count:
+        return
+    began = time.time()
+    report_rate(
+        "meanwhile", bundle, options.sites, lambda: load.look_ups(folder, "own", options.count)
     )
     logs = sorted(map(str, bundle.state.glob("*-gateway/audit.open")))
     rounds(folder, logs, began, options.each)
@@ -82,7 +92,8 @@ def main() -> None:
     add("--variants", type=int, default=400_000)
     add("--workers", type=int, default=6, help="at all sites together")
     add("--factor", type=float, default=1, help="by which the largest site is slow")
-    add("--site-mbit", type=float, default=100)
+    link_options = add_link_options(parser)
+    add("--alone-s", type=float, default=0, help="for which the week is first timed by itself")
     add("--count", type=int, default=6, help="of look-ups")
     add("--week", action="store_true")
     add("--each", action="store_true", help="print each round's milliseconds")
@@ -90,7 +101,9 @@ def main() -> None:
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     # At full size, the coordinator has ten times the link of each of 14 sites.
     coordinator_mbit = 10 * options.site_mbit * options.sites / 14
-    limits = [f"--site-mbit={options.site_mbit}", f"--coordinator-mbit={coordinator_mbit}"]
+    given = {option.option_strings[0]: getattr(options, option.dest) for option in link_options}
+    given["--coordinator-mbit"] = coordinator_mbit
+    limits = [f"{name}={value}" for name, value in given.items() if value is not None]
     links = subprocess.Popen(
         [sys.executable, Path(__file__).with_name("wide_area.py"), str(PORT), *limits]
     )

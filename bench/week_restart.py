@@ -95,7 +95,9 @@ def measure(bundle: Bundle, pids: list[int], options: argparse.Namespace) -> Non
     shares = [next(at for at, done in history if done > rows * tenth / 10) for tenth in range(10)]
     print("each tenth of the rows began after", *(f"{at:.0f}" for at in shares), "s")
     used_s = sum(map(cpu_s, pids)) - used_s
-    print(f"the last row after {history[-1][0]:.1f} s; {len(pids)} slow workers took {used_s:.1f} s")
+    print(
+        f"the last row after {history[-1][0]:.1f} s; {len(pids)} slow workers took {used_s:.1f} s"
+    )
     print_jobs(bundle.state / "site01-gateway/audit.open")
     checks.sample(bundle.folder, "week-own", "disease", options.folder, REFITTED_ROWS)
 
@@ -110,7 +112,9 @@ def main() -> None:
     add("--workers", type=int, default=16, help="at all sites together")
     add("--speed", type=float, default=1, help="of the slow workers, against full size")
     add("--restart", metavar="NODE", help="such as coordinator-1 or site01-gateway")
-    add("--restart-at", type=float, default=0.3, help="the share of the rows that is published then")
+    add(
+        "--restart-at", type=float, default=0.3, help="the share of the rows that is published then"
+    )
     add("--away-s", type=float, default=3, help="how long that node is down")
     options = parser.parse_args()
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)

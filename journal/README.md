@@ -25,6 +25,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [starting-a-week](starting-a-week.md) | What do admission, models and designs cost the largest gateway before the first row? |
 | [site-timeout](site-timeout.md) | When is a site lost, and not merely slow? |
 | [pass-watch](pass-watch.md) | How are a thousand running scans watched, and why does each keep its own lease? |
+| [striped-links](striped-links.md) | How does a link carry a week at 1% loss, and let short messages pass? |
 | [transport](transport.md) | Why frames over TLS, and not gRPC? |
 | [flagging-credible-sets](flagging-credible-sets.md) | What can be said of a set whose causal variant may be withheld, or absent at some sites? |
 | [finishing-fine-mapping](finishing-fine-mapping.md) | How does a search go on past withheld rows, polygenic offsets, uncalled leads and withdrawals? |

@@ -185,7 +185,7 @@ A link that is never full keeps BBR in its start-up, so it sent each upload of a
 | Pacing at a rate that the operator sets | Few know it, and the coordinator's link is shared. Not built. |
 | **Pacing at 1.5 times the long messages' own recent rate** | Built. It needs no estimate of the link, and holds no message for over 2.2 s. Beyond two thirds of a link's capacity it does less and less. |
 
-Pacing delays a long scan's large rounds, so [links do it](../crates/transport/src/link/pacing.rs) only for three seconds after a message of a look-up's job. Otherwise the bytes on the wire are as before.
+Pacing delays a long scan's large rounds, so [links do it](../crates/transport/src/link/striped/pacing.rs) only for three seconds after a message of a look-up's job. Otherwise the bytes on the wire are as before.
 The jobs that other coordinators relay are not paced. The two programs ran side by side, each on its own links, with a binary trait, a rare one with `--condition`, and a quantitative one.
 
 | links; load average on 32 cores | | the three look-ups, s | a trip, s | the week's rows a second |

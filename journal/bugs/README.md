@@ -13,7 +13,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Some allowances of the error bound are measured and not proved](allowances-are-measured.md)
 - [An amendment's cost grows with all earlier editions](amendments-send-whole-charter.md)
 - [A retired scan's file at a standby gateway is neither counted nor read](archive-only-at-standby.md)
-- [One lossy link or slow disk slows everybody](bad-links-and-slow-disks.md)
 - [A scan of a trait's cases shows the allele count of a site with another case rate](cases-show-site-of-another-rate.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [A changed pool shows one person's trait](changed-pool-shows-person.md)
@@ -104,6 +103,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A separated level stays in N at a site without cases](separated-level-stays-in-n.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
 - [Some scans cost more CPU with the shared pass](shared-pass-costs-more.md)
+- [A slow disk slows everybody](slow-disks.md)
 - [A coordinator that has lost its database reads the whole log](slow-takeover.md)
 - [Sound commands fail or mislead](sound-commands-fail.md)
 - [Age and its square cost a band of ages half of its rows](square-of-age-withholds-rows.md)
@@ -577,6 +577,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Look-ups fail while scans are being retired](lookup-fails-during-retirement.md)
 - [`lookup` took MungeSumstats' A1 for the effect allele](lookup-takes-ref-for-a1.md)
 - [`lookup` trusted the positions of another build](lookup-trusts-other-build.md)
+- [One link that lost packets slowed everybody](lossy-link-slows-everybody.md)
 - [A cancel that the ledger has lost strands its scan](lost-cancel-strands-scan.md)
 - [A damaged event or an unfinished scan's damaged batch holds up scans](lost-event-stops-scans.md)
 - [After a lost history, a sound conditioned scan is held](lost-history-holds-conditioned-scan.md)

@@ -33,12 +33,25 @@ const METRICS: &[(&str, &[(&str, &str)])] = &[
     ),
     (
         "coordinator and gateway",
-        &[("cofit_paced_messages_total", "The long messages that were slowed for a look-up")],
+        &[
+            (
+                "cofit_paced_messages_total",
+                "The messages of long scans that were slowed for a look-up",
+            ),
+            (
+                "cofit_repeated_pieces_total",
+                "The pieces of messages that were sent again by another connection",
+            ),
+        ],
     ),
     ("gateway and worker", &[("cofit_link_up", "1 if the link to the `peer` is up")]),
     (
         "gateway",
         &[
+            (
+                "cofit_extra_connections_total",
+                "The further connections that it has opened because a link lost packets",
+            ),
             ("cofit_ledger_copy_bytes", "The size of its copy of the ledger"),
             (
                 "cofit_ledger_copy_failing",

@@ -93,6 +93,16 @@ fn use_small_pages() {
     }
 }
 
+/// Raises this process's limit on open files as far as it may, and returns how many of them the links that lose packets
+/// may take.
+fn max_extra_connections() -> usize {
+    use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
+    let Ok((soft, hard)) = getrlimit(RLIMIT_NOFILE) else { return 0 };
+    let limit = setrlimit(RLIMIT_NOFILE, hard, hard).map_or(soft, |()| hard);
+    // That is enough for 64 such sites.
+    (limit / 2).min(4096) as usize
+}
+
 /// Builds a Tokio runtime with this many worker threads.
 pub(crate) fn runtime(threads: usize) -> Result<Runtime> {
     Ok(tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?)
@@ -140,6 +150,7 @@ pub(crate) fn coordinator(args: &NodeArgs) -> Result<()> {
             answering.exchange_charters(key, text)
         });
         let listener = bind(address).await?.observed_by(observer).with_exchange(exchange);
+        let listener = listener.striped(max_extra_connections());
         coordinator.run(listener.serve(identity, Arc::new(members))).await;
         Ok(())
     })

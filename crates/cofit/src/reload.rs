@@ -114,7 +114,7 @@ impl NodeFiles {
 
     /// Returns a dialer that presents the key in use.
     pub(crate) fn dialer(&self, proxy: ProxyRules) -> Arc<dyn Dial> {
-        let dialer = TlsDialer::new(self.identity.clone()).with_proxy(proxy);
+        let dialer = TlsDialer::new(self.identity.clone()).with_proxy(proxy).striped();
         Arc::new(ObservedDialer(dialer, self.observer()))
     }
 

@@ -551,11 +551,13 @@ impl RequestHandler<'_> {
         let reason = reasons.reduce(|first, second| format!("{first}; {second}"));
         let waiting_for =
             waits.first().map(|wait| wait.site.clone()).or(self.slowest_site(&request.sites));
-        let duplicated = request.sites.iter().filter(|site| {
-            !state.has_ended()
-                && self.coordinator.site_connections.health(site).has_duplicate_gateway
-        });
-        let duplicate_notices: Vec<_> = duplicated.map(duplicate_gateway_notice).collect();
+        let sites = request.sites.iter().filter(|_| !state.has_ended());
+        let health = sites.map(|site| self.coordinator.site_connections.health(site));
+        let link_notices = Vec::from_iter(health.flat_map(|site| {
+            let duplicate =
+                site.has_duplicate_gateway.then(|| duplicate_gateway_notice(&site.name));
+            duplicate.into_iter().chain(site.lossy_link.map(|link| link.describe(&site.name)))
+        }));
         let family = cohort.as_ref().map(|cohort| cohort.family()).or(request.analysis.family);
         Ok(ScanStatus {
             model: Analysis { family, ..request.analysis.clone() }.to_string(),
@@ -586,7 +588,7 @@ impl RequestHandler<'_> {
             id: scan.id,
             analyst: scan.analyst,
             priority: scan.priority,
-            notices: [notices, duplicate_notices].concat(),
+            notices: [notices, link_notices].concat(),
             name: request.labels.name.clone(),
             approvals,
             archives: archives.unwrap_or_default(),

@@ -297,6 +297,32 @@ pub struct SiteHealth {
     pub useful_uploads: u64,
     /// The number of bytes received from the site, since the coordinator started.
     pub bytes_up: u64,
+    /// Describes the site's link, if lost packets have lately held it back.
+    pub lossy_link: Option<LossyLink>,
+}
+
+/// A link between a site and a coordinator that loses packets.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LossyLink {
+    /// How many of a thousand packets one of its ends sends again. Behind a proxy, neither may see that.
+    pub resent_per_mille: u16,
+    /// The number of connections over which it spreads its messages.
+    pub connections: u16,
+}
+
+impl LossyLink {
+    /// Says what is wrong with the link of `site`.
+    pub fn describe(self, site: &SiteName) -> String {
+        let share = match self.resent_per_mille {
+            0 => String::new(),
+            resent => format!("{:.1}% of its ", f64::from(resent) / 10.0),
+        };
+        let remedy = match self.connections {
+            ..=1 => "has only one connection".into(),
+            count => format!("makes up for that with {count} connections"),
+        };
+        format!("the link of site {site} loses {share}packets, which can slow scans, and {remedy}")
+    }
 }
 
 impl SiteHealth {

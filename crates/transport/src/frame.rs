@@ -13,21 +13,26 @@ use crate::link::SharedCharge;
 pub(crate) const PREFIX_BYTES: usize = 4;
 /// The length prefix that marks a heartbeat. No message follows it.
 pub(crate) const HEARTBEAT_PREFIX: [u8; PREFIX_BYTES] = [0xff; PREFIX_BYTES];
-/// The prefix that asks the peer to [make way](crate::Sender::make_way). No message follows it either.
-pub(crate) const MAKE_WAY_PREFIX: [u8; PREFIX_BYTES] = [0xfd, 0xff, 0xff, 0xff];
-/// The prefix that marks a piece of a frame that gives way. The first piece goes on with that frame's own prefix.
-/// Each then has the next [`PIECE_BYTES`] of the message, or what is left of it.
-pub(crate) const PIECE_PREFIX: [u8; PREFIX_BYTES] = [0xfe, 0xff, 0xff, 0xff];
-/// Derived: 100 Mbit/s carry this in under 3 ms.
-pub(crate) const PIECE_BYTES: usize = 32 << 10;
-/// A frame of up to this size never gives way. Derived: it delays others no more than two pieces do.
-const MAX_SHORT_BYTES: usize = 2 * PIECE_BYTES;
+
+/// Says which messages may overtake a frame, and which it may overtake. Only a [striped](crate::TlsDialer::striped)
+/// link makes use of that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Precedence {
+    /// It keeps its order among the frames of this kind.
+    #[default]
+    InOrder,
+    /// It may arrive before or after any other, and waits for none that is not urgent too.
+    Urgent,
+    /// It may arrive before or after any other. It lets shorter ones pass, and is slowed while its link
+    /// [makes way](crate::Sender::make_way).
+    GivesWay,
+}
 
 /// An encoded message, which can be sent on any number of links. Clones share the bytes.
 #[derive(Clone)]
 pub struct Frame {
     encoded: Arc<Encoded>,
-    pub(crate) gives_way: bool,
+    pub(crate) precedence: Precedence,
 }
 
 struct Encoded {
@@ -48,18 +53,14 @@ impl Frame {
         // A length that does not fit is far beyond the backlog limit, and so is never written.
         let length = (bytes.len() - PREFIX_BYTES) as u32;
         bytes[..PREFIX_BYTES].copy_from_slice(&length.to_le_bytes());
-        Self::of_bytes(bytes)
-    }
-
-    pub(crate) fn of_bytes(bytes: Vec<u8>) -> Self {
         let encoded = Arc::new(Encoded { bytes, charge: SharedCharge::default() });
-        Self { encoded, gives_way: false }
+        Self { encoded, precedence: Precedence::InOrder }
     }
 
-    /// Lets later messages overtake this one if it is long, while its link [makes way](crate::Sender::make_way).
+    /// Returns the frame with another precedence.
     #[must_use]
-    pub fn giving_way(self) -> Self {
-        Self { gives_way: self.size_bytes() > MAX_SHORT_BYTES, ..self }
+    pub fn with(self, precedence: Precedence) -> Self {
+        Self { precedence, ..self }
     }
 
     /// Returns the frame's size on the wire, including its length prefix.

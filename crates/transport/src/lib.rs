@@ -1,7 +1,8 @@
 //! Connects nodes by links, which carry length-prefixed postcard messages and heartbeats over any
 //! byte stream.
 //!
-//! Real nodes use mutual TLS 1.3 with pinned keys, through [`listen`] and [`TlsDialer`]. All timing
+//! Real nodes use mutual TLS 1.3 with pinned keys, through [`listen`] and [`TlsDialer`]. A link between a
+//! site and a coordinator is [striped](TlsDialer::striped), and so may have several connections. All timing
 //! uses `tokio::time`, so tests can run the same links over in-memory pipes on a paused clock.
 //!
 //! # Example
@@ -35,16 +36,20 @@ mod live;
 mod net;
 mod other_protocol;
 mod proxy;
+mod socket;
+mod striping;
 mod task;
 mod tls;
 
 pub use connection_limit::{ConnectionLimit, ConnectionUse};
 pub use error::LinkError;
 pub use exchange::{CharterExchange, KeyStanding};
-pub use frame::Frame;
+pub use frame::{Frame, Precedence};
 pub use handshake::{HandshakeError, handshake, request_health};
 pub use heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT};
-pub use link::{Link, MemoryBudget, MemoryPool, Receiver, Reservation, Sender, SharedCharge};
+pub use link::{
+    Link, MemoryBudget, MemoryPool, PacketLoss, Receiver, Reservation, Sender, SharedCharge,
+};
 pub use live::Live;
 pub use net::{Dial, HandshakeObserver, Listener, TlsDialer, UnexpectedKey, listen};
 pub use other_protocol::OtherProtocol;

@@ -13,6 +13,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+use crate::link::MoreConnections;
+use crate::socket::Socket;
+use crate::striping::StripedLinks;
 use crate::tls::{self, KeyFilter, RefusedKey};
 use crate::{AbortOnDrop, CharterExchange, KeyStanding, Link, Live, ProxyRules, exchange, spawn};
 
@@ -105,12 +108,13 @@ impl UnexpectedKey {
 pub struct TlsDialer {
     identity: Live<Identity>,
     proxy: ProxyRules,
+    is_striped: bool,
 }
 
 impl TlsDialer {
     /// Creates a dialler that authenticates itself as `identity`, and connects directly.
     pub fn new(identity: impl Into<Live<Identity>>) -> Self {
-        Self { identity: identity.into(), proxy: ProxyRules::default() }
+        Self { identity: identity.into(), proxy: ProxyRules::default(), is_striped: false }
     }
 
     /// Makes the dialler follow these rules. It is for links that leave the institution.
@@ -118,11 +122,20 @@ impl TlsDialer {
         Self { proxy, ..self }
     }
 
+    /// Makes the dialler ask for striped links, which it gets from a [striped](Listener::striped) listener.
+    ///
+    /// On such a link short messages overtake long ones, as far as their [`Precedence`](crate::Precedence) allows.
+    /// If lost packets hold it back, it opens further connections to the same address, and spreads its messages
+    /// over them.
+    pub fn striped(self) -> Self {
+        Self { is_striped: true, ..self }
+    }
+
     /// Opens a TCP connection, and runs `talk` on it within the time limit of a handshake.
     fn open<T, F: Future<Output = io::Result<T>> + Send>(
         &self,
         address: &str,
-        talk: impl FnOnce(TcpStream, Arc<Identity>) -> F + Send + 'static,
+        talk: impl FnOnce((TcpStream, Socket), Arc<Identity>) -> F + Send + 'static,
     ) -> BoxFuture<'static, io::Result<T>> {
         let (address, identity) = (address.to_owned(), self.identity.get());
         let proxy = self.proxy.clone();
@@ -133,8 +146,8 @@ impl TlsDialer {
                     Some(tunnel) => tunnel,
                     None => TcpStream::connect(&address).await?,
                 };
-                stream.set_nodelay(true)?;
-                talk(stream, identity).await
+                let socket = Socket::of(&stream)?;
+                talk((stream, socket), identity).await
             });
             outcome.await.map_err(|error| match proxy.describe(&address) {
                 Some(proxy) => dial_error(error, &format!("{address} through {proxy}")),
@@ -146,7 +159,24 @@ impl TlsDialer {
 
 impl Dial for TlsDialer {
     fn dial(&self, address: &str, peer: PublicKey) -> BoxFuture<'static, io::Result<Link>> {
-        self.open(address, async move |stream, own| tls::connect(stream, &own, peer).await)
+        if !self.is_striped {
+            return self.open(address, async move |(stream, _), own| {
+                tls::connect(stream, &own, peer).await
+            });
+        }
+        let (dialer, same_address) = (self.clone(), address.to_owned());
+        self.open(address, async move |stream, own| {
+            // The link belongs to the key that opened it, even after that has been rotated.
+            let dialer = Self { identity: Identity::clone(&own).into(), ..dialer };
+            let more = |id| {
+                MoreConnections::Dialled(Box::new(move || {
+                    dialer.open(&same_address, async move |stream, own| {
+                        tls::join(stream, &own, peer, id).await
+                    })
+                }))
+            };
+            tls::connect_striped(stream, &own, peer, more).await
+        })
     }
 
     fn exchange(
@@ -156,7 +186,7 @@ impl Dial for TlsDialer {
         root: Digest,
         text: String,
     ) -> BoxFuture<'static, io::Result<KeyStanding>> {
-        self.open(address, async move |stream, own| {
+        self.open(address, async move |(stream, _), own| {
             let stream = tls::connect_for_exchange(stream, &own, peer).await?;
             exchange::request(stream, root, &text).await
         })
@@ -194,6 +224,7 @@ pub struct Listener {
     socket: TcpListener,
     observer: HandshakeObserver,
     exchange: Option<Arc<CharterExchange>>,
+    striped_links: Option<Arc<StripedLinks>>,
 }
 
 /// Is shown the outcome of each TLS handshake.
@@ -209,13 +240,20 @@ impl Listener {
     pub async fn bind(address: &str) -> io::Result<Self> {
         let listener = TcpListener::bind(address).await;
         let socket = listener.map_err(|error| in_context(error, "cannot listen on", address))?;
-        Ok(Self { socket, observer: Arc::new(|_| ()), exchange: None })
+        Ok(Self { socket, observer: Arc::new(|_| ()), exchange: None, striped_links: None })
     }
 
     /// Also serves exchanges of charters, which are open to any key.
     #[must_use]
     pub fn with_exchange(self, exchange: CharterExchange) -> Self {
         Self { exchange: Some(exchange.into()), ..self }
+    }
+
+    /// Gives [striped](TlsDialer::striped) links to the peers that ask for them. Beyond their first connections,
+    /// they may have `max_extra_connections` between them.
+    #[must_use]
+    pub fn striped(self, max_extra_connections: usize) -> Self {
+        Self { striped_links: Some(StripedLinks::new(max_extra_connections).into()), ..self }
     }
 
     /// Shows `observer` the outcome of each TLS handshake.
@@ -278,10 +316,11 @@ impl Listener {
             }
             let (identity, allowed, links) = (identity.get(), allowed.clone(), links.clone());
             let (observer, exchange) = (self.observer.clone(), self.exchange.clone());
+            let striped_links = self.striped_links.clone();
             pending.push_back(spawn(async move {
                 let link = with_timeout(async {
-                    stream.set_nodelay(true)?;
-                    tls::accept(stream, &identity, allowed, exchange).await
+                    let striping = striped_links.zip(Some(Socket::of(&stream)?));
+                    tls::accept(stream, &identity, allowed, exchange, striping).await
                 });
                 let Some(link) = link.await.transpose() else { return };
                 observer(&link);

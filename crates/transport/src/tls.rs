@@ -19,8 +19,12 @@ use rustls::{
     Error, PeerIncompatible, ServerConfig, SignatureAlgorithm, SignatureScheme,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio_rustls::client::TlsStream;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
+use crate::link::{Connection, MoreConnections};
+use crate::socket::Socket;
+use crate::striping::{JOIN_PROTOCOL, LINK_PROTOCOL, LinkId, StripedLinks, link_id};
 use crate::{CharterExchange, Link, UnexpectedKey, exchange};
 
 /// Decides whether a key may connect. It is called at every TLS handshake, so its answers may
@@ -44,13 +48,60 @@ pub(crate) async fn connect(
     identity: &Identity,
     peer: PublicKey,
 ) -> io::Result<Link> {
+    Ok(Link::over(open(stream, identity, peer, None, &[]).await?, peer))
+}
+
+/// Does the same for a striped link, which gets its further connections from `more`.
+pub(crate) async fn connect_striped(
+    (stream, socket): (impl AsyncRead + AsyncWrite + Unpin + Send + 'static, Socket),
+    identity: &Identity,
+    peer: PublicKey,
+    more: impl FnOnce(LinkId) -> MoreConnections,
+) -> io::Result<Link> {
+    let stream = open(stream, identity, peer, Some(LINK_PROTOCOL), &[]).await?;
+    let (_, tls) = stream.get_ref();
+    if tls.alpn_protocol().is_none() {
+        return Ok(Link::over(stream, peer));
+    }
+    let more = more(link_id(tls)?);
+    let first = Connection { stream: Box::pin(stream), count_packets: socket.for_striping() };
+    Ok(Link::striped(first, more, peer))
+}
+
+/// Does the same for a further connection of the striped link `id`.
+pub(crate) async fn join(
+    (stream, socket): (impl AsyncRead + AsyncWrite + Unpin + Send + 'static, Socket),
+    identity: &Identity,
+    peer: PublicKey,
+    id: LinkId,
+) -> io::Result<Connection> {
+    let stream = open(stream, identity, peer, Some(JOIN_PROTOCOL), &id).await?;
+    match stream.get_ref().1.alpn_protocol() {
+        Some(_) => {
+            Ok(Connection { stream: Box::pin(stream), count_packets: socket.for_striping() })
+        }
+        None => Err(io::Error::other("it has no striped links")),
+    }
+}
+
+/// Offers `protocol`, sends `greeting`, and returns the stream once the server has accepted this end.
+async fn open<S: AsyncRead + AsyncWrite + Unpin>(
+    stream: S,
+    identity: &Identity,
+    peer: PublicKey,
+    protocol: Option<&[u8]>,
+    greeting: &[u8],
+) -> io::Result<TlsStream<BufReader<S>>> {
     let pin = KeyPin::new(Arc::new(move |key| *key == peer));
-    let config = client_config(pin.clone(), certified_key(identity))?;
+    let mut config = client_config(pin.clone(), certified_key(identity))?;
+    Arc::make_mut(&mut config).alpn_protocols.extend(protocol.map(Vec::from));
     let handshake = async {
         let mut stream =
             TlsConnector::from(config).connect(server_name(), buffered(stream)).await?;
+        stream.write_all(greeting).await?;
+        stream.flush().await?;
         match stream.read_u8().await? {
-            KEY_ACCEPTED => Ok(Link::over(stream, peer)),
+            KEY_ACCEPTED => Ok(stream),
             _ => Err(io::Error::other("it runs another version of cofit")),
         }
     };
@@ -80,16 +131,20 @@ fn server_name() -> ServerName<'static> {
 }
 
 /// Runs the server's side of the TLS handshake, and returns a link with any key that `allowed` accepts.
-/// A client that asks for an `exchange` is served that instead, whatever its key.
+/// A client that asks for an `exchange` is served that instead, whatever its key. With `striping`, it may
+/// also ask for a striped link, or join one.
 pub(crate) async fn accept(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     identity: &Identity,
     allowed: KeyFilter,
     exchange: Option<Arc<CharterExchange>>,
+    striping: Option<(Arc<StripedLinks>, Socket)>,
 ) -> io::Result<Option<Link>> {
     let start = LazyConfigAcceptor::new(Default::default(), buffered(stream)).await?;
-    let asks = start.client_hello().alpn().is_some_and(|names| names.eq([exchange::PROTOCOL_NAME]));
-    if let Some(exchange) = exchange.filter(|_| asks) {
+    let asks_for = |name: &[u8]| start.client_hello().alpn().is_some_and(|names| names.eq([name]));
+    let protocol = [LINK_PROTOCOL, JOIN_PROTOCOL].into_iter().find(|name| asks_for(name));
+    let striping = striping.zip(protocol);
+    if let Some(exchange) = exchange.filter(|_| asks_for(exchange::PROTOCOL_NAME)) {
         let pin = KeyPin::new(Arc::new(|_| true));
         let mut config = server_config(pin.clone(), certified_key(identity))?;
         Arc::make_mut(&mut config).alpn_protocols = vec![exchange::PROTOCOL_NAME.into()];
@@ -97,13 +152,36 @@ pub(crate) async fn accept(
         return exchange.serve(stream, pin.accepted()?).await.map(|()| None);
     }
     let pin = KeyPin::new(allowed);
-    let config = server_config(pin.clone(), certified_key(identity))?;
+    let mut config = server_config(pin.clone(), certified_key(identity))?;
+    Arc::make_mut(&mut config)
+        .alpn_protocols
+        .extend(striping.as_ref().map(|(_, name)| name.to_vec()));
     let handshake = async {
         let mut stream = start.into_stream(config).await?;
         let peer = pin.accepted()?;
+        let mut joining = None;
+        if let Some(((links, _), JOIN_PROTOCOL)) = &striping {
+            let mut id = LinkId::default();
+            stream.read_exact(&mut id).await?;
+            joining = Some(links.admit(peer, id)?);
+        }
         stream.write_u8(KEY_ACCEPTED).await?;
         stream.flush().await?;
-        Ok(Some(Link::over(stream, peer)))
+        let Some(((links, socket), _)) = striping else {
+            return Ok(Some(Link::over(stream, peer)));
+        };
+        let (id, count) = (link_id(stream.get_ref().1)?, socket.for_striping());
+        let (link, permit) = joining.unzip();
+        // The connection holds its permit for as long as it is counted.
+        let count_packets = Box::new(move || (count(), &permit).0);
+        let connection = Connection { stream: Box::pin(stream), count_packets };
+        Ok(match link {
+            Some(link) => {
+                link.send(connection);
+                None
+            }
+            None => Some(Link::striped(connection, links.register(peer, id), peer)),
+        })
     };
     handshake.await.map_err(|error| match pin.refused() {
         Some(key) => wrong_key(format!("its key {key} is not allowed here")),
@@ -320,13 +398,41 @@ mod tests {
             let (near, far) = duplex(4096);
             let (dialled, accepted) = tokio::join!(
                 connect(near, &client, expected.public()),
-                accept(far, &server, only(allowed), None)
+                accept(far, &server, only(allowed), None, None)
             );
             for error in [dialled.err(), accepted.err()].map(|error| error.unwrap().to_string()) {
                 assert!(error.starts_with("wrong key"), "{error}");
                 assert!(error.contains(&culprit.public().to_string()), "{error}");
             }
         }
+    }
+
+    #[tokio::test]
+    async fn a_connection_joins_only_its_own_keys_link_and_only_while_there_is_room() {
+        let [server, client, other] = [1, 2, 3].map(|seed| Identity::from_seed([seed; 32]));
+        let (links, id) = (Arc::new(StripedLinks::new(1)), [7; 16]);
+        let MoreConnections::Accepted(mut joined) = links.register(client.public(), id) else {
+            unreachable!()
+        };
+        let joins = async |who: &Identity, allowed: &Identity, id| {
+            let (near, far) = duplex(4096);
+            let striping = Some((links.clone(), Socket::NONE));
+            let (dialled, accepted) = tokio::join!(
+                join((near, Socket::NONE), who, server.public(), id),
+                accept(far, &server, only(allowed), None, striping)
+            );
+            assert_eq!(dialled.is_ok(), matches!(accepted, Ok(None)));
+            dialled.is_ok()
+        };
+        assert!(!joins(&other, &other, id).await, "another member");
+        assert!(!joins(&client, &other, id).await, "a revoked key");
+        assert!(!joins(&client, &client, [8; 16]).await, "another link");
+        assert!(joins(&client, &client, id).await);
+        assert!(!joins(&client, &client, id).await, "beyond the limit");
+        drop(joined.recv().await);
+        assert!(joins(&client, &client, id).await);
+        drop(joined);
+        assert!(!joins(&client, &client, id).await, "a link that has ended");
     }
 
     #[tokio::test]
@@ -341,7 +447,7 @@ mod tests {
             let (near, far) = duplex(4096);
             let dialling = TlsConnector::from(config).connect("cofit".try_into().unwrap(), near);
             let (_stream, accepted) =
-                tokio::join!(dialling, accept(far, &server, only(&client), None));
+                tokio::join!(dialling, accept(far, &server, only(&client), None, None));
             assert_eq!(accepted.is_ok(), admitted);
         }
     }

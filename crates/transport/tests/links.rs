@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cofit_masking::Identity;
-use cofit_transport::{Frame, HEARTBEAT_INTERVAL, Link, LinkError, SILENCE_TIMEOUT, spawn};
+use cofit_transport::{HEARTBEAT_INTERVAL, Link, LinkError, SILENCE_TIMEOUT, spawn};
 use serde_bytes::ByteBuf;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::time::{Instant, advance, sleep, timeout};
@@ -38,102 +38,6 @@ async fn heartbeats_keep_an_idle_link_alive() {
     a.sender.send(&9u8);
     assert_eq!(b.receiver.recv().await, Ok(()));
     assert_eq!((b.receiver.recv().await, b.receiver.last_frame_bytes()), (Ok(9u8), 5));
-}
-
-/// Returns a message in which a misplaced piece would show.
-fn counting(count: usize) -> ByteBuf {
-    ByteBuf::from(Vec::from_iter((0..count).map(|at| (at % 251) as u8)))
-}
-
-fn giving_way(count: usize) -> Frame {
-    Frame::of(&counting(count)).giving_way()
-}
-
-#[tokio::test(start_paused = true)]
-async fn only_long_messages_give_way_and_they_still_arrive_after_a_close() {
-    let (a, mut b) = two_links();
-    a.sender.make_way();
-    // With its length, the second is a whole number of pieces.
-    let long = [MIB, MIB - 3, MIB - 2, MIB - 4];
-    long.into_iter().chain([1]).for_each(|length| a.sender.send_frame(&giving_way(length)));
-    [2 * MIB, 2].iter().for_each(|&length| a.sender.send(&counting(length)));
-    a.sender.close();
-    for length in [1, 2 * MIB, 2].into_iter().chain(long) {
-        assert!(b.receiver.recv().await == Ok(counting(length)), "{length}");
-    }
-    assert_eq!(b.receiver.recv::<()>().await, Err(LinkError::Closed));
-    assert_eq!(a.sender.backlog_bytes(), 0);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_peer_makes_way_within_a_message_and_only_for_a_while() {
-    let (a, mut b) = two_links();
-    b.sender.make_way();
-    for expected in [[5, MIB], [MIB, 5]] {
-        sleep(Duration::from_millis(1)).await;
-        a.sender.send_frame(&giving_way(MIB));
-        sleep(Duration::from_millis(100)).await;
-        assert!(a.sender.backlog_bytes() < MIB);
-        a.sender.send(&counting(5));
-        for length in expected {
-            assert!(b.receiver.recv().await == Ok(counting(length)), "{length}");
-        }
-        sleep(MINUTE).await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_pace_follows_any_rate_and_holds_no_message_for_long() {
-    for (length, pause_ms) in [(MIB, 300), (MIB, 10), (50 * MIB, 3000)] {
-        let ((a, mut b), began) = (two_links(), Instant::now());
-        let _sending = spawn(async move {
-            let frame = Frame::of(&bytes(length)).giving_way();
-            for step in 0..6000 {
-                a.sender.make_way();
-                if step % pause_ms == 0 {
-                    a.sender.send_frame(&frame);
-                }
-                sleep(Duration::from_millis(1)).await;
-            }
-        });
-        for sent_ms in (0..3001).step_by(pause_ms) {
-            assert_eq!(b.receiver.recv::<ByteBuf>().await.unwrap().len(), length);
-            let waited_ms = began.elapsed().as_millis() as usize - sent_ms;
-            assert!((pause_ms / 3..2300).contains(&waited_ms), "{waited_ms} of {pause_ms}");
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn short_messages_that_fill_a_link_do_not_starve_a_long_one() {
-    let ((a, mut from), (mut b, mut to)) = (link_and_raw_peer(), link_and_raw_peer());
-    let _relay = spawn(async move {
-        let mut buffer = [0; 1000];
-        while let Ok(count @ 1..) = from.read(&mut buffer).await {
-            sleep(Duration::from_millis(1)).await;
-            to.write_all(&buffer[..count]).await.unwrap();
-        }
-    });
-    a.sender.make_way();
-    a.sender.send_frame(&giving_way(MIB));
-    (0..50).for_each(|_| a.sender.send(&bytes(20_000)));
-    let mut overtaking = 0;
-    while b.receiver.recv::<ByteBuf>().await.unwrap().len() == 20_000 {
-        overtaking += 20_000;
-        a.sender.make_way();
-        a.sender.send(&bytes(20_000));
-    }
-    assert!((MIB / 2..2 * MIB).contains(&overtaking), "{overtaking}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_message_in_pieces_is_held_to_the_frame_limit() {
-    let (a, mut b) = two_links();
-    b.receiver.set_frame_limit(MIB);
-    a.sender.make_way();
-    a.sender.send_frame(&giving_way(MIB));
-    let refused = LinkError::TooLarge { bytes: MIB + 3, limit: MIB };
-    assert_eq!(b.receiver.recv::<ByteBuf>().await, Err(refused));
 }
 
 #[tokio::test(start_paused = true)]

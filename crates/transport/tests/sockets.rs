@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 
 use cofit_masking::Identity;
-use cofit_transport::{Dial, Link, LinkError, Listener, TlsDialer};
+use cofit_transport::{Dial, Frame, Link, LinkError, Listener, Precedence, TlsDialer};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -40,6 +40,27 @@ async fn pinned_peers_exchange_messages_and_a_closing_link_is_flushed() {
     drop(server);
     assert_eq!(client.receiver.recv::<String>().await.unwrap(), "goodbye");
     assert_eq!(client.receiver.recv::<String>().await, Err(LinkError::Closed));
+}
+
+#[tokio::test]
+async fn a_link_is_striped_only_if_both_ends_ask_for_that() {
+    for (dialler_asks, listener_offers) in [(true, true), (true, false), (false, true)] {
+        let listener = Listener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.address().unwrap().to_string();
+        let listener = if listener_offers { listener.striped(0) } else { listener };
+        let mut links = listener.serve(identity(SERVER), Arc::new(|_| true));
+        let dialer = TlsDialer::new(identity(CLIENT));
+        let dialer = if dialler_asks { dialer.striped() } else { dialer };
+        let client = dialer.dial(&address, identity(SERVER).public()).await.unwrap();
+        let mut server = links.recv().await.unwrap();
+        client.sender.send_frame(&Frame::of(&"x".repeat(3 << 20)).with(Precedence::GivesWay));
+        client.sender.send("short");
+        let first = server.receiver.recv::<String>().await.unwrap();
+        assert_eq!(first == "short", dialler_asks && listener_offers);
+        server.receiver.recv::<String>().await.unwrap();
+        drop(client);
+        assert_eq!(server.receiver.recv::<String>().await, Err(LinkError::Closed));
+    }
 }
 
 #[tokio::test]

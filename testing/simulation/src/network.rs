@@ -23,10 +23,6 @@ use crate::{InjectedBug, lock};
 
 /// The length prefix that marks a heartbeat, which has no body.
 const HEARTBEAT: u32 = u32::MAX;
-/// The one that marks a piece of a long message. No simulated round is that long.
-const PIECE: u32 = u32::MAX - 1;
-/// The one that asks the peer to make way for a look-up. It has no body either.
-const MAKE_WAY: u32 = u32::MAX - 2;
 
 pub(crate) struct SimulatedNetwork {
     pub conditions: watch::Sender<Conditions>,
@@ -181,11 +177,6 @@ impl OneWayChannel {
             let mut unsent = Vec::new();
             while let Ok(length) = input.read_u32_le().await {
                 let mut frame = length.to_le_bytes().to_vec();
-                assert_ne!(length, PIECE, "the simulated network cannot carry pieces");
-                if length == MAKE_WAY {
-                    drop(in_flight.send((Instant::now(), frame)));
-                    continue;
-                }
                 let is_message = length != HEARTBEAT && !std::mem::take(&mut is_handshake);
                 if length != HEARTBEAT {
                     frame.resize(4 + length as usize, 0);

@@ -427,6 +427,14 @@ fn site(coordinator: &str, health: &SiteHealth, findings: &mut Findings) {
             ),
         }
     }
+    if let Some(link) = health.lossy_link {
+        findings.warn(
+            "network",
+            format!("{coordinator} sees that {}", link.describe(&health.name)),
+            "have that site's network staff find the loss, and let its gateway open 64 connections \
+             to the coordinator",
+        );
+    }
     let (state, remedy) = match health {
         SiteHealth { has_disk_error: true, .. } => (
             "cannot use its disk",

@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use cofit_core::{SiteName, SiteSet};
 use cofit_protocol::CharterChain;
-use cofit_protocol::analyst::SiteHealth;
+use cofit_protocol::analyst::{LossyLink, SiteHealth};
 use cofit_protocol::room::Room;
 use cofit_protocol::site::{
     AnyId, FromSite, GatewayInstance, GatewayRole, MissingChunks, Reply, ToSite,
 };
-use cofit_transport::{Frame, Link, LinkError, OtherProtocol, Reservation, Sender};
+use cofit_transport::{Frame, Link, LinkError, OtherProtocol, PacketLoss, Reservation, Sender};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
@@ -458,6 +458,12 @@ impl SiteConnections {
             }),
             useful_uploads: counters.useful_uploads.load(Relaxed),
             bytes_up: counters.bytes_up.load(Relaxed),
+            lossy_link: connection.and_then(|it| it.sender.packet_loss()).map(
+                |PacketLoss { resent_per_mille, connections }| LossyLink {
+                    resent_per_mille,
+                    connections,
+                },
+            ),
         }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cofit_core::SiteName;
 use cofit_protocol::room::RowRoom;
 use cofit_protocol::site::{AnyId, DeclineReason, Reply, Resumption, ToSite};
-use cofit_transport::{Frame, Reservation};
+use cofit_transport::{Frame, Precedence, Reservation};
 use tokio::sync::mpsc;
 
 use super::connections::{RoutedReply, SiteConnection, SiteConnections};
@@ -116,13 +116,15 @@ impl Exchange {
     }
 
     pub(crate) fn broadcast(&self, message: &ToSite) {
-        let mut frame = Frame::of(message);
         let is_batch = matches!(*self.purpose, Purpose::Job { queue: Some(Queue::Batches(_)), .. });
+        // A total answers the sites' uploads, and only the job's end can follow it before their next.
+        let frame = Frame::of(message).with(match message {
+            ToSite::Total { .. } if is_batch && !self.is_for_look_up => Precedence::GivesWay,
+            ToSite::Total { .. } => Precedence::Urgent,
+            _ => Precedence::InOrder,
+        });
         if self.is_for_look_up {
             self.connections.iter().for_each(|connection| connection.sender.make_way());
-        } else if is_batch && matches!(message, ToSite::Total { .. }) {
-            // Only the job's end can follow a total before the sites have answered it.
-            frame = frame.giving_way();
         }
         self.connections.iter().for_each(|connection| connection.sender.send_frame(&frame));
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cofit_protocol::site::{AnyId, FromSite, PairStatus, Reply};
-use cofit_transport::{AbortOnDrop, Frame, Reservation, Sender, spawn};
+use cofit_transport::{AbortOnDrop, Frame, Precedence, Reservation, Sender, spawn};
 use metrics::counter;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{sleep, timeout};
@@ -60,18 +60,14 @@ impl AuditedSender {
 
     /// Writes a description of `message` to the audit log, and sends it only if that succeeded.
     pub(super) fn send(&self, message: &FromSite) {
-        self.send_as(message, |frame| frame);
+        self.send_with(Precedence::InOrder, message);
     }
 
-    /// Does the same for a message that others may [overtake](Frame::giving_way).
-    pub(super) fn send_giving_way(&self, message: &FromSite) {
-        self.send_as(message, Frame::giving_way);
-    }
-
-    fn send_as(&self, message: &FromSite, mark: fn(Frame) -> Frame) {
+    /// Does the same for a message that need not keep its order.
+    pub(super) fn send_with(&self, precedence: Precedence, message: &FromSite) {
         if self.audit(&describe(message)) {
             update_metrics(message);
-            let frame = mark(Frame::of(message));
+            let frame = Frame::of(message).with(precedence);
             let reservation = self.link.reserve(frame.size_bytes());
             self.logged.send((frame, reservation)).ok();
         }

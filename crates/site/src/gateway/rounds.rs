@@ -10,7 +10,7 @@ use cofit_fitting::job_stage::JobStage;
 pub(super) use cofit_fitting::rounds::PendingTotal;
 use cofit_fitting::rounds::{JobLink, Rounds};
 use cofit_protocol::site::{FromSite, Reply};
-use cofit_transport::Reservation;
+use cofit_transport::{Precedence, Reservation};
 use futures::future::BoxFuture;
 
 use super::audit::AuditedSender;
@@ -77,10 +77,12 @@ impl JobLink for AuditedJobLink {
     fn reply(&self, reply: Reply) {
         let id = self.stage.note_reply(&reply);
         // The job's next upload waits for this one's total.
-        match self.gives_way.load(Relaxed) && matches!(reply, Reply::Upload { .. }) {
-            true => self.sender.send_giving_way(&FromSite::Reply(id.into(), reply)),
-            false => self.sender.reply(id, reply),
-        }
+        let precedence = match reply {
+            Reply::Upload { .. } if self.gives_way.load(Relaxed) => Precedence::GivesWay,
+            Reply::Upload { .. } => Precedence::Urgent,
+            _ => Precedence::InOrder,
+        };
+        self.sender.send_with(precedence, &FromSite::Reply(id.into(), reply));
     }
 
     fn reserve(&self, bytes: usize) -> Reservation {

@@ -1,4 +1,4 @@
-//! Runs a link's background task, which reads frames, writes frames and sends heartbeats.
+//! Runs a plain link's background task, which reads frames, writes frames and sends heartbeats.
 
 use std::future::pending;
 use std::io;
@@ -7,12 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
-use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep, sleep_until};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep};
 
-use super::Reservation;
-use super::pacing::{Pace, PieceWriter};
 use super::queues::LinkQueues;
-use crate::frame::{HEARTBEAT_PREFIX, MAKE_WAY_PREFIX, PIECE_BYTES, PIECE_PREFIX, PREFIX_BYTES};
+use crate::frame::{HEARTBEAT_PREFIX, PREFIX_BYTES};
 use crate::{HEARTBEAT_INTERVAL, LinkError, SILENCE_TIMEOUT};
 
 pub(crate) const BUFFER_BYTES: usize = 64 << 10;
@@ -20,9 +18,9 @@ pub(crate) const BUFFER_BYTES: usize = 64 << 10;
 const LINK_BYTES: usize = 5 * BUFFER_BYTES;
 /// The most memory that is allocated on the strength of a frame's length prefix. Beyond it, the
 /// buffer grows only as the bytes arrive. It holds a worker's reply for one chunk of a week's scans.
-const MAX_PREALLOCATED_BYTES: usize = 8 << 20;
+pub(super) const MAX_PREALLOCATED_BYTES: usize = 8 << 20;
 /// How long a closed link may go on writing the messages that were already queued.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Moves frames between `stream` and `queues` until the link ends.
 pub(super) async fn run(stream: impl AsyncRead + AsyncWrite, queues: Arc<LinkQueues>) {
@@ -51,55 +49,32 @@ pub(super) async fn run(stream: impl AsyncRead + AsyncWrite, queues: Arc<LinkQue
 
 /// Returns a heartbeat timer that does not make up for missed ticks, so that a pause of this
 /// process counts as one tick.
-fn ticks() -> Interval {
+pub(super) fn ticks() -> Interval {
     let mut ticks = interval_at(Instant::now() + HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     ticks
 }
 
 async fn write_frames(mut output: impl AsyncWrite + Unpin, queues: &LinkQueues) -> io::Result<()> {
-    let (mut ticks, mut pieces) = (ticks(), PieceWriter::default());
+    let mut ticks = ticks();
     loop {
-        let due = pieces.due;
         tokio::select! {
             biased;
             frames = queues.take_outgoing() => {
-                let Some(mut frames) = frames else {
-                    let bytes = pieces.write_due(&mut output, Duration::ZERO).await?;
-                    queues.backlog_bytes.fetch_sub(bytes, Relaxed);
-                    return output.shutdown().await;
-                };
+                let Some(mut frames) = frames else { return output.shutdown().await };
                 // The runtime runs a task next after the one that woke it. Without this, messages from
                 // several ready tasks would each take a system call and a packet.
                 tokio::task::yield_now().await;
                 frames.append(&mut queues.take_more_outgoing());
-                for (frame, reservation) in frames {
-                    if frame.gives_way {
-                        pieces.push(frame, reservation);
-                    } else {
-                        output.write_all(frame.bytes()).await?;
-                        queues.backlog_bytes.fetch_sub(frame.size_bytes(), Relaxed);
-                    }
+                for (frame, _reservation) in frames {
+                    output.write_all(frame.bytes()).await?;
+                    queues.backlog_bytes.fetch_sub(frame.size_bytes(), Relaxed);
                 }
             }
-            () = async { sleep_until(due.unwrap_or_else(Instant::now)).await }, if due.is_some() => {}
             _ = ticks.tick() => output.write_all(&HEARTBEAT_PREFIX).await?,
-        }
-        if pieces.due.is_some() {
-            let piece_time = queues.pace(|pace, now| pace.piece_time(now));
-            let bytes = pieces.write_due(&mut output, piece_time).await?;
-            queues.backlog_bytes.fetch_sub(bytes, Relaxed);
         }
         output.flush().await?;
     }
-}
-
-/// A frame that is being read.
-struct Arriving {
-    /// The bytes that are still to come.
-    left: usize,
-    /// What has come, unless the link has ended.
-    message: Option<(Vec<u8>, Reservation)>,
 }
 
 struct FrameReader<'a, R> {
@@ -110,25 +85,10 @@ struct FrameReader<'a, R> {
 
 impl<R: AsyncRead + Unpin> FrameReader<'_, R> {
     async fn read_frames(mut self) -> Result<std::convert::Infallible, LinkError> {
-        let mut in_pieces = None;
         loop {
             match self.read_prefix().await? {
                 HEARTBEAT_PREFIX => {}
-                MAKE_WAY_PREFIX => _ = self.queues.pace(Pace::renew),
-                PIECE_PREFIX => {
-                    let frame = match in_pieces {
-                        Some(begun) => begun,
-                        None => {
-                            let prefix = self.read_prefix().await?;
-                            self.begin(prefix).await
-                        }
-                    };
-                    in_pieces = self.read_more(frame, PIECE_BYTES).await?;
-                }
-                prefix => {
-                    let frame = self.begin(prefix).await;
-                    self.read_more(frame, usize::MAX).await?;
-                }
+                prefix => self.read_frame(u32::from_le_bytes(prefix) as usize).await?,
             }
         }
     }
@@ -141,38 +101,26 @@ impl<R: AsyncRead + Unpin> FrameReader<'_, R> {
         Ok(prefix)
     }
 
-    /// Waits until there is room for the frame with this length prefix.
-    async fn begin(&mut self, prefix: [u8; PREFIX_BYTES]) -> Arriving {
-        let left = u32::from_le_bytes(prefix) as usize;
-        // Waiting here does not count as the peer's silence, because this node is the slow one.
-        let reservation = self.queues.wait_for_room(left).await;
-        let empty = || Vec::with_capacity(left.min(MAX_PREALLOCATED_BYTES));
-        Arriving { left, message: reservation.map(|reservation| (empty(), reservation)) }
-    }
-
-    /// Reads up to `max_bytes` of a frame. It delivers the frame if that is then whole, and returns it otherwise.
+    /// Waits until there is room for a frame of this length, and reads and delivers it.
     ///
     /// It reads on after the link has ended, since closing a socket with unread bytes resets it, which
     /// discards unsent messages.
-    async fn read_more(
-        &mut self,
-        Arriving { left, mut message }: Arriving,
-        max_bytes: usize,
-    ) -> Result<Option<Arriving>, LinkError> {
+    async fn read_frame(&mut self, length: usize) -> Result<(), LinkError> {
+        // Waiting here does not count as the peer's silence, because this node is the slow one.
+        let reservation = self.queues.wait_for_room(length).await;
+        let empty = || Vec::with_capacity(length.min(MAX_PREALLOCATED_BYTES));
+        let mut message = reservation.map(|reservation| (empty(), reservation));
         let queues = self.queues;
         let keep = |bytes: &[u8]| {
             // A link that exceeded its budget must not go on allocating while it closes.
             message.take_if(|_| queues.has_ended());
             message.iter_mut().for_each(|(message, _)| message.extend_from_slice(bytes));
         };
-        self.read(left.min(max_bytes), keep).await?;
-        if left > max_bytes {
-            return Ok(Some(Arriving { left: left - max_bytes, message }));
-        }
+        self.read(length, keep).await?;
         if let Some((message, reservation)) = message {
             queues.push_incoming(message, reservation);
         }
-        Ok(None)
+        Ok(())
     }
 
     /// Passes the next `left` bytes to `take` as they arrive, and fails if the peer stays silent.
@@ -207,7 +155,7 @@ impl<R: AsyncRead + Unpin> FrameReader<'_, R> {
     }
 }
 
-fn link_error(error: io::Error) -> LinkError {
+pub(super) fn link_error(error: io::Error) -> LinkError {
     match error.kind() {
         // TLS reports this when the peer disconnects without a `close_notify` alert.
         io::ErrorKind::UnexpectedEof => LinkError::Closed,

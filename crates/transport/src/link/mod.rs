@@ -3,8 +3,8 @@
 
 mod budget;
 mod driver;
-mod pacing;
 mod queues;
+mod striped;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,16 +16,20 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub(crate) use self::driver::BUFFER_BYTES;
-use crate::frame::{self, Frame, MAKE_WAY_PREFIX, PREFIX_BYTES};
+use crate::frame::{self, Frame, PREFIX_BYTES};
 use crate::{HEARTBEAT_INTERVAL, LinkError};
 pub use budget::{MemoryBudget, MemoryPool, Reservation, SharedCharge};
 use queues::LinkQueues;
+pub use striped::PacketLoss;
+pub(crate) use striped::{
+    Connection, CountPackets, MAX_CONNECTIONS, MoreConnections, PacketCounts,
+};
 
 /// A decoded message may take this much more memory than its link's frame limit.
 const DECODING_SLACK_BYTES: usize = 64 << 10;
 
-/// A two-way stream of messages to one authenticated peer. It keeps their order, unless one
-/// [gives way](Frame::giving_way).
+/// A two-way stream of messages to one authenticated peer. It keeps their order, unless they have another
+/// [`Precedence`](crate::Precedence).
 pub struct Link {
     /// The key that the peer has proved to hold.
     pub peer: PublicKey,
@@ -42,9 +46,21 @@ impl Link {
     ///
     /// Panics if it is called outside a Tokio runtime.
     pub fn over(stream: impl AsyncRead + AsyncWrite + Send + 'static, peer: PublicKey) -> Self {
+        Self::driven_by(|queues| driver::run(stream, queues), peer)
+    }
+
+    /// Starts a striped link.
+    pub(crate) fn striped(first: Connection, more: MoreConnections, peer: PublicKey) -> Self {
+        Self::driven_by(|queues| striped::run(first, more, queues), peer)
+    }
+
+    fn driven_by<F: Future<Output = ()> + Send + 'static>(
+        driver: impl FnOnce(Arc<LinkQueues>) -> F,
+        peer: PublicKey,
+    ) -> Self {
         let queues = Arc::new(LinkQueues::new());
         // The task is detached so that it can flush queued messages. It ends soon after the link.
-        tokio::spawn(driver::run(stream, queues.clone()));
+        tokio::spawn(driver(queues.clone()));
         let receiver = Receiver { queues: queues.clone(), last_frame_bytes: 0, last: None };
         Self { peer, sender: Sender { queues }, receiver }
     }
@@ -80,12 +96,15 @@ impl Sender {
         self.queues.push_outgoing(frame.clone());
     }
 
-    /// Has both ends spread out their messages that [give way](Frame::giving_way) for the next few seconds, so that
-    /// the others do not wait behind them.
+    /// Has both ends slow their messages that [give way](crate::Precedence::GivesWay), so that the others do not
+    /// wait behind them. That begins with the next message, and lasts for a few seconds.
     pub fn make_way(&self) {
-        if self.queues.pace(pacing::Pace::renew) {
-            self.queues.push_outgoing(Frame::of_bytes(MAKE_WAY_PREFIX.into()));
-        }
+        self.queues.must_make_way.store(true, Relaxed);
+    }
+
+    /// Describes the link's loss of packets, if that has lately held it back.
+    pub fn packet_loss(&self) -> Option<PacketLoss> {
+        self.queues.packet_loss()
     }
 
     /// Counts memory that the node keeps for this peer. The link ends if that exceeds its budget.

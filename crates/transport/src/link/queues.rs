@@ -3,15 +3,13 @@
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 use std::sync::{Mutex, MutexGuard};
 
 use tokio::sync::Notify;
-use tokio::time::Instant;
 
 use super::budget::{LinkUsage, Reservation, SharedCharge};
-use super::pacing::Pace;
-use crate::{Frame, LinkError};
+use crate::{Frame, LinkError, PacketLoss};
 
 /// The link ends if more than this is waiting to be written.
 const MAX_BACKLOG_BYTES: usize = 1 << 30;
@@ -40,12 +38,13 @@ pub(super) struct LinkQueues {
     pub(super) backlog_bytes: AtomicUsize,
     /// The number of heartbeat ticks that the reader has waited through since the last byte.
     pub(super) silent_ticks: AtomicU32,
+    pub(super) must_make_way: AtomicBool,
 }
 
 #[derive(Default)]
 struct QueueState {
     outgoing: Vec<(Frame, Reservation)>,
-    pace: Pace,
+    packet_loss: Option<PacketLoss>,
     incoming: VecDeque<(Vec<u8>, Reservation)>,
     incoming_bytes: usize,
     frame_limit: usize,
@@ -68,6 +67,7 @@ impl LinkQueues {
             usage: LinkUsage::default(),
             backlog_bytes: AtomicUsize::new(0),
             silent_ticks: AtomicU32::new(0),
+            must_make_way: AtomicBool::new(false),
         }
     }
 
@@ -101,7 +101,7 @@ impl LinkQueues {
         reservation
     }
 
-    pub(super) fn push_outgoing(&self, mut frame: Frame) {
+    pub(super) fn push_outgoing(&self, frame: Frame) {
         let memory_bytes = frame.size_bytes() + FRAME_OVERHEAD_BYTES;
         let reservation = self.reserve_shared(memory_bytes, frame.charge());
         let mut state = self.state();
@@ -114,15 +114,17 @@ impl LinkQueues {
             drop(state);
             return self.end(LinkError::Backlog);
         }
-        frame.gives_way = frame.gives_way && state.pace.count(bytes, Instant::now());
         state.outgoing.push((frame, reservation));
         drop(state);
         self.to_send.notify_one();
     }
 
-    /// Calls `visit` with the link's pace and the present time.
-    pub(super) fn pace<T>(&self, visit: impl FnOnce(&mut Pace, Instant) -> T) -> T {
-        visit(&mut self.state().pace, Instant::now())
+    pub(super) fn packet_loss(&self) -> Option<PacketLoss> {
+        self.state().packet_loss
+    }
+
+    pub(super) fn set_packet_loss(&self, loss: Option<PacketLoss>) {
+        self.state().packet_loss = loss;
     }
 
     /// Waits for frames to write, and takes them all. Returns `None` once the link has ended and
