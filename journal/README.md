@@ -146,6 +146,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [import](import.md) | How are files in any order matched to the list in bounded memory? |
 | [allele-matching](allele-matching.md) | Which variant, dosage and person is a record, and who is told of a doubt? |
 | [comparing-columns](comparing-columns.md) | How does one site's other unit or coding stop a scan, and what does that open? |
+| [doubted-scans](doubted-scans.md) | How are rows that a check has found wrong kept from passing for sound? |
 | [site-errors](site-errors.md) | How is one site's error found without showing its data, or blaming its ancestry? |
 | [reversed-alleles](reversed-alleles.md) | How do the sites find a variant at which one of them counts the other allele? |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What do the fixes since 0.5.0 cost a week and a paper? |

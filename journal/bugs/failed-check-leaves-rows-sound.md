@@ -1,20 +1,17 @@
 # Rows that a check has found wrong still export as sound
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the known issues.
 
 **How it showed.** The checks after a scan named a site whose cases and controls were exchanged. The scan was complete all the same, and its rows were exported with the status `OK`.
-Extreme inflation, a site's own components under another name, a swamped pool, and a conditioning variant that one site has set aside also get only a notice.
+A fit or a region of the same trait had not even a notice, and a scan whose checks were impossible looked like one that had passed.
 
-**Cause.** These checks run after the rows are published, and their only output is a notice. No reader of rows looks at it.
+**Cause.** These checks run after the rows are published, and their only output was a notice. No reader of rows looked at it.
 
-**Fix.** None has been tried in the program. A failed check should stop exports, reports and combinations until the site has confirmed its data or the analyst asks for those rows by name. Backups, retirement and `verify` must never wait for it.
+**Fix.** `DataError` lists the findings that make rows wrong, and a scan with one is `ScanRows::Doubted`. The one function that opens a scan's rows refuses it, unless `--accept-doubted` names it.
+A site remembers a finding until the data change or its operator confirms them. [The design](../doubted-scans.md) says which notices do not count, and why.
 
-## Known issue: Wrong answers, rank 10
+**Test.** `tests/e2e/test_doubted_scans.py`.
 
-**A scan in which the sites' checks have found exchanged cases, shuffled people or swapped alleles is still complete, and its wrong rows have the status `OK`.** Only a notice says so, and exports, reports and `meta` use the rows.
-
-**Meanwhile.** Read every scan's notices before you use its rows.
-
-**Shown by.** `test_rows_that_a_check_found_wrong_are_not_exported_as_sound`
+**Cost.** A false alarm needs an option, or a confirmation and a repeat of the scan. Each scan's checks hash the trait's column once more.

@@ -1,20 +1,16 @@
 # The web page and a study's report omit some results
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the web page.
 
 **How it showed.** A gene inside a fine-mapped locus showed no signals if the lead was over 100 kb away, and nothing said why signals were absent or which command finds them.
-A study's `index.html` had no gene tests. Strata looked alike in the list of scans, and the genes of `synth --genes` clashed with those of its gene file.
+A study's `index.html` had no gene tests, and strata looked alike in the list of scans.
 
-**Cause.** The page seeks a lead near the gene, although loci reach 500 kb. The other parts were never written.
+**Cause.** The page sought a lead near the gene, although loci reach 500 kb. The other parts were never written.
 
-**Fix.** None has been tried in the program. The page should seek the locus that holds the gene.
+**Fix.** A region without a lead shows the locus that holds its middle variant, and a locus without signals names the command. The list gives a scan's study, and the report lists the significant genes.
 
-## Known issue: Smaller broken promises, rank 78
+**Test.** `test_reports_show_the_gene_tests_of_complete_scans` and `test_a_region_beside_a_lead_leads_to_its_locus`.
 
-**The web page can show no signals for a gene inside a fine-mapped locus, and a study's `index.html` has no gene tests.**
-
-**Meanwhile.** Search for the locus's lead, and read the report's tables.
-
-**Shown by.** `test_a_studys_page_shows_its_gene_tests`
+**Cost.** None.

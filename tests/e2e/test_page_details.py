@@ -100,3 +100,8 @@ def test_one_warning_of_several_sites_is_one_notice(tmp_path):
         page.driver.get(login_link(cluster, scan))
         shown = page.wait_for("#notices", "each of the sites a, b, c: ")
     assert len(notices) >= 3 and shown.count(notices[0].partition(": ")[2]) == 1
+
+
+def test_a_region_beside_a_lead_leads_to_its_locus(page):
+    page.search(f"1:{VARIANTS[20].position}-{VARIANTS[22].position}")
+    page.wait_for("#signals", "--stepwise")

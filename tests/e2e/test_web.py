@@ -176,6 +176,10 @@ def test_a_cancelled_scan_downloads_as_partial(browser, cluster):
     browser.wait_for_plot()
     browser.find("#downloads :first-child").click()
     until((browser.downloads / f"{scan_id}-partial-results.tsv.gz").exists, "the download")
+    listed = pd.read_csv(cluster.data / "variants.tsv", sep="\t").ID
+    exported = pd.read_csv(cluster.results(scan_id), sep="\t").ID
+    browser.search(listed[~listed.isin(exported)].iloc[0])
+    browser.wait_for("#chosen", "Not run; cofit scan resume")
 
 
 def test_downloads_are_the_commands_own_files(page, cluster, finished):

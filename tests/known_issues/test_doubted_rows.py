@@ -1,28 +1,15 @@
 """What a check has set aside or found wrong is marked, and is not used."""
 
 import pandas as pd
-from e2e.cluster import NO_ADMISSION
 from e2e.cohorts import tool
 from e2e.faulty_arrays import Record, edited
 from e2e.test_array_sites import synth_arrays
 from e2e.test_faulty_arrays import imputation  # noqa: F401
 from e2e.test_reversed_alleles import REVERSED, linked_study, write_reversed
-from e2e.test_site_errors import WITHOUT_TRENDS, diverse
 
-from .marker import inconclusive, known_issue, require
+from .marker import known_issue, require
 from .study import variant_id
-from .support import HEIGHT, finish, try_export
-
-
-@known_issue("a failed check after a scan gives only a notice")
-def test_rows_that_a_check_found_wrong_are_not_exported_as_sound(start, tmp_path):
-    cluster = start(diverse(tmp_path / "data", "site02:trait-sign"), NO_ADMISSION)
-    scan = finish(cluster, "--pheno", "common17", *WITHOUT_TRENDS)
-    if "cases and controls exchanged" not in str(cluster.scan_status(scan)["notices"]):
-        inconclusive("the sites have not compared their data with the rows")
-    done, rows = try_export(cluster, scan)
-    is_exported = done.returncode == 0 and any(row["STATUS"] == "OK" for row in rows)
-    require(not is_exported, "the rows are exported with the status OK")
+from .support import HEIGHT
 
 
 @known_issue("only the signed freeze lists the variants at which a site was outvoted")

@@ -29,6 +29,11 @@ impl CoordinatorApi for Analyst {
         &self.charter
     }
 
+    fn accepts_doubted(&self, scan: &cofit_protocol::analyst::ScanStatus) -> bool {
+        let named = cofit_protocol::ScanFilter::Meant(self.accepted_doubts.clone());
+        named.matches(&scan.id, scan.name.as_deref(), scan.study.as_ref().map(|it| &*it.name))
+    }
+
     async fn update_charter(&mut self) -> Result<(), Error> {
         let reply = match self.charter_reply.take() {
             Some(reply) => reply,

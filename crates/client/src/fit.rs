@@ -3,7 +3,7 @@
 use cofit_protocol::analyst::Snapshot;
 use cofit_protocol::{Certified, Fit, Plan, Verdict, keys};
 
-use crate::reader::document;
+use crate::reader::{document, require_sound};
 use crate::{CoordinatorApi, Error, untrusted};
 
 /// Fetches and verifies a scan's model without a variant, on all of its sites. Returns `None` if it has no plan
@@ -11,8 +11,10 @@ use crate::{CoordinatorApi, Error, untrusted};
 ///
 /// # Errors
 ///
-/// Returns [`Error::Untrusted`] if the plan does not verify, or is another scan's.
+/// Returns [`Error::Untrusted`] if the plan does not verify, or is another scan's, and
+/// [`Error::Doubted`] if a check has failed.
 pub async fn fit(source: &mut impl CoordinatorApi, scan: &Snapshot) -> Result<Option<Fit>, Error> {
+    require_sound(source, &scan.status)?;
     let (request, sites) = (&scan.request, &scan.request.body.sites);
     if !scan.site_sets.contains(sites) {
         return Ok(None);

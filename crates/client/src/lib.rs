@@ -55,7 +55,8 @@ pub use fit::fit;
 pub use look_up::genome_build;
 pub use provenance::provenance;
 pub use reader::{
-    CheckedBatch, CoordinatorApi, FrozenVariants, ScanReader, freeze, frozen, snapshot,
+    CheckedBatch, CoordinatorApi, FrozenVariants, ScanReader, freeze, frozen, readable_rows,
+    snapshot,
 };
 pub use results::read_results;
 pub use retirement::Retired;
@@ -104,6 +105,8 @@ pub struct Analyst {
     pub key_file: Option<PathBuf>,
     /// The folders to which scans are retired, and in which retired ones are looked for.
     pub archives: Vec<PathBuf>,
+    /// The ids or names of the scans whose results are wanted even if a check has failed.
+    pub accepted_doubts: Vec<String>,
     /// The retired scan that was last read.
     open_archive: Option<cofit_archive::ArchivedScan>,
     identity: Identity,
@@ -162,6 +165,9 @@ pub enum Error {
          `cofit charter accept`, or ask an earlier analyst to"
     )]
     KeyNotAccepted,
+    /// A check has found an error in the data of a scan, which is not among [`Analyst::accepted_doubts`].
+    #[error("{0}")]
+    Doubted(String),
     /// An archive cannot be written, or none has the rows of a retired scan.
     #[error("{0}")]
     Archive(String),
@@ -241,6 +247,7 @@ impl Analyst {
             position_file: None,
             key_file: None,
             archives: Vec::new(),
+            accepted_doubts: Vec::new(),
             open_archive: None,
             report_unpublished: None,
             link: None,

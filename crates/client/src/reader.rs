@@ -13,7 +13,7 @@ use cofit_genotypes::VariantList;
 use cofit_protocol::analyst::{Reply, Request, ScanState, ScanStatus, Snapshot};
 use cofit_protocol::{
     Batch, Certified, CharterChain, Cohort, Disagreement, Freeze, FreezeOutline, Heterogeneity,
-    Masks, Plan, ScanId, ScanPins, ScanRequest, Signed, keys,
+    Masks, Plan, ScanId, ScanPins, ScanRequest, ScanRows, Signed, keys,
 };
 use cofit_report::{Provenance, Results, SiteSetId};
 use rayon::prelude::*;
@@ -33,6 +33,10 @@ pub trait CoordinatorApi {
     /// Fails as [`CoordinatorApi::ask`] does.
     fn update_charter(&mut self) -> impl Future<Output = Result<(), Error>> + Send {
         async { Ok(()) }
+    }
+    /// Returns whether the analyst has asked for this scan's results even if a check has failed.
+    fn accepts_doubted(&self, _scan: &ScanStatus) -> bool {
+        false
     }
     /// Sends a request and returns the reply, which has not been verified.
     ///
@@ -79,6 +83,17 @@ pub(crate) async fn ask_with_charter(
         source.update_charter().await?;
     }
     Ok(reply)
+}
+
+/// Returns which rows `source` may read of a scan.
+pub fn readable_rows(source: &impl CoordinatorApi, scan: &ScanStatus) -> ScanRows {
+    if source.accepts_doubted(scan) { scan.rows_despite_checks() } else { scan.rows() }
+}
+
+/// Fails if a check has found the scan's results to be wrong, unless the analyst has asked for them.
+pub(crate) fn require_sound(source: &impl CoordinatorApi, scan: &ScanStatus) -> Result<(), Error> {
+    let why = scan.why_doubted().filter(|_| !source.accepts_doubted(scan));
+    why.map_or(Ok(()), |why| Err(Error::Doubted(why)))
 }
 
 /// The verified variant list of a freeze. Readers of scans on the same freeze can share it.
@@ -236,7 +251,8 @@ impl ScanReader {
     ///
     /// # Errors
     ///
-    /// Returns [`Error::Untrusted`] if the scan is not on this freeze, or a plan does not verify.
+    /// Returns [`Error::Untrusted`] if the scan is not on this freeze, or a plan does not verify,
+    /// and [`Error::Doubted`] if a check has failed.
     pub async fn open(
         source: &mut impl CoordinatorApi,
         snapshot: Snapshot,
@@ -273,7 +289,9 @@ impl ScanReader {
         model: Option<String>,
         new_results: NewResults,
     ) -> Result<(Self, Results), Error> {
+        require_sound(source, &snapshot.status)?;
         let mut results = new_results(list, provenance(source.charter(), &snapshot));
+        results.is_unfinished = snapshot.status.state != ScanState::Complete;
         results.name.clone_from(&snapshot.request.body.labels.name);
         let model = model.map(|model| ("panel_model".into(), model));
         results.provenance.fields.extend(model);
@@ -305,6 +323,7 @@ impl ScanReader {
         results.notices.retain(|notice| Some(notice) != self.status().why_unconfirmed());
         self.snapshot = snapshot;
         let state = self.status().state;
+        results.is_unfinished = state != ScanState::Complete;
         let field = results.provenance.fields.iter_mut().find(|(name, _)| name == "state");
         field.into_iter().for_each(|(_, value)| *value = state.to_string());
         results.has_had_refusals |= self.snapshot.has_had_refusals;

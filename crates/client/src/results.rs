@@ -44,14 +44,14 @@ impl Analyst {
         Ok(read_results(self, id, |_| false).await?.0)
     }
 
-    /// Does what [`Analyst::results`] does, for a caller that reads the rows in order. Those of a large list
-    /// are [paged](Results::paged).
+    /// Does what [`Analyst::results`] does, for a caller that only verifies or lists the rows, in order. So it
+    /// reads them even if a check has failed. Those of a large list are [paged](Results::paged).
     ///
     /// # Errors
     ///
     /// Fails in the same ways.
-    pub async fn paged_results(&mut self, id: &ScanId) -> Result<Results, Error> {
-        let snapshot = snapshot(self, id).await?;
+    pub async fn unchecked_results(&mut self, id: &ScanId) -> Result<Results, Error> {
+        let snapshot = snapshot(self, id).await?.despite_checks();
         let (results, reader) = read_available(self, snapshot, Results::paged, |_| false).await?;
         if reader.is_behind(&results) { Err(Error::MissingRows) } else { Ok(results) }
     }

@@ -424,12 +424,22 @@ pub fn write(path: &Path, settings: &impl Serialize) -> Result<()> {
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// The path of the analyst's settings, if `--profile` or `COFIT_PROFILE` gave one.
-pub(crate) struct AnalystProfile(pub Option<PathBuf>);
+/// The options that every analyst's command has.
+pub(crate) struct AnalystProfile {
+    /// The path of the analyst's settings, if `--profile` or `COFIT_PROFILE` gave one.
+    pub path: Option<PathBuf>,
+    /// The scans that `--accept-doubted` names.
+    pub accepted_doubts: Vec<String>,
+}
 
 impl AnalystProfile {
+    /// Describes the profile at `path`, without further options.
+    pub(crate) fn at(path: PathBuf) -> Self {
+        Self { path: Some(path), accepted_doubts: Vec::new() }
+    }
+
     fn read(&self) -> Result<Loaded<AnalystConfig>> {
-        Loaded::read(self.0.as_deref().context(
+        Loaded::read(self.path.as_deref().context(
             "no profile: pass --profile FILE or set COFIT_PROFILE (`cofit local up` writes analyst.toml)",
         )?)
     }
@@ -459,6 +469,7 @@ impl AnalystProfile {
         let proxy = ProxyRules::new(profile.settings.proxy.as_deref());
         let dialer = TlsDialer::new(identity.clone()).with_proxy(proxy);
         let mut analyst = Analyst::new(charter, identity, Arc::new(dialer));
+        analyst.accepted_doubts.clone_from(&self.accepted_doubts);
         analyst.key_file = Some(profile.path(&profile.settings.key));
         analyst.archives =
             profile.settings.archives.iter().flatten().map(|it| profile.path(it)).collect();

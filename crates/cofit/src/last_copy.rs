@@ -33,7 +33,7 @@ pub(crate) async fn has_lost_rows(
         {
             continue;
         }
-        let snapshot = snapshot(analyst, &id).await?;
+        let snapshot = snapshot(analyst, &id).await?.despite_checks();
         match analyst.results_as_of(snapshot).await {
             Ok((results, _, None)) if results.published() >= exported => {}
             Err(error @ Error::Unavailable(_)) => return Err(error.into()),

@@ -84,6 +84,9 @@ pub struct Cli {
     #[arg(long, global = true, env = "COFIT_PROFILE", value_name = "FILE")]
     #[arg(help_heading = "For every command")]
     profile: Option<PathBuf>,
+    /// Use this scan's results although a check has found an error in a site's data. May be repeated
+    #[arg(long, global = true, value_name = "SCAN", help_heading = "For every command")]
+    accept_doubted: Vec<String>,
     #[command(subcommand)]
     command: Command,
 }
@@ -188,7 +191,8 @@ pub fn main() -> ExitCode {
     cofit_ledger::run_helper_if_asked();
     let cli = Cli::parse();
     let output = Printer::new(cli.json);
-    match run(cli.command, &AnalystProfile(cli.profile), &output) {
+    let profile = AnalystProfile { path: cli.profile, accepted_doubts: cli.accept_doubted };
+    match run(cli.command, &profile, &output) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             output.print_error(&error);

@@ -33,6 +33,9 @@ pub(crate) struct QcArgs {
     /// Instead of the report, list the variants that the last freeze found to be reversed at this site, in the form of an `exclude` file
     #[arg(long, value_name = "FILE", conflicts_with = "out")]
     reversed: Option<PathBuf>,
+    /// Instead of the report, declare that your data are right although the checks after this scan found an error in them
+    #[arg(long, value_name = "SCAN_ID", conflicts_with_all = ["out", "reversed"])]
+    confirm: Option<String>,
 }
 
 /// All that the report shows.
@@ -52,6 +55,9 @@ pub(crate) fn run(args: QcArgs, output: &Printer) -> Result<()> {
     let config = Loaded::read(&args.gateway)?;
     if let Some(out) = &args.reversed {
         return crate::reversed_variants::write(&config, out, output);
+    }
+    if let Some(scan) = &args.confirm {
+        return confirm(&config, scan, output);
     }
     let data = ReportContents::read(&config)?;
     let warnings = data.warnings();
@@ -75,6 +81,24 @@ pub(crate) fn run(args: QcArgs, output: &Printer) -> Result<()> {
     output.print(
         &format!("{lines}warnings: {}; see {}", warnings.len(), args.out.display()),
         &json!({ "out": args.out.to_string_lossy(), "warnings": warnings }),
+    )
+}
+
+/// Confirms the data in which the checks after `scan` found errors.
+fn confirm(config: &Loaded<GatewayConfig>, scan: &str, output: &Printer) -> Result<()> {
+    let folder = config.path(&config.settings.history_dir);
+    let found = cofit_qc::FailedChecks::new(&folder)
+        .confirm(scan)
+        .with_context(|| format!("cannot save the confirmation in {}", folder.display()))?;
+    anyhow::ensure!(
+        !found.is_empty(),
+        "this gateway has no record of a check that failed after scan {scan}; give the whole id of a \
+         scan whose notices name this site, or have that scan submitted again"
+    );
+    let lines: String = found.iter().map(|it| format!("confirmed: {it}\n")).collect();
+    output.print(
+        &format!("{lines}Later scans count as sound until those data change; have the scan submitted again"),
+        &json!({ "confirmed": found }),
     )
 }
 

@@ -112,9 +112,13 @@ fn separate_archives(archives: &[PathBuf]) -> Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
+fn is_retired(scan: &ScanStatus) -> bool {
+    scan.rows_despite_checks() == cofit_protocol::ScanRows::Retired
+}
+
 /// Takes the retired scans out of those that a look-up will write to `out`, and says so.
 pub(crate) fn leave_out_retired(scans: &mut Vec<ScanStatus>, out: &Path) -> Result<()> {
-    let retired = Vec::from_iter(scans.extract_if(.., |scan| !scan.archives.is_empty()));
+    let retired = Vec::from_iter(scans.extract_if(.., |scan| is_retired(scan)));
     let Some(example) = retired.first() else { return Ok(()) };
     let notice = format!(
         "{} scans, such as {}, are retired to archives, and so are not in {}; export them, or have an approver run `cofit ledger recall`",
@@ -134,7 +138,7 @@ pub(crate) async fn leave_out_newly_retired(
     ids: &mut Vec<ScanId>,
     out: &Path,
 ) -> Result<bool> {
-    let retired = analyst.list().await?.into_iter().filter(|scan| !scan.archives.is_empty());
+    let retired = analyst.list().await?.into_iter().filter(is_retired);
     let mut retired = BTreeMap::from_iter(retired.map(|scan| (scan.id, scan.archives)));
     let left = BTreeSet::from_iter(ids.extract_if(.., |id| retired.contains_key(id)));
     for scan in scans.iter_mut().filter(|scan| left.contains(&scan.id)) {

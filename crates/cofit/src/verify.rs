@@ -177,7 +177,7 @@ async fn against_ledger(
     // Several scans of one model can have the file's rows, and more besides.
     let mut cut = Vec::new();
     for id in candidates {
-        let mut results = match analyst.paged_results(&id).await {
+        let mut results = match analyst.unchecked_results(&id).await {
             Err(error @ cofit_client::Error::Unavailable(_)) => return Err(error.into()),
             Err(error) => {
                 let context = format!("scan {id} cannot be read, and no other matches the file");

@@ -559,7 +559,15 @@ impl RequestHandler<'_> {
             duplicate.into_iter().chain(site.lossy_link.map(|link| link.describe(&site.name)))
         }));
         let family = cohort.as_ref().map(|cohort| cohort.family()).or(request.analysis.family);
+        let has_last_row = state == ScanState::Complete && variants > 0;
+        let allows_all_checks = has_last_row
+            && request.analysis.conditioning.is_empty()
+            && self.coordinator.freezes.has_all_autosomes(request).await;
+        let is_noted =
+            |sites| request.reduction_notice(sites).is_some_and(|it| notices.contains(&it));
         Ok(ScanStatus {
+            checks: cofit_protocol::Checks::of(has_last_row, &notices, allows_all_checks),
+            was_reduced: scan.site_sets.iter().any(is_noted),
             model: Analysis { family, ..request.analysis.clone() }.to_string(),
             coding: request.analysis.options.coding.to_string(),
             definition: scan.definition,

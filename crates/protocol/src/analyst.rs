@@ -431,6 +431,10 @@ pub struct ScanStatus {
     pub waiting_for: Option<SiteName>,
     /// Warnings about the model that the analyst should read.
     pub notices: Vec<String>,
+    /// The outcome of the sites' checks on their own data.
+    pub checks: crate::Checks,
+    /// Whether the scan has ever gone on without some of its sites.
+    pub was_reduced: bool,
     /// Who has approved the scan, and why.
     pub approvals: Vec<String>,
     /// The archives to which the scan's rows have been retired. It is empty while the ledger has them.
@@ -459,25 +463,6 @@ impl ScanStatus {
     pub fn why_unconfirmed(&self) -> Option<&String> {
         self.notices.last().filter(|_| self.unconfirmed)
     }
-
-    /// Says why the scan must not be exported, if it has no rows and is not about to get any. An empty
-    /// file or report could be taken for a scan that found nothing.
-    pub fn why_not_exportable(&self) -> Option<String> {
-        let Self { id, state, published, refused, variants, reason, .. } = self;
-        if self.dry_run {
-            return Some(format!("scan {id} is a dry run, so it has no results"));
-        } else if *variants == 0 {
-            return Some(format!(
-                "scan {id} has no variants; write it with `cofit fit --scan {id}`"
-            ));
-        }
-        let has_rows =
-            published + refused > 0 || matches!(state, ScanState::Queued | ScanState::Running);
-        let reason = reason.as_ref().map_or_else(String::new, |reason| format!(": {reason}"));
-        (!has_rows).then(|| {
-            format!("scan {id} never ran, so it has no results; its state is {state}{reason}")
-        })
-    }
 }
 
 /// A consistent view of a scan at one ledger position, from which an export is made.
@@ -497,4 +482,13 @@ pub struct Snapshot {
     pub accepted_losses: Vec<String>,
     /// That position, signed by the coordinator for the analyst to remember.
     pub head: crate::DatedPosition,
+}
+
+impl Snapshot {
+    /// Lets the rows be read although a check may have failed, for a reader that only verifies or copies them.
+    #[must_use]
+    pub fn despite_checks(mut self) -> Self {
+        self.status.checks = crate::Checks::Skipped;
+        self
+    }
 }

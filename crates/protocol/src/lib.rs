@@ -66,6 +66,7 @@ pub mod retirement;
 pub mod room;
 mod rounding;
 mod scan_filter;
+mod scan_rows;
 mod signed;
 pub mod site;
 mod site_pcs;
@@ -98,6 +99,7 @@ pub use records::{
 pub use request::{AnnotatedList, FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};
 pub use rounding::published_frequency;
 pub use scan_filter::ScanFilter;
+pub use scan_rows::{Checks, ScanRows};
 pub use signed::{
     Certified, Deadline, DetachedSignature, JobRecord, REQUEST_EXPIRED, Signable, Signed,
     VerificationError,

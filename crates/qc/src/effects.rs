@@ -5,7 +5,7 @@
 //! published effects include the site's own people, so chance hits push the slope up, never down.
 
 use cofit_core::gram_schmidt::{dot, orthogonal_part, project_out};
-use cofit_core::{Columns, Family, SecureSum, SiteWarning};
+use cofit_core::{Columns, DataError, Family, SecureSum, SiteWarning};
 use cofit_regression::NullModel;
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +61,11 @@ impl HitScore {
 }
 
 impl OwnEffect {
+    /// Returns whether the site clearly has the published effects.
+    pub fn agrees(&self) -> bool {
+        self.slope > MIN_CLEAR_Z * self.se
+    }
+
     /// Estimates the slope by one Newton step from the null fit, with this site's own coefficients for
     /// the covariates. Returns `None` if there are too few
     /// people, or if the covariates explain the score.
@@ -99,8 +104,9 @@ fn wrong_sign(name: &str, family: Family, detail: String) -> SiteWarning {
         Family::Linear => "seems to have the wrong sign",
     };
     let verdict = format!(
-        "its trait {name} {cause}, since it runs opposite to the other sites'; the site should check \
-         how the trait is coded, and correct its phenotype file"
+        "its trait {name} {cause}, since {}; the site should check how the trait is coded, and correct \
+         its phenotype file",
+        DataError::ReversedTrait.phrase()
     );
     SiteWarning::new("trait sign", verdict, detail)
 }
@@ -121,7 +127,7 @@ pub async fn compare_effects(
     sum: &mut impl SecureSum,
 ) -> Option<SiteWarning> {
     let OwnEffect { slope, se } = own.unwrap_or(OwnEffect { slope: f64::NAN, se: f64::NAN });
-    let agrees = slope > MIN_CLEAR_Z * se;
+    let agrees = own.is_some_and(|it| it.agrees());
     let is_reversed = slope < -MIN_CLEAR_Z * se && slope < MAX_REVERSED_SLOPE;
     let is_absent = slope.abs() < MAX_ABSENT_Z * se && 1.0 - slope > MIN_SHORTFALL_Z * se;
     let detail =
@@ -142,9 +148,9 @@ pub async fn compare_effects(
     let [agreeing] = votes::count([agrees], sum).await;
     (is_absent && agreeing > absent).then(|| {
         let verdict = format!(
-            "the strongest hits have no effect on its trait {name}, so its genotypes and phenotypes \
-             may be of different people; the site should check its sample ids and their order, and \
-             that the column holds this trait"
+            "the strongest hits have no effect on its trait {name}, so {}; the site should check its \
+             sample ids and their order, and that the column holds this trait",
+            DataError::ShuffledPeople.phrase()
         );
         SiteWarning::new("absent effects", verdict, detail)
     })

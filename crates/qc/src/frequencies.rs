@@ -4,7 +4,7 @@
 //! more often than all the way across. A wrong allele takes it straight across. Comparing those two
 //! counts tells an error from a distant ancestry, which no limit on the difference could do.
 
-use cofit_core::{SecureSum, SiteWarning, VariantIndex};
+use cofit_core::{DataError, SecureSum, SiteWarning, VariantIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::{ScanDigest, Survey, votes};
@@ -112,10 +112,13 @@ pub async fn compare_frequencies(
     (disagrees && (share > 0.5 || dominant_disagrees == 0)).then(|| {
         SiteWarning::new(
             "allele frequencies",
-            "at many variants its allele frequency is one minus the other sites', which ancestry does \
-             not explain, so its effects there have the wrong sign. Its A/T and C/G SNPs may be on the \
-             other strand, or its REF and ALT alleles swapped; the site should correct its files, or \
-             set `exclude_palindromic`, and import them again",
+            format!(
+                "at many variants {}, which ancestry does not explain, so its effects there have the \
+                 wrong sign. Its A/T and C/G SNPs may be on the other strand, or its REF and ALT \
+                 alleles swapped; the site should correct its files, or set `exclude_palindromic`, \
+                 and import them again",
+                DataError::SwappedAlleles.phrase()
+            ),
             format!("{reversed} of {} variants examined; `cofit qc` plots them", pairs.len()),
         )
     })

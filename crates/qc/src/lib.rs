@@ -28,6 +28,7 @@
 mod alleles;
 mod columns;
 mod effects;
+mod failed_checks;
 mod findings;
 mod frequencies;
 mod scan_digest;
@@ -43,6 +44,7 @@ pub use columns::{
     Confirmations, OutvotedColumns, OwnColumns, ProfileCache, compare_columns, compares_sex,
 };
 pub use effects::{HitScore, OwnEffect, compare_effects};
+pub use failed_checks::{CheckedData, EarlierErrors, FailedChecks};
 pub use findings::{QualityFindings, TraitFindings};
 pub use frequencies::{FrequencyPair, compare_frequencies, frequencies_disagree, frequency_pairs};
 pub use scan_digest::{ScanDigest, ScanObserver};

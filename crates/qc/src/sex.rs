@@ -127,10 +127,10 @@ impl SexColumn {
         let mut known = shares.iter().skip(usize::from(shares[2].is_some())).flatten();
         known.any(|&share| usual_sex(share).is_none()).then(|| {
             let verdict = format!(
-                "its column {} disagrees with the X chromosomes of many people, so its genotypes and \
-                 phenotypes may be of different people; the site should check its sample ids and \
-                 their order",
-                self.name
+                "its column {} disagrees with the X chromosomes of many people, so {}; the site \
+                 should check its sample ids and their order",
+                self.name,
+                cofit_core::DataError::ShuffledPeople.phrase()
             );
             SiteWarning::new("sex mismatch", verdict, self.describe())
         })

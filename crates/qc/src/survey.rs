@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use cofit_core::{CHUNK_VARIANTS, ChromosomeLayout, SiteWarning, VariantIndex};
+use cofit_core::{CHUNK_VARIANTS, ChromosomeLayout, DataError, SiteWarning, VariantIndex};
 use cofit_genotypes::{Chunk, Dosages, StoreError};
 use serde::{Deserialize, Serialize};
 
@@ -173,9 +173,11 @@ impl Survey {
         let disequilibrium = if_too_many(deviating, MAX_DISEQUILIBRIUM_SHARE).map(|count| {
             SiteWarning::new(
                 "Hardy-Weinberg",
-                "many of its variants are further from Hardy-Weinberg equilibrium than ancestry can \
-                 explain; the site should check how its genotypes were called and coded, and correct \
-                 or exclude those variants",
+                format!(
+                    "many of its variants {}; the site should check how its genotypes were called \
+                     and coded, and correct or exclude those variants",
+                    DataError::MiscalledGenotypes.phrase()
+                ),
                 count,
             )
         });

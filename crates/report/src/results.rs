@@ -30,6 +30,8 @@ pub struct Results {
     /// The sites do not sign those rows. Without this flag, anyone could replace an unwelcome
     /// result with one and still pass verification.
     pub has_had_refusals: bool,
+    /// Whether the scan is running or has stopped early, so that it may lack rows and has no masks.
+    pub is_unfinished: bool,
     /// Whether release 0.1.0 ran the scan, so that files in that release's layouts may exist.
     pub has_earlier_exports: bool,
     /// The sites that the scan asked for, while it has no plan on all of them. A scan that lost a
@@ -137,6 +139,7 @@ impl Results {
             name: None,
             notices: Vec::new(),
             has_had_refusals: false,
+            is_unfinished: false,
             has_earlier_exports: false,
             unplanned_sites: None,
             masks: None,

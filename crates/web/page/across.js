@@ -3,7 +3,7 @@
 import * as api from "./api.js";
 import { GENOME_WIDE_LOG10P } from "./drawing.js";
 import { acrossLink, briefModel, geneLinks, placeOf, scanLink, variantName, whyNotFound } from "./links.js";
-import { badge, count, element, fill, pValue, real, table } from "./text.js";
+import { badge, count, element, fill, pValue, real, rowStatus, table } from "./text.js";
 
 /** How long an answer is kept while only running scans can have changed it. */
 const RUNNING_REFRESH_MS = 15_000;
@@ -12,7 +12,7 @@ let shown = {};
 
 /** Searches again if the query is new, a scan has changed its state, or rows may have come in. */
 export async function showAcross(query, id, scans, whyNoGenes) {
-  const basis = JSON.stringify([id, whyNoGenes, scans.map((scan) => [scan.id, scan.state])]);
+  const basis = JSON.stringify([id, whyNoGenes, scans.map((scan) => [scan.id, scan.state, scan.rows])]);
   const isRunning = scans.some((scan) => scan.state === "running");
   const isDue = isRunning ? performance.now() - shown.at > RUNNING_REFRESH_MS : shown.unindexed > 0;
   if (query === shown.query && basis === shown.basis && !isDue) return;
@@ -25,7 +25,7 @@ export async function showAcross(query, id, scans, whyNoGenes) {
     return show(query, `Cannot search: ${api.explain(matches.error)}`);
   }
   shown.unindexed = matches.unindexed;
-  if (!matches.is_found) return show(query, whyNotFound(query, matches, whyNoGenes) + retiredNote(matches));
+  if (!matches.is_found) return show(query, whyNotFound(query, matches, whyNoGenes) + leftOutNote(matches));
   const byId = new Map(scans.map((scan) => [scan.id, scan]));
   const rows = matches.rows.map((row) => ({ ...row, scan: byId.get(row.scan) })).filter((row) => row.scan);
   rows.sort((a, b) => (b.estimate?.log10p ?? -1) - (a.estimate?.log10p ?? -1));
@@ -72,11 +72,14 @@ function regionStatus({ scan, estimate, gaps: { variants, asked, missing, reduce
   return gaps.length ? gaps : estimate ? "OK" : "No variant has an estimate";
 }
 
-const retiredNote = ({ retired }) => (retired ? ` Scans that are retired to archives are left out: ${count(retired)}.` : "");
+function leftOutNote({ retired, doubted }) {
+  const note = (scans, why) => (scans ? ` Scans that ${why} are left out: ${count(scans)}.` : "");
+  return note(retired, "are retired to archives") + note(doubted, "failed a check of the sites' data");
+}
 
 function buildNote({ build, on_other_build: others, ...matches }) {
   const note = others ? ` Scans on another genome build${build ? ` than ${build}` : ""} are left out: ${count(others)}.` : "";
-  return note + retiredNote(matches);
+  return note + leftOutNote(matches);
 }
 
 function showVariant(matches, rows) {
@@ -97,7 +100,7 @@ function showVariant(matches, rows) {
     ["Beta", (row) => real(row.estimate?.beta), "number"],
     ["SE", (row) => real(row.estimate?.se), "number"],
     ...significanceColumns(rows),
-    ["Status", (row) => [row.status, ...warnings(row.gaps.reduced.map(([share]) => siteShare(share)))]],
+    ["Status", (row) => [rowStatus(row, row.scan), ...warnings(row.gaps.reduced.map(([share]) => siteShare(share)))]],
   ];
   show(variantName(variant), note, [table(columns, rows), ...strataTests(matches.strata)]);
 }

@@ -26,6 +26,7 @@ export function showScans(scans, chosen) {
 
 function entry(scan, isChosen) {
   const facts = [
+    scan.study?.name,
     scan.name && scan.name !== scan.phenotype && scan.phenotype,
     scan.dry_run ? "dry run" : scan.analyst,
     scan.seconds_left == null ? scan.id : `${duration(scan.seconds_left)} left`,

@@ -7,14 +7,15 @@ import { acrossLink, fragment, fragmentOf, geneLinks, placeOf, studyLink, varian
 import { Plot } from "./plot.js";
 import { hideSignals, showSignals } from "./signals.js";
 import { showTerms } from "./terms.js";
-import { byId, count, duration, element, fill, pValue, real, stateBadge, table } from "./text.js";
+import { byId, count, duration, element, fill, pValue, real, rowStatus, stateBadge, table } from "./text.js";
 
 const CAVEATS = { FewerSites: "Run on fewer sites", Refused: "Refused", Pending: "Not in yet" };
-const STATUSES = { UNASKED: "Not part of this scan" };
+/** Whether the page can read the rows of a scan, for each kind of rows. */
+const HAS_ROWS = { dry_run: false, fit: false, never_ran: false, retired: false, growing: true, stopped: true, reduced: true, whole: true };
 /** How much to show on either side of a variant, in bases. */
 const FLANK_BASES = 500_000;
 
-/** The displayed scan: its `id`, its `results` once they have begun to load, the `chosen` row and the `focus` whose signals are shown. */
+/** The displayed scan: its `id` and `status`, its `results` once they have begun to load, the `chosen` row and the `focus` whose signals are shown. */
 let shown = {};
 
 const plot = new Plot(byId("plot"), {
@@ -36,16 +37,17 @@ export function hideScan() {
 
 /** Shows a scan, and zooms in on the address's query when that is new. `stepStates` changes whenever its signals can. */
 export async function showScan(status, stepStates) {
-  if (status.id !== shown.id) {
+  const hasRows = HAS_ROWS[status.rows_despite_checks] && status.published + status.refused > 0;
+  if (status.id !== shown.id || (shown.results && !hasRows)) {
     shown = { id: status.id, at: null };
     plot.clear();
     hideSignals();
     ["chosen", "miss", "loci", "legend", "genes"].forEach((id) => fill(id));
   }
-  const scan = shown;
+  const scan = Object.assign(shown, { status, hasRows });
   showStatus(status);
   showTerms(status);
-  if (!status.published && !status.refused) return;
+  if (!hasRows) return;
   Object.assign(scan, await api.scan(scan.id));
   if (scan !== shown) return;
   showStatus(status);
@@ -68,11 +70,11 @@ export async function showScan(status, stepStates) {
 }
 
 function showStatus(status) {
-  const { results, trouble: staleReason } = shown;
-  const hasRows = status.published + status.refused > 0;
+  const { results, hasRows, trouble: staleReason } = shown;
   document.title = `${status.name ?? status.phenotype} · cofit`;
   byId("scan").hidden = false;
-  byId("explorer").hidden = byId("downloads").hidden = !hasRows;
+  byId("explorer").hidden = !hasRows;
+  byId("downloads").hidden = !hasRows || status.rows === "doubted";
   byId("leads").hidden = !results;
   fill("phenotype", status.phenotype);
   fill("name", status.name !== status.phenotype && status.name);
@@ -83,7 +85,11 @@ function showStatus(status) {
   fill("figures", figures(status, results).filter(Boolean).map(figure));
   const approvals = status.approvals.map((approval) => `Approved by ${approval}`);
   const staleness = staleReason && `The plot is not up to date: ${staleReason}`;
-  const notices = [status.reason, results?.scope, staleness, ...approvals, ...joinedBySite(status.notices)];
+  const retirement =
+    status.rows_despite_checks === "retired" &&
+    `The scan's rows are retired to archives, so they cannot be shown. An approver brings them back with cofit ledger recall ${status.id}.`;
+  const others = status.notices.filter((notice) => !status.why_doubted?.includes(notice));
+  const notices = [status.why_doubted, retirement, status.reason, results?.scope, staleness, ...approvals, ...joinedBySite(others)];
   fill("notices", notices.filter(Boolean).map((notice) => element("p", {}, notice)));
 
   // A running scan is always a little ahead of its plot.
@@ -123,6 +129,7 @@ function figures(status, results) {
     controls != null && ["Controls", count(controls)],
     published && estimates != null && ["Estimates", count(estimates)],
     withheld && ["Withheld", element("span", { title: results?.withheld_reason ?? "" }, count(withheld))],
+    published && !isOpen(status) && ["Checks", element("span", { title: status.checks }, status.checks.split(/[,;]/)[0])],
     results?.inflation && ["Inflation λ", results.inflation.toFixed(3)],
   ];
 }
@@ -141,7 +148,7 @@ const WHOLE_ROW = VARIANT.toSpliced(5, 0, ["SE", (row) => real(row.estimate?.se)
   ["Called", (row) => (row.calls ? count(row.calls.people) : "NA"), "number"],
   ["Sites", (row) => element("span", { title: row.sites?.join(", ") }, row.sites?.length ?? "NA"), "number"],
   ["Method", (row) => METHODS[row.estimate?.method] ?? "NA"],
-  ["Status", (row) => STATUSES[row.status] ?? row.status],
+  ["Status", (row) => rowStatus(row, shown.status)],
   ["", (row) => acrossLink(row, "In all scans")],
 ]);
 const BY_STATUS = [
@@ -270,7 +277,8 @@ async function find(query) {
   plot.moveTo(...region);
   if (alleles.length) fill("chosen", rowTable(alleles));
   const leads = scan.results.loci.map((locus) => locus.lead);
-  focusOn(leads.find((lead) => region[0] <= plot.placeOf(lead) && plot.placeOf(lead) <= region[1]));
+  const isInside = (lead) => region[0] <= plot.placeOf(lead) && plot.placeOf(lead) <= region[1];
+  focusOn(leads.find(isInside) ?? answer.middle);
 }
 
 byId("search").onsubmit = (event) => {

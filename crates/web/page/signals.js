@@ -24,13 +24,14 @@ export function hideSignals() {
 
 /** Shows the signals around `row`, if it is in a locus. `onPick` gets the number of a clicked variant. */
 export async function showSignals(scan, row, onPick) {
-  const holdsRow = ({ variants }) => row && variants.start <= row.number && row.number < variants.end;
+  const holdsRow = ({ variants }) => row?.number != null && variants.start <= row.number && row.number < variants.end;
   const locus = 1 + (scan.results?.regions ?? []).findIndex(holdsRow);
   if (shown?.scan !== scan || shown.locus !== locus) hideSignals();
   if (!locus || shown?.isFinal) return;
   const asked = (shown = { scan, locus });
   const found = await api.signals(scan.id, locus).catch((error) => ({ error }));
-  if (asked !== shown || !found) return;
+  if (asked !== shown) return;
+  if (!found) return fill("signals", note(`This locus has not been searched for signals at the usual thresholds; run cofit scan loci ${scan.id} --stepwise.`));
   if (found.error) return fill("signals", note(`Cannot show the signals: ${api.explain(found.error)}`));
   asked.isFinal = true;
   const member = ({ number, id, pip }) => [element("button", { onclick: () => onPick(number) }, `${id} ${pip.toFixed(2)}`), " "];

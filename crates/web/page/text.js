@@ -33,7 +33,21 @@ export function table(columns, items, rowProperties = () => ({})) {
 }
 
 export const badge = (text, kind = text) => element("span", { className: `badge ${kind}` }, text);
-export const stateBadge = ({ state, unconfirmed }) => badge(unconfirmed ? `${state}, unconfirmed` : state, state);
+
+/** For each value of a scan's `rows` that its state does not show, the style of its badge. */
+const ROW_MARKS = { doubted: "bad", retired: "warn" };
+
+export const stateText = ({ state, rows, was_reduced: wasReduced, unconfirmed }) =>
+  [state, rows in ROW_MARKS && rows, wasReduced && "reduced", unconfirmed && "unconfirmed"].filter(Boolean).join(", ");
+export const stateBadge = (scan) => badge(stateText(scan), ROW_MARKS[scan.rows] ?? (scan.rows === "reduced" ? "warn" : scan.state));
+
+/** Returns a variant's status in a scan. Only a scan that is getting more rows has pending ones. */
+export function rowStatus({ status }, { id, state }) {
+  if (status === "UNASKED") return "Not part of this scan";
+  if (status !== "PENDING" || ["running", "queued"].includes(state)) return status;
+  return state === "cancelled" ? `Not run; cofit scan resume ${id} continues the scan` : "Not run";
+}
+
 export const count = (number) => Math.round(number).toLocaleString("en");
 export const real = (number) => number?.toPrecision(3).replace("-", "−") ?? "NA";
 

@@ -3,16 +3,23 @@
 import * as api from "./api.js";
 import { acrossLink, briefModel, geneLinks, scanLink, studyLink, variantName } from "./links.js";
 import { showStudy } from "./study.js";
-import { byId, count, element, fill, pValue, stateBadge, table } from "./text.js";
+import { byId, count, element, fill, pValue, stateBadge, stateText, table } from "./text.js";
+
+/** The values of `rows` with which a scan's hits are left out of every list. */
+const UNLISTED = ["doubted", "retired"];
+
+function people({ people: most, fewest_people: fewest }) {
+  return most != null && (fewest < most ? `${count(fewest)} to ${count(most)}` : count(most));
+}
 
 /** Each column is a heading, a cell, a class and the value by which it sorts. */
 const COLUMNS = [
   ["Scan", (scan) => scanLink(scan), "", (scan) => scan.name ?? scan.phenotype],
   ["Model", briefModel, "wide", (scan) => scan.model],
   ["Study", (scan) => scan.study && studyLink(scan.study), "", (scan) => scan.study?.name],
-  ["State", (scan) => stateBadge(scan), "", (scan) => scan.state],
+  ["State", (scan) => stateBadge(scan), "", stateText],
+  ["People", people, "number", (scan) => scan.people],
   ...[
-    ["People", (scan) => scan.people],
     ["Cases", (scan) => scan.cases],
     ["Variants", (scan) => scan.published],
     ["Loci", (scan) => scan.locus_count],
@@ -30,7 +37,7 @@ export async function showTraits(scans, study) {
   const headlines = await api.traits();
   const isShown = (scan) =>
     study == null ? scan.published || (scan.state === "held" && scan.variants) : scan.study?.name === study && !scan.dry_run;
-  traits = scans.filter(isShown).map((scan) => ({ ...scan, ...headlines.get(scan.id) }));
+  traits = scans.filter(isShown).map((scan) => ({ ...scan, ...(!UNLISTED.includes(scan.rows) && headlines.get(scan.id)) }));
   fill("trait-title", study == null ? "Traits" : `Study ${study}`);
   draw();
   await showStudy(study, traits);
@@ -38,7 +45,7 @@ export async function showTraits(scans, study) {
 
 function draw() {
   const words = byId("filter").value.toLowerCase().split(/\s+/);
-  const text = (scan) => [scan.name, scan.model, scan.study?.name, scan.top?.gene, scan.state, scan.id].join(" ").toLowerCase();
+  const text = (scan) => [scan.name, scan.model, scan.study?.name, scan.top?.gene, stateText(scan), scan.id].join(" ").toLowerCase();
   // A word must not follow a letter, or "male" would find "female".
   const has = (whole, word) => whole.split(word).slice(0, -1).some((before) => !/^\p{L}/u.test(word) || !/\p{L}$/u.test(before));
   const kept = traits.filter((scan) => words.every((word) => has(text(scan), word)));
@@ -59,7 +66,7 @@ function draw() {
   const filled = COLUMNS.filter(([, , , value]) => traits.some((scan) => value(scan) != null));
   const [keptCount, all] = [kept, traits].map((scans) => scans.filter((scan) => scan.published).length);
   const held = kept.filter((scan) => !scan.published && scan.state === "held").length;
-  const waiting = traits.filter((scan) => scan.published && scan.locus_count == null).length;
+  const waiting = traits.filter((scan) => scan.published && scan.locus_count == null && !UNLISTED.includes(scan.rows)).length;
   const note = `${count(keptCount)} of ${count(all)} scans with results`;
   fill("trait-note", note, held > 0 && `; ${count(held)} held`, waiting > 0 && `; ${count(waiting)} still running or being summarised`);
   fill("trait-table", table(filled.map(([heading, cell, kind]) => [sorter(heading, kind), cell, kind]), kept));

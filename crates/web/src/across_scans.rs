@@ -7,6 +7,7 @@ use std::sync::Arc;
 use cofit_client::snapshot;
 use cofit_core::{Digest, SiteSet, VariantIndex};
 use cofit_genotypes::VariantList;
+use cofit_protocol::ScanRows;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
 use cofit_report::VariantStatus;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -53,6 +54,8 @@ pub(crate) struct Matches {
     unindexed: usize,
     /// The number of scans that are left out because their rows are in archives.
     retired: usize,
+    /// The number of scans that are left out because they failed a check.
+    doubted: usize,
     is_found: bool,
 }
 
@@ -81,11 +84,21 @@ pub(crate) async fn find(
     id: Option<String>,
 ) -> Result<Matches, HttpError> {
     let mut scans = client.clone().list().await?;
-    let retired = scans.extract_if(.., |scan| !scan.archives.is_empty()).count();
+    let (mut retired, mut doubted) = (0, 0);
+    scans.retain(|scan| {
+        match scan.rows() {
+            ScanRows::Retired => retired += 1,
+            ScanRows::Doubted => doubted += usize::from(scan.variants > 0),
+            ScanRows::DryRun | ScanRows::Fit | ScanRows::NeverRan => {}
+            ScanRows::Growing => return scan.published > 0,
+            ScanRows::Stopped | ScanRows::Reduced | ScanRows::Whole => return true,
+        }
+        false
+    });
     let freezes = newest_freezes_first(state, &client, scans).await?;
     let gene_region = state.genes.region_of(&query);
     let asked = gene_region.clone().unwrap_or(query);
-    let mut matches = Matches { gene_region, retired, ..Matches::default() };
+    let mut matches = Matches { gene_region, retired, doubted, ..Matches::default() };
     let mut meant = None;
     for FreezeScans { digest, build, scans } in &freezes {
         if let Some(conflict) = matches.gene_region.as_ref().and(state.genes.conflict_with(build)) {
@@ -144,9 +157,8 @@ async fn newest_freezes_first(
     client: &LocalClient,
     scans: Vec<ScanStatus>,
 ) -> Result<Vec<FreezeScans>, HttpError> {
-    let is_searched = |scan: &ScanStatus| scan.published > 0 || scan.state == ScanState::Incomplete;
     let (mut freezes, mut places) = (Vec::new(), BTreeMap::new());
-    for scan in scans.into_iter().rev().filter(is_searched) {
+    for scan in scans.into_iter().rev() {
         let place = *places.entry(scan.freeze).or_insert(freezes.len());
         if place == freezes.len() {
             let build = state.builds.get(client.clone(), scan.freeze).await?;

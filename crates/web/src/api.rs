@@ -23,7 +23,7 @@ use crate::access::TokenPurpose;
 use crate::across_scans::{self, Matches};
 use crate::changes::Changes;
 use crate::error::HttpError;
-use crate::genome::lay_out;
+use crate::genome::{lay_out, variants_between};
 use crate::local_client::LocalClient;
 use crate::plot_index::Viewport;
 use crate::scan_view::ScanView;
@@ -117,7 +117,7 @@ async fn consortium(
             "analyst": client.charter.analyst_with_key(&analyst).map(|analyst| &analyst.name),
             "sites": shared.lists.sites.update(sites.collect(), known.sites),
             "scans": shared.lists.scans.update(listed.collect(), known.scans),
-            "shown": scans.iter().find(|scan| scan.id.0 == known.scan),
+            "shown": scans.iter().find(|scan| scan.id.0 == known.scan).map(shown_fields),
             "why_no_genes": shared.genes.get().err(),
         }))
     };
@@ -135,6 +135,8 @@ fn listed_fields(scan: &ScanStatus) -> Map<String, Value> {
         "study": scan.study,
         "is_step": scan.name.as_deref().is_some_and(stepwise::is_scan_name),
         "state": scan.state,
+        "rows": scan.rows(),
+        "was_reduced": scan.was_reduced,
         "unconfirmed": scan.unconfirmed,
         "priority": scan.priority,
         "dry_run": scan.dry_run,
@@ -144,6 +146,18 @@ fn listed_fields(scan: &ScanStatus) -> Map<String, Value> {
         "published": scan.published,
         "seconds_left": scan.seconds_left,
     }))
+}
+
+/// Returns all that a scan's own page shows of its status.
+fn shown_fields(scan: &ScanStatus) -> Map<String, Value> {
+    let mut fields = fields_of(json!(scan));
+    fields.extend(fields_of(json!({
+        "rows": scan.rows(),
+        "rows_despite_checks": scan.rows_despite_checks(),
+        "checks": scan.checks.to_string(),
+        "why_doubted": scan.why_doubted(),
+    })));
+    fields
 }
 
 fn fields_of(object: Value) -> Map<String, Value> {
@@ -242,7 +256,7 @@ async fn signals(scan: ScanView, Query(LocusQuery { locus }): Query<LocusQuery>)
 
 /// Returns the name and the estimate of each covariate.
 async fn terms(mut client: LocalClient, Path(id): Path<String>) -> ApiResult {
-    let scan = cofit_client::snapshot(&mut client, &ScanId(id)).await?;
+    let scan = cofit_client::snapshot(&mut client, &ScanId(id)).await?.despite_checks();
     let fit = cofit_client::fit(&mut client, &scan).await?;
     Ok(Json(json!(fit.ok_or_else(|| HttpError::not_found("the scan has no fit"))?.terms)))
 }
@@ -276,18 +290,25 @@ async fn search_one(
     let query = gene_region.clone().unwrap_or(query);
     let find = move || {
         let genome = lay_out(&list);
-        search(&list, &genome, &query).map(|found| (alleles_at(&list, &genome, &found), found))
+        let found = search(&list, &genome, &query)?;
+        // The locus that holds a region's middle variant may have its lead outside the region.
+        let middle = match found {
+            SearchResult::Region { from, to } => variants_between(&genome, &list, from, to),
+            SearchResult::Variant(_) => 0..0,
+        };
+        let middle = (!middle.is_empty()).then(|| middle.start.midpoint(middle.end));
+        Some((alleles_at(&list, &genome, &found), middle, found))
     };
     Ok(Json(match scan.state.compute(find).await? {
-        Some((_, SearchResult::Variant(number))) => {
+        Some((.., SearchResult::Variant(number))) => {
             json!({ "variant": annotated_row(&scan, number).await? })
         }
-        Some((numbers, SearchResult::Region { from, to })) => {
+        Some((numbers, middle, SearchResult::Region { from, to })) => {
             let mut alleles = Vec::new();
             for number in numbers {
                 alleles.push(annotated_row(&scan, number).await?);
             }
-            json!({ "region": [from, to], "alleles": alleles })
+            json!({ "region": [from, to], "alleles": alleles, "middle": { "number": middle } })
         }
         None => json!({ "gene_region": gene_region }),
     }))

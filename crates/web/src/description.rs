@@ -47,8 +47,10 @@ impl ReplicaContents {
 
     /// Returns the scan's cells in the table of traits.
     pub(crate) fn headline(&self) -> Value {
-        let Self { plot_index, summary, .. } = self;
+        let Self { results, plot_index, summary, .. } = self;
+        let with_rows = results.site_sets().iter().filter(|it| it.rows > 0);
         json!({
+            "fewest_people": with_rows.map(|it| it.people).min(),
             "inflation": summary.inflation,
             "locus_count": summary.loci.len(),
             "top": plot_index.strongest().map(|variant| self.row(variant)),

@@ -85,7 +85,7 @@ async fn wait_for_rows(
     mut client: LocalClient,
 ) -> Result<(OwnedRwLockReadGuard<ReplicaContents>, u64), HttpError> {
     let status = client.status(&id).await?;
-    if let Some(why) = status.why_not_exportable() {
+    if let Some(why) = status.why_not_exportable().or(status.why_doubted()) {
         return Err(HttpError::not_found(why));
     }
     loop {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cofit_protocol::ScanId;
+use cofit_protocol::{ScanId, ScanRows};
 use tokio::time::{Instant, sleep};
 
 use crate::AppState;
@@ -43,8 +43,10 @@ async fn index_newest_first(
     let ids = scans.iter().map(|(status, _)| status.id.clone()).collect();
     let indexes = state.cache.indexes.clone();
     state.compute(move || indexes.keep_only(&ids)).await?;
-    for (status, _) in
-        scans.into_iter().rev().filter(|it| it.1.is_none() && it.0.archives.is_empty())
+    for (status, _) in scans
+        .into_iter()
+        .rev()
+        .filter(|it| it.1.is_none() && it.0.rows_despite_checks() != ScanRows::Retired)
     {
         let key = IndexKey::of(&status, &state.coordinator.recorded_losses());
         if let Some(key) = key.filter(|key| !failures.contains_key(key))

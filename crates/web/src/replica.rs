@@ -163,7 +163,8 @@ impl ScanReplica {
         budget: &CacheBudget,
         mut client: LocalClient,
     ) -> Result<ReplicaUpdater, Error> {
-        let snapshot = snapshot(&mut client, &self.id).await?;
+        // The scan's own page marks doubted rows, and every other view leaves them out.
+        let snapshot = snapshot(&mut client, &self.id).await?.despite_checks();
         let asked = snapshot.request.body.variants.clone();
         let permit = budget.reserve(&mut client, &snapshot, &self.stale_reason).await?;
         let (reader, results) = ScanReader::open(&mut client, snapshot, permit.frozen()).await?;

@@ -23,7 +23,7 @@ use crate::plot_index::PlotIndex;
 use crate::replica::ReplicaContents;
 
 /// Raise this when the layout or the description changes. Files are never migrated.
-const LAYOUT_VERSION: u32 = 3;
+const LAYOUT_VERSION: u32 = 4;
 const PAGE_VARIANTS: u32 = 512;
 /// A variant's position and -log10 p, as a little-endian `u32` and `f32`. NaN means no point.
 const POINT_BYTES: usize = 8;

@@ -133,6 +133,9 @@ impl ScanView {
         if other.status.freeze != self.status.freeze {
             return Err(HttpError::not_found("the two scans are of different freezes"));
         }
+        if let Some(why) = self.status.why_doubted().or(other.status.why_doubted()) {
+            return Err(HttpError::not_found(why));
+        }
         let (span, Some(own)) = self.locus(locus).await? else { return Ok(Value::Null) };
         let (list, mut pairs) = (self.list().await?, Vec::new());
         for (number, _) in (1..).zip(other.spans().await).filter(|it| it.1.overlaps(&span)) {

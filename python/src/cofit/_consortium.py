@@ -38,6 +38,10 @@ class Consortium:
         """Returns an earlier scan, given its id or a unique prefix of it."""
         return Scan(self._program, Scan(self._program, id).status().id)
 
+    def accept_doubted(self, *scans: Scan | str) -> None:
+        """Lets this connection use these scans' results, although a check has found an error."""
+        self._program.accepted_doubts.update(self._ids(scans))
+
     def submit(
         self,
         pheno: str,

@@ -8,7 +8,7 @@ import sys
 import tempfile
 import warnings
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from importlib import metadata
 from itertools import takewhile
 from pathlib import Path
@@ -49,10 +49,13 @@ class Program:
 
     path: Path
     profile: Path
+    # The scans whose results are wanted even if a check has failed.
+    accepted_doubts: set[str] = field(default_factory=set, compare=False)
 
     def start(self, *words: str) -> "subprocess.Popen[str]":
         """Starts a command, with both of its outputs captured."""
-        command = [str(self.path), "--json", f"--profile={self.profile}", *words]
+        doubts = [f"--accept-doubted={scan}" for scan in sorted(self.accepted_doubts)]
+        command = [str(self.path), "--json", f"--profile={self.profile}", *doubts, *words]
         try:
             return subprocess.Popen(
                 command,

@@ -43,6 +43,7 @@ class ScanStatus:
     waiting_for: str | None
     seconds_left: int | None
     notices: list[str]
+    checks: Literal["not_reached", "skipped", "partial", "passed", "failed"]
     unconfirmed: bool
 
 

@@ -46,7 +46,7 @@ pub(crate) async fn run(
     profile: &AnalystProfile,
     output: &Printer,
 ) -> Result<()> {
-    let path = args.file.or(profile.0.clone());
+    let path = args.file.or(profile.path.clone());
     let path = path.context("name the settings to check, as in `cofit doctor gateway.toml`")?;
     let mut findings = Findings::default();
     examine(&path, &mut findings).await;

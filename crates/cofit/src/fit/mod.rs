@@ -191,8 +191,10 @@ async fn read(analyst: &mut Analyst, status: &ScanStatus) -> Result<Result<Fit, 
     } else if scan.request.body.analysis.options.rint_residuals {
         return Ok(Err(format!("has --rint-residuals, and so {RESIDUALS_HAVE_NO_TERMS}")));
     }
-    let fit = cofit_client::fit(analyst, &scan).await?;
-    Ok(fit.ok_or("never ran on all of its sites".into()))
+    match cofit_client::fit(analyst, &scan).await {
+        Err(cofit_client::Error::Doubted(why)) => Ok(Err(format!("is left out: {why}"))),
+        fit => Ok(fit?.ok_or("never ran on all of its sites".into())),
+    }
 }
 
 /// The fits of a study that are in its table so far.

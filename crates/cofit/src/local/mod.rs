@@ -255,7 +255,7 @@ impl LocalCluster {
 
     /// Returns a client with the key of the cluster's analyst.
     pub(crate) fn analyst(&self) -> Result<Analyst> {
-        AnalystProfile(Some(self.profile_path())).analyst()
+        AnalystProfile::at(self.profile_path()).analyst()
     }
 
     fn state_dir(&self, node: &LocalNode) -> PathBuf {
@@ -297,7 +297,7 @@ impl LocalCluster {
         };
         if !leaving.is_empty() || !self.last_freeze().is_some_and(is_current) {
             let list = VariantList::read_tsv(&self.variants_path())?;
-            let approver = AnalystProfile(Some(self.directory.join("approver.toml")));
+            let approver = AnalystProfile::at(self.directory.join("approver.toml"));
             let freeze = approver.analyst()?.freeze(&list).await?;
             self.note_freeze(&LocalFreeze {
                 freeze: freeze.digest.to_string(),

@@ -4,12 +4,13 @@ mod effect_alleles;
 mod names;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use cofit_client::{Error, checked_rows};
+use cofit_client::{Analyst, Error, checked_rows, readable_rows};
 use cofit_core::{Coding, names_by_line};
+use cofit_protocol::ScanRows;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
 use cofit_report::{Results, TableRow, VariantStatus, has_contents, write_turned_table};
 use serde_json::json;
@@ -39,6 +40,25 @@ pub(crate) struct LookupArgs {
     study: Option<String>,
 }
 
+/// Keeps the scans in which rows can be looked up, and says why others that have rows are left out of `out`.
+fn keep_readable(analyst: &Analyst, scans: &mut Vec<ScanStatus>, out: &Path) -> Result<()> {
+    use ScanRows::{Doubted, DryRun, Fit, Growing, NeverRan, Reduced, Retired, Stopped, Whole};
+    let mut doubts = Vec::new();
+    scans.retain(|scan| match readable_rows(analyst, scan) {
+        DryRun | Fit => false,
+        Doubted => {
+            doubts.extend(scan.why_doubted().filter(|_| scan.variants > 0));
+            false
+        }
+        NeverRan | Retired | Growing | Stopped | Reduced | Whole => true,
+    });
+    ensure!(doubts.is_empty() || scans.iter().any(|scan| scan.published > 0), doubts.join("\n"));
+    doubts
+        .iter()
+        .for_each(|why| print_notice(&format!("{} leaves out a scan: {why}", out.display())));
+    crate::retirement::leave_out_retired(scans, out)
+}
+
 /// Writes the rows, by scan and then in genome order.
 pub(crate) async fn run(
     args: LookupArgs,
@@ -62,8 +82,7 @@ pub(crate) async fn run(
         Some(study) => analyst.study(study).await?,
         None => analyst.list().await?,
     };
-    scans.retain(|scan| scan.variants > 0);
-    crate::retirement::leave_out_retired(&mut scans, &args.out)?;
+    keep_readable(analyst, &mut scans, &args.out)?;
     let mut by_freeze = BTreeMap::<_, Vec<_>>::new();
     for scan in scans.iter().filter(|scan| scan.published > 0) {
         by_freeze.entry(scan.freeze).or_default().push(scan.id.clone());

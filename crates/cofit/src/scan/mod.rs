@@ -31,7 +31,7 @@ pub(crate) use disk_need::note_disk_need;
 pub(crate) use follow::follow;
 pub(crate) use list_file::ListFile;
 pub(crate) use model::expand_ranges;
-pub(crate) use status::{joined_by_site, require_confirmed};
+pub(crate) use status::{joined_by_site, marked_state, require_confirmed};
 pub(crate) use submit::requests_on_earlier;
 pub use submit::{SubmitArgs, requests};
 

@@ -34,6 +34,7 @@ pub(crate) fn describe(status: &ScanStatus) -> String {
         ("published", Some(progress(status, format!("{published} of {variants} variants")))),
         ("estimates", status.estimates.filter(|_| *published > 0).map(|count| count.to_string())),
         ("withheld", status.withheld.filter(|&count| count > 0).map(withheld)),
+        ("checks", (status.published > 0 || is_doubted(status)).then(|| status.checks.to_string())),
         ("retired to", (!status.archives.is_empty()).then(|| status.archives.join(" and "))),
         ("time left", time_left(status).zip(status.variants_per_second).map(rate)),
         ("priority", (*priority != 0).then(|| priority.to_string())),
@@ -65,6 +66,15 @@ pub(crate) fn joined_by_site(notices: &[String]) -> Vec<String> {
         _ => format!("each of the sites {}{text}", sites.join(", ")),
     };
     groups.into_iter().map(join).collect()
+}
+
+fn is_doubted(status: &ScanStatus) -> bool {
+    status.rows() == cofit_protocol::ScanRows::Doubted
+}
+
+/// Returns a scan's state for a table, in which a scan that failed a check must not look like the others.
+pub(crate) fn marked_state(status: &ScanStatus) -> String {
+    format!("{}{}", status.state, if is_doubted(status) { ", doubted" } else { "" })
 }
 
 fn cases_and_controls(status: &ScanStatus) -> String {
@@ -104,7 +114,7 @@ pub(crate) fn list(scans: &[ScanStatus], output: &Printer) -> Result<()> {
             scan.id.to_string(),
             scan.analyst.clone(),
             scan.phenotype.clone(),
-            scan.state.to_string(),
+            marked_state(scan),
             count(scan.people),
             count(scan.cases),
             count(scan.controls),

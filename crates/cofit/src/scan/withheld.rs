@@ -29,7 +29,7 @@ pub(super) async fn run(analyst: &mut Analyst, args: WithheldArgs, output: &Prin
     check_table_name(&args.out, &[] as &[PathBuf])?;
     let id = full_id(analyst, &args.scan.id).await?;
     require_rows(analyst, &id).await?;
-    let results = &analyst.results(&id).await?;
+    let results = &analyst.unchecked_results(&id).await?;
     require_replaceable(analyst, results, &args.out).await?;
     print_notices(results, &id);
     let rows = (0..results.list.len()).filter_map(|variant| match results.get(variant) {

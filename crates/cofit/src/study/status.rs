@@ -26,7 +26,7 @@ pub(super) fn name(scan: &ScanStatus) -> &str {
 fn state(scan: &ScanStatus) -> String {
     match (scan.state, scan.dry_run) {
         (ScanState::Complete, true) => "admissible".into(),
-        (state, _) => state.to_string(),
+        _ => crate::scan::marked_state(scan),
     }
 }
 

@@ -1,14 +1,15 @@
 //! Caches verified freezes. A freeze takes megabytes, so its scans share one copy, and each site is
 //! sent it once.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
-use cofit_core::{Digest, SiteName};
+use cofit_core::{Digest, SiteName, VariantIndex};
 use cofit_ledger::LedgerError;
 use cofit_protocol::analyst::FreezeSummary;
 use cofit_protocol::site::JobContext;
-use cofit_protocol::{Certified, CharterChain, Freeze, VerificationError, keys};
+use cofit_protocol::{Certified, CharterChain, Freeze, ScanRequest, VerificationError, keys};
 use tokio::sync::Mutex;
 
 use crate::ledger_view::LedgerView;
@@ -24,6 +25,8 @@ pub(crate) struct FreezeCache {
     site_connections: Arc<SiteConnections>,
     /// The most recently loaded freezes, newest first.
     loaded: Mutex<VecDeque<Arc<CachedFreeze>>>,
+    /// Where the autosomes lie in each freeze that has been asked about. Release 0.1.0 did not record that.
+    autosomes: std::sync::Mutex<BTreeMap<Digest, Range<VariantIndex>>>,
 }
 
 /// A verified freeze, with the job context that carries it to the sites.
@@ -38,7 +41,7 @@ pub(crate) struct CachedFreeze {
 
 impl FreezeCache {
     pub(crate) fn new(view: Arc<LedgerView>, site_connections: Arc<SiteConnections>) -> Self {
-        Self { view, site_connections, loaded: Mutex::default() }
+        Self { view, site_connections, loaded: Mutex::default(), autosomes: Default::default() }
     }
 
     /// Returns a freeze from the cache or the ledger. The outer error is the ledger's, and the
@@ -70,6 +73,21 @@ impl FreezeCache {
             cache.truncate(MAX_CACHED_FREEZES);
             Ok(cache[0].clone())
         }))
+    }
+
+    /// Returns whether a scan is known to cover every autosomal variant of its freeze. It evicts no freeze.
+    pub(crate) async fn has_all_autosomes(&self, request: &ScanRequest) -> bool {
+        let covers = |all: &Range<_>| !all.is_empty() && request.variants.covers(all);
+        if let Some(known) = lock(&self.autosomes).get(&request.freeze) {
+            return covers(known);
+        }
+        let Ok(bytes) = self.view.document(&keys::freeze(&request.freeze)).await else {
+            return false;
+        };
+        let freeze = Certified::<Freeze>::from_bytes(&bytes)
+            .and_then(|certified| certified.verify_published(&self.view.charter()));
+        let all = freeze.map(|freeze| freeze.request.layout.autosomes).unwrap_or_default();
+        covers(lock(&self.autosomes).entry(request.freeze).or_insert(all))
     }
 
     /// Returns the `newest` freeze, unless an amendment of the charter has made it unusable.

@@ -61,9 +61,12 @@ fn burden(results: &Results, mask: &Mask) -> Option<Estimate> {
     }
 }
 
-/// Tests each gene that has a unit in the scan, in the order of the list's genes.
+/// Tests each gene that has a unit in the scan, in the order of the list's genes. An unfinished scan has
+/// no tests, since they would lack units and masks.
 pub fn gene_tests(results: &Results) -> Vec<GeneTest> {
-    let Some(table) = results.list.genes() else { return Vec::new() };
+    let Some(table) = results.list.genes().filter(|_| !results.is_unfinished) else {
+        return Vec::new();
+    };
     let test = |gene: &GeneUnits| {
         let statuses = Vec::from_iter(gene.units.iter().map(|unit| results.get(unit.variant)));
         let count =

@@ -127,3 +127,30 @@ fn a_scan_of_one_region_counts_only_its_variants_and_is_drawn_by_position() {
     );
     assert!(report.manhattan.svg.contains("Position on chromosome 2"));
 }
+
+#[test]
+fn an_unfinished_scan_has_no_gene_tests() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = |name: &str, line: &str| {
+        std::fs::write(folder.path().join(name), format!("{line}\n")).unwrap();
+        folder.path().join(name)
+    };
+    let files = cofit_genotypes::GeneFiles {
+        annotations: file("annotations", "1:100:A:C APOB lof"),
+        sets: file("sets", "APOB 1 100 1:100:A:C"),
+        masks: file("masks", "M1 lof"),
+        frequencies: file("frequencies", "1:100:A:C 0.00001"),
+    };
+    let (list, _) = scan_of(".", &[("1", 50, 1.0)]).list.with_pools(&files, 1000).unwrap();
+    let mut results = Results::new(Arc::new(list), Provenance::default());
+    let site_set = results.add_site_set(Default::default(), 10, None);
+    let estimate =
+        Estimate { beta: 1.0, se: 1.0, chisq: 1.0, log10p: 9.0, method: Method::LeastSquares };
+    let calls = CallStats { samples: 10, alt_frequency: 0.001, info: None };
+    results
+        .insert(site_set, Row { variant: 1, outcome: Outcome::Fitted(calls, estimate) })
+        .unwrap();
+    assert!(Report::new(&results).html().contains("<h2>Genes"));
+    results.is_unfinished = true;
+    assert!(!Report::new(&results).html().contains("<h2>Genes"));
+}

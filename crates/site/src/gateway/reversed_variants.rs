@@ -92,8 +92,9 @@ pub(super) fn warnings(
     let unadjusted = conditioning.iter().filter(|it| missing.binary_search(&it.variant).is_ok());
     let names = Vec::from_iter(unadjusted.map(|it| &*it.name)).join(", ");
     let verdict = format!(
-        "it has set aside {names} as reversed, so no row is conditioned on that among its people, and \
-         linked variants keep part of that signal; condition on a close proxy instead"
+        "it has set aside {names} as reversed, {}, and linked variants keep part of that signal; \
+         condition on a close proxy instead",
+        cofit_core::DataError::UnusedCondition.phrase()
     );
     let unadjusted = (!names.is_empty())
         .then(|| SiteWarning::new("reversed conditioning variants", verdict, names));

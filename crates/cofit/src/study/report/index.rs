@@ -30,6 +30,8 @@ pub(super) fn page(study: &str, tables: &Tables, thresholds: &str, problems: &[S
     add(&mut page, "Loci", loci, &tables.loci, |_| true);
     let signals = ["NAME", "#LOCUS", "ID", "#BETA_COND", "#P_COND", "CREDIBLE_SET", "FLAGS"];
     add(&mut page, "Signals", signals, &tables.signals, |_| true);
+    let genes = ["NAME", "GENE", "#N_UNITS", "BEST_MASK", "#LOG10P_GENE"];
+    add(&mut page, "Significant genes", genes, &tables.genes, |_| true);
     let pairs = ["NAME_1", "LEAD_1", "NAME_2", "LEAD_2", "#PP_H4", "FLAGS_1", "FLAGS_2"];
     add(&mut page, "Signals that are probably shared", pairs, &tables.coloc, |row| {
         let probability = row.get("PP_H4").and_then(|it| it.parse::<f64>().ok());

@@ -89,6 +89,8 @@ struct Tables {
     caveats: Table,
     coloc: Table,
     fits: Table,
+    /// The significant genes, which only the page has as one table.
+    genes: Table,
 }
 
 /// A report that is being written.
@@ -221,7 +223,7 @@ fn make_folder(folder: &Path) -> Result<()> {
 }
 
 fn trait_cells(scan: &ScanStatus, found: Findings) -> Vec<Option<String>> {
-    let state = scan.state.to_string();
+    let state = crate::scan::marked_state(scan);
     let names = [status::name(scan), &scan.id.0, &scan.phenotype, &scan.model, &state];
     let people = [scan.people, scan.cases, scan.controls].map(|it| it.map(u64::from));
     let rows = [scan.estimates, scan.withheld].map(|it| it.filter(|_| scan.variants > 0));
@@ -277,7 +279,13 @@ impl Writer<'_> {
             None => frozen(analyst, scan.freeze).await?,
         };
         let variants = self.frozen.insert(variants);
-        let mut results = complete_results(analyst, snapshot.clone(), variants).await?;
+        let mut results = match complete_results(analyst, snapshot.clone(), variants).await {
+            Err(cofit_client::Error::Doubted(why)) => {
+                found.problem = Some(format!("is left out: {why}"));
+                return Ok(None);
+            }
+            results => results?,
+        };
         if self.is_repeat {
             require_replaceable(analyst, &results, &self.args.out.join(INDEX)).await?;
         }
@@ -341,7 +349,12 @@ impl Writer<'_> {
     }
 
     /// Writes a scan's tests of genes if it has any, and returns how many are significant.
-    fn write_genes(&self, name: &str, results: &Results, has_masks: bool) -> Result<Option<usize>> {
+    fn write_genes(
+        &mut self,
+        name: &str,
+        results: &Results,
+        has_masks: bool,
+    ) -> Result<Option<usize>> {
         let tests = if results.list.genes().is_some() { gene_tests(results) } else { Vec::new() };
         if tests.is_empty() {
             return Ok(None);
@@ -354,7 +367,14 @@ impl Writer<'_> {
         if has_masks {
             write_mask_table(&file_in("masks")?, results, &tests)?;
         }
-        Ok(Some(tests.iter().filter(|it| it.log10p >= Some(GENE_WIDE_LOG10P)).count()))
+        let significant = tests.iter().filter(|it| it.log10p >= Some(GENE_WIDE_LOG10P));
+        let rows = significant.clone().map(|test| {
+            let names = [name.into(), test.gene.clone(), test.units.to_string()].map(Some);
+            let mask = test.best_mask.as_ref().map(|it| it.0.clone());
+            [&names[..], &[mask, test.log10p.map(cofit_report::real_text)]].concat()
+        });
+        self.tables.genes.extend(&["NAME", "GENE", "N_UNITS", "BEST_MASK", "LOG10P_GENE"], rows);
+        Ok(Some(significant.count()))
     }
 
     /// Writes a scan's files for the GWAS Catalog, and says why that would not take them, if it would not.
@@ -397,7 +417,7 @@ impl Writer<'_> {
 
     /// Fails if an earlier table has more of some scan than the new one, unless the new report has that scan `whole`.
     fn require_no_loss(&self, whole: &BTreeSet<&str>) -> Result<()> {
-        let Tables { loci, signals, coloc, fits, traits: _, caveats: _ } = &self.tables;
+        let Tables { loci, signals, coloc, fits, traits: _, caveats: _, genes: _ } = &self.tables;
         for (name, table) in
             [("loci", loci), ("signals", signals), ("coloc", coloc), ("fits", fits)]
         {
@@ -414,7 +434,7 @@ impl Writer<'_> {
 
     /// Writes the tables and then the index, and says what they hold.
     fn finish(&self, problems: &[String], output: &Printer) -> Result<()> {
-        let (Tables { traits, loci, signals, caveats, coloc, fits }, folder) =
+        let (Tables { traits, loci, signals, caveats, coloc, fits, genes: _ }, folder) =
             (&self.tables, &self.args.out);
         let all = [
             ("traits", traits),

@@ -39,7 +39,7 @@ pub(super) async fn gather(
     site: &GatewayState,
     scan: &VerifiedScan,
     manifest: &SiteManifest,
-    others: Vec<SiteWarning>,
+    mut others: Vec<SiteWarning>,
     sum: &mut impl SecureSum,
 ) -> Vec<String> {
     let Freeze { model, models_in_use, .. } = &scan.freeze.record;
@@ -49,6 +49,10 @@ pub(super) async fn gather(
     let used = scores::used_by(site, &scan.request.analysis);
     let outlines = Vec::from_iter(used.iter().flat_map(|it| scores::outline(site, manifest, it)));
     let is_scored = |range: &_| outlines.iter().any(|score| score.overlaps(range));
+    if scan.request.is_fit() {
+        let reads_genotypes = !used.is_empty() || !conditioning.is_empty();
+        others.extend(super::quality::errors_of_fit(site, scan, manifest, reads_genotypes));
+    }
     let mut warnings = Vec::new();
     for warning in
         manifest.warnings.iter().cloned().chain(other_model).chain(reversed).chain(others)

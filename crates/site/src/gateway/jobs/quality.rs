@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use cofit_core::{Columns, SecureSum, SiteSet, SiteWarning};
+use cofit_core::{Columns, Digest, SecureSum, SiteSet, SiteWarning};
+use cofit_phenotypes::column_digest;
 use cofit_protocol::QualityVerdicts;
-use cofit_qc::{OwnEffect, ScanDigest, SexColumn, Survey, TraitFindings};
+use cofit_qc::{
+    CheckedData, EarlierErrors, OwnEffect, ScanDigest, SexColumn, Survey, TraitFindings,
+};
 
 use super::recipe::disallowed_column;
 use super::site_job::SiteJob;
@@ -65,8 +68,8 @@ pub(super) async fn check(
     site.check_consent(&manifest, &columns.counted())?;
     let survey = site.update_findings(&manifest, scan.layout(), |_| {}).await.survey;
 
-    let mut warnings = Vec::from_iter(sex_mismatch(site, scan, &manifest, &survey));
-    let (mut frequencies, mut effect) = (None, None);
+    let of_sexes = sex_mismatch(site, scan, &manifest, &survey);
+    let (mut frequencies, mut effect, mut of_effects) = (None, None, None);
     let digest = agree_on_digest(site, scan, &sites, sum).await;
     if let Some(digest) = &digest {
         let analysed = columns.analysed_count();
@@ -83,18 +86,31 @@ pub(super) async fn check(
         let warning = cofit_qc::compare_frequencies(&pairs, share, sum).await;
         effect = own_effect(site, plan, &manifest, &columns, digest).await;
         let has_error = warning.is_some();
-        let found = cofit_qc::compare_effects(name, columns.family, effect, has_error, sum).await;
-        found.into_iter().for_each(|found| found.add_to(&mut warnings));
+        of_effects = cofit_qc::compare_effects(name, columns.family, effect, has_error, sum).await;
         frequencies = Some((pairs, warning)).filter(|(pairs, _)| !pairs.is_empty());
     }
-    let of_trait = TraitFindings { scan: scan.request.id().0, effect, warnings: warnings.clone() };
+    let of_frequencies =
+        if frequencies.is_some() { EarlierErrors::Refuted } else { EarlierErrors::Stand };
+    let warnings = of_sexes.iter().chain(&of_effects).cloned().collect();
+    let of_trait = TraitFindings { scan: scan.request.id().0, effect, warnings };
     let findings = site.update_findings(&manifest, scan.layout(), |findings| {
         findings.traits.insert(name.clone(), of_trait);
         if let Some(compared) = frequencies {
             (findings.frequencies, findings.frequency_warning) = compared;
         }
     });
-    warnings.extend(findings.await.genotype_warnings());
+    // The sexes are compared after every scan, and the frequencies only after some.
+    let sexes = Digest::of("cofit counts of sexes", &of_sexes.as_ref().map(|it| &it.detail));
+    let all = [
+        (sexes, Vec::from_iter(of_sexes), EarlierErrors::AbsentHere),
+        (
+            trait_digest(site, scan, &manifest),
+            Vec::from_iter(of_effects.clone()),
+            earlier_errors(scan, effect.filter(|_| of_effects.is_none())),
+        ),
+        (GENOTYPES, findings.await.genotype_warnings(), of_frequencies),
+    ];
+    let mut warnings = settle(site, scan, &manifest, all);
     // A plan that was made before the upgrade lacks this notice.
     warnings.extend(manifest.earlier_import().cloned());
     let mut notices = notices::share(site, scan, &warnings, sum).await;
@@ -112,6 +128,59 @@ pub(super) async fn check(
         notices.push(format!("{} in full, {cause}", QualityVerdicts::NOT_MADE));
     }
     Ok(QualityVerdicts { plan: plan.digest, sites, notices })
+}
+
+/// Stands for the site's genotypes alone, among the data that a check is about.
+const GENOTYPES: Digest = Digest([0; 32]);
+
+/// Returns the errors that earlier scans found in the data of a fit, which has no checks of its own.
+pub(super) fn errors_of_fit(
+    site: &GatewayState,
+    scan: &VerifiedScan,
+    manifest: &SiteManifest,
+    reads_genotypes: bool,
+) -> Vec<SiteWarning> {
+    let data = [trait_digest(site, scan, manifest)].into_iter();
+    let data = data.chain(reads_genotypes.then_some(GENOTYPES));
+    settle(site, scan, manifest, data.map(|it| (it, Vec::new(), EarlierErrors::Stand)))
+}
+
+/// Records what the checks of `scan` say about each part of the site's data, and returns the scan's warnings.
+fn settle(
+    site: &GatewayState,
+    scan: &VerifiedScan,
+    manifest: &SiteManifest,
+    checked: impl IntoIterator<Item = (Digest, Vec<SiteWarning>, EarlierErrors)>,
+) -> Vec<SiteWarning> {
+    let checked = checked.into_iter().map(|(data, warnings, earlier)| {
+        let unkeyed = Digest::of("cofit checked data", &(manifest.digest_with_fids, data));
+        let version = site.identity().keyed_digest("cofit checked data", &unkeyed.0);
+        CheckedData { version, warnings, earlier }
+    });
+    let (warnings, saved) = site.failed_checks.settle(&scan.request.id().0, checked.collect());
+    if let Err(error) = saved {
+        tracing::warn!("cannot save which checks have failed: {error}");
+    }
+    warnings
+}
+
+/// Returns a digest of the values that the site has for the scan's trait, whoever is analysed.
+fn trait_digest(site: &GatewayState, scan: &VerifiedScan, manifest: &SiteManifest) -> Digest {
+    let of_columns = site.inputs(manifest).ok().map(|inputs| {
+        let of_column = |name| (name, column_digest(&inputs.table, &manifest.samples, name));
+        Vec::from_iter(scan.request.outcome_columns().map(of_column))
+    });
+    Digest::of("cofit checked trait", &of_columns)
+}
+
+/// Says what this site's `effect` at the hits of `scan` means for an error that was found in its trait before.
+fn earlier_errors(scan: &VerifiedScan, effect: Option<OwnEffect>) -> EarlierErrors {
+    let analysis = &scan.request.analysis;
+    match effect.is_some_and(|it| it.agrees()) {
+        false => EarlierErrors::Stand,
+        true if analysis.selecting_columns().next().is_some() => EarlierErrors::AbsentHere,
+        true => EarlierErrors::Refuted,
+    }
 }
 
 /// Returns the digest of a genome-wide scan's rows. A site that has restarted gets it from the first
