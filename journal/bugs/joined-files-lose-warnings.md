@@ -1,19 +1,15 @@
 # Joining imputed files loses their warnings
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of imputation.
 
-**How it showed.** A site imputed each chromosome and ran `bcftools concat`. Half of one chromosome was on another build, and that warning was gone from the joined file. By reading, merged batches lose `##cofit_model` too.
+**How it showed.** A site imputed each chromosome and ran `bcftools concat`. Half of one chromosome was on another build, and that warning was gone from the joined file. A second panel model was lost in the same way.
 
-**Cause.** All warnings have one key in the header, and bcftools keeps only the first file's lines of a key.
+**Cause.** All warnings had one key in the header, and bcftools keeps only the first file's lines of a key.
 
-**Fix.** None has been tried in the program. Each warning should be a structured header line with an `ID` of its own.
+**Fix.** Each warning and each model is a structured header line with an `ID` of its own. The earlier lines are still read.
 
-## Known issue: Wrong answers, rank 50
+**Test.** `test_joined_files_keep_the_warnings_and_the_model_of_each`.
 
-**`bcftools concat` drops the warnings of all but one file from `cofit impute`,** so dosages from a faulty array are scanned without a notice.
-
-**Meanwhile.** Import the files as they are, without joining them.
-
-**Shown by.** `test_joined_files_keep_the_warnings_of_each`
+**Cost.** None.

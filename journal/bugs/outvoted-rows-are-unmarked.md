@@ -1,20 +1,17 @@
 # An export does not tell which rows lack an outvoted site
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the vote on alleles.
 
 **How it showed.** In sound cohorts of two African and three European sites, the vote set aside up to 160 of 65,486 variants. Their rows were `OK` and listed every site, with `BETA` up to 0.13 from the pooled fit of the files.
-The notice names only the site, and the lower `N_CALLED` looks like missing calls. A sound African site lost up to 0.11% of its variants.
+The notice named only the site, and the lower `N_CALLED` looked like missing calls.
 
-**Cause.** Only the signed freeze has the list. The vote has no reference, so a true difference of ancestry can look like a reversal.
+**Cause.** Only the signed freeze has the list, and no reader of rows looked at it.
 
-**Fix.** None has been tried in the program. An export can derive a mark from the freeze, and leave the signed rows as they are. A reference of the site's own ancestry in the variant list lost 0.002% of sound variants in the tester's simulation.
+**Fix.** Readers derive the column `SITES_SET_ASIDE` from the freeze, for exports, loci, look-ups and the web page. Signed rows and `SITES` are as before, and a scan without such a variant has no such column.
+A sidecar lists those variants in the description that the exporter signs. Putting the freeze itself there was rejected, since it takes megabytes and has each variant's eligibility. So the exporter vouches for the column offline, and `verify --online` checks it against the freeze.
 
-## Known issue: Wrong answers, rank 40
+**Test.** `test_each_row_says_whose_dosages_it_ignores`.
 
-**A row at which the vote on alleles dropped a site's calls is `OK` and still names that site in `SITES`.** An analyst cannot tell which rows those are. A site of a distant ancestry loses up to about 0.1% of its sound variants so.
-
-**Meanwhile.** Ask each site that a notice names for its list from `cofit qc --reversed`.
-
-**Shown by.** `test_an_export_tells_which_rows_lack_an_outvoted_site`
+**Cost.** A look-up reads each freeze once more. GWAS-SSF has no place for the mark, but its `n` is `N_CALLED`. The tables of `meta` and `compare` have no mark, and those commands print the scan's notice.

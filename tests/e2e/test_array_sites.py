@@ -11,6 +11,7 @@ import pytest
 from oracle import Data, Scan, compare
 
 from .cluster import NO_ADMISSION, Cluster, Failed, cofit, flags, until
+from .cohorts import tool
 
 HEIGHT = ("--pheno", "height", "--covar", "age,sex")
 
@@ -110,3 +111,17 @@ def test_an_emptied_site_imputes_the_frozen_store_again_while_its_nodes_die(tmp_
             file.write(b"\xff" * 100_000)
         assert cluster.scan(*HEIGHT).read_text() == expected
         assert "damaged chunk" in (state / "node.log").read_text()
+
+
+def test_an_excluded_marker_is_as_absent_from_the_array(tmp_path):
+    data = synth_arrays(tmp_path / "data", sites=3, people=600, variants=1500)
+    array = data / "sites/site01/array.vcf.gz"
+    excluded = tool("bcftools", "query", "-f", "%ID\n", array).split()[::4]
+    (names := array.with_name("exclude.txt")).write_text("".join(f"{it}\n" for it in excluded))
+    with Cluster(data, tmp_path / "excluded", NO_ADMISSION) as cluster:
+        rows = cluster.scan(*HEIGHT).read_text()
+    tool("bcftools", "view", "-e", f"ID=@{names}", array, "-o", fewer := tmp_path / "fewer.vcf.gz")
+    shutil.move(fewer, array)
+    with Cluster(data, tmp_path / "absent", NO_ADMISSION) as cluster:
+        assert cluster.scan(*HEIGHT).read_text() == rows
+    assert rows.count("\tOK\t") > 100

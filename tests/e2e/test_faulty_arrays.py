@@ -12,6 +12,7 @@ from cyvcf2 import VCF
 
 from . import faulty_arrays as arrays
 from .cluster import NO_ADMISSION, Cluster, cofit, flags
+from .cohorts import tool
 from .faulty_arrays import FAULTS, PEOPLE, Population, Record, edited, write_vcf
 
 SCAN = ("--pheno", "level")
@@ -206,3 +207,22 @@ def test_without_a_custodian_the_provenance_names_the_files_model(imputation, tm
     with Cluster(tmp_path / "data", tmp_path / "state", NO_ADMISSION) as cluster:
         assert notices_by_site(cluster) == []
         assert models_in_provenance(cluster) == {imputation.digest}
+
+
+@pytest.mark.parametrize("name", ["joined.bcf", "joined.vcf.gz"])
+def test_joined_files_keep_the_warnings_and_the_model_of_each(imputation, tmp_path, name):
+    def impute(chromosome, change, model=None):
+        array = [record for record in imputation.clean if record.chromosome == chromosome]
+        out = tmp_path / f"{chromosome}.vcf.gz"
+        imputation.run(edited(array, change, lambda number, _: number % 50 == 0), out, model)
+        return out
+
+    def lines(path):
+        header = tool("bcftools", "view", "--header-only", path)
+        return {line for line in header.splitlines() if line.startswith("##cofit_")}
+
+    imputation.build(other := tmp_path / "other", "--min-pool", 6, "--allow-second-release")
+    parts = impute("20", Record.flipped), impute("X", Record.reversed, other)
+    assert len(lines(parts[1]) - lines(parts[0])) >= 2
+    tool("bcftools", "concat", *parts, "--output", joined := tmp_path / name)
+    assert lines(joined) == lines(parts[0]) | lines(parts[1])

@@ -1,10 +1,12 @@
 """A variant at which one site counts the other allele is missing at that site, in all that a scan reads."""
 
+import json
 import shutil
 import subprocess
 from contextlib import ExitStack
 
 import numpy as np
+import pandas as pd
 import pytest
 from faults.shards import WatchedSite
 from known_issues.study import MODEL, Study, call, snps, variant_id, write_records
@@ -12,6 +14,7 @@ from oracle import Variant, read_results
 from scipy.special import expit, logit
 from scipy.stats import norm
 
+from .browser import fetch, sign_in
 from .cluster import NO_ADMISSION, Cluster, Failed, cofit, until
 from .cohorts import declare, plink2
 from .same_fit import assert_same_fit
@@ -82,6 +85,45 @@ def assert_missing_at_a(study, cluster):
     assert not study.first_wrong(rows)
     assert len(notices) == 1 and notices[0].startswith(NOTICE) and "qc --reversed" in notices[0]
     assert listed(cluster, "a") == list(map(variant_id, REVERSED))
+
+
+def test_each_row_says_whose_dosages_it_ignores(start, tmp_path):
+    cluster = start(write_reversed(linked_study(tmp_path)))
+    names = list(map(variant_id, REVERSED))
+
+    def marks(*words, out="table.tsv"):
+        cluster.run(*words, "--out", path := tmp_path / out)
+        table = pd.read_parquet(path) if out.endswith("parquet") else pd.read_table(path)
+        assert set(table.SITES) == {"a,b,c,d,e"}
+        return table.set_index("ID").SITES_SET_ASIDE.dropna().to_dict()
+
+    cluster.wait(scan := cluster.submit("--pheno", "y"))
+    cluster.wait(part := cluster.submit("--pheno", "y", "--region", "1:1000-2000"))
+    for of_scan, marked, out in [
+        (scan, names, "all.tsv"),
+        (scan, names, "all.parquet"),
+        (part, names[1:2], "part.tsv"),
+    ]:
+        assert marks("scan", "results", of_scan, out=out) == dict.fromkeys(marked, "a")
+        for options in [], ["--online"]:
+            cluster.run("verify", tmp_path / out, *options)
+    (wanted := tmp_path / "wanted.txt").write_text(f"{variant_id(VARIANTS[9])}\n{names[2]}\n")
+    assert marks("lookup", wanted) == {names[2]: "a"}
+    assert marks("scan", "loci", scan) == {names[0]: "a"}
+    address, session = sign_in(cluster)
+    found = json.loads(fetch(f"{address}/api/search?query={names[2]}", session)[1])
+    assert [row["set_aside"] for row in found["rows"]] == [["a"]]
+
+    # A mark cannot be removed unnoticed, but release 0.5.0 wrote neither the column nor its description.
+    text = (export := tmp_path / "all.tsv").read_text()
+    export.write_text(text.replace("\ta\n", "\tNA\n", 1))
+    for options in [], ["--online"]:
+        assert "SITES_SET_ASIDE" in cluster.run("verify", export, *options, check=False).stderr
+    export.write_text("".join(line.rpartition("\t")[0] + "\n" for line in text.splitlines()))
+    assert cluster.run("verify", export, check=False).returncode
+    assert "does not mark" in cluster.run("verify", export, "--online").stderr
+    unmarked = cluster.scan("--pheno", "y", "--region", "1:100-1000")
+    assert "SITES_SET_ASIDE" not in unmarked.read_text()
 
 
 @pytest.mark.parametrize("cause", ["forced REF", "stale dosages"])

@@ -2,7 +2,7 @@
 //!
 //! The sites' batches vouch for every cell of every published row. The analyst who exports signs
 //! the whole, and so vouches for the rest: which rows there were at the time, which were refused,
-//! and the description. Release 0.1.0's batches hold only the numbers from `N_CALLED` to `STATUS`,
+//! and the description, from which the column `SITES_SET_ASIDE` follows. Release 0.1.0's batches hold only the numbers from `N_CALLED` to `STATUS`,
 //! so for those the analyst also vouches for the scan, the variants' names, the people and `SITES`.
 
 use std::collections::BTreeMap;
@@ -18,7 +18,7 @@ use cofit_protocol::{
     Batch, BatchOutline, Certified, Charter, CharterChain, Cohort, Disagreement, PlanPins,
     ScanPins, ScanRequest, Selection, Signable, Signed, VerificationError,
 };
-use cofit_report::{EncodedEvidence, Provenance, Results, Sidecar, VariantStatus};
+use cofit_report::{EncodedEvidence, Provenance, Results, SetAside, Sidecar, VariantStatus};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -200,7 +200,11 @@ impl Evidence {
     }
 
     /// Rebuilds the rows from the batches, each of which must be signed by its sites.
-    fn rebuild(mut self, charter: &CharterChain) -> Result<Results, EvidenceError> {
+    fn rebuild(
+        mut self,
+        charter: &CharterChain,
+        set_aside: Option<SetAside>,
+    ) -> Result<Results, EvidenceError> {
         let (request, scan) = (&self.request.body, self.request.digest());
         let list = VariantList::from_bytes(&std::mem::take(&mut self.variants));
         let list = list.map_err(|_| FormatError::Damaged("an export's list of variants"))?;
@@ -221,6 +225,8 @@ impl Evidence {
             |bytes: &ByteBuf| Certified::<Batch>::from_bytes(bytes)?.verify_outline(charter);
         let place_of =
             |variant: &u32| indices.binary_search(variant).map_or(u32::MAX, |at| at as u32);
+        let place = |variant| indices.binary_search(&variant).ok().map(|at| at as u32);
+        results.set_aside = set_aside.map(|it| it.select(place).unwrap_or_default());
         let mut unread = self.batches.iter().peekable();
         while unread.peek().is_some() {
             let mut step: Vec<_> =
@@ -345,5 +351,7 @@ pub fn prove(sidecar: Sidecar, trusted: &CharterChain) -> Result<ProvenExport, E
             && described.field("phenotype") == Some(&request.body.analysis.phenotype),
         "its description of the scan was altered",
     )?;
-    Ok(ProvenExport { request: request.clone(), results: signed.body.rebuild(&charter)?, exporter })
+    let request = request.clone();
+    let results = signed.body.rebuild(&charter, sidecar.set_aside)?;
+    Ok(ProvenExport { request, results, exporter })
 }

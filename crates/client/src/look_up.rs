@@ -145,7 +145,7 @@ impl Analyst {
             self,
             snapshot.clone(),
             variants.by_place().clone(),
-            outline.model,
+            &crate::reader::FreezeFacts::of(&outline),
             Results::new,
         )
         .await?;

@@ -15,7 +15,7 @@ use cofit_protocol::{
     Batch, Certified, CharterChain, Cohort, Disagreement, Freeze, FreezeOutline, Heterogeneity,
     Masks, Plan, ScanId, ScanPins, ScanRequest, ScanRows, Signed, keys,
 };
-use cofit_report::{Provenance, Results, SiteSetId};
+use cofit_report::{Provenance, Results, SetAside, SiteSetId};
 use rayon::prelude::*;
 use serde_bytes::ByteBuf;
 
@@ -102,8 +102,21 @@ pub struct FrozenVariants {
     pub digest: Digest,
     /// The variants, in the order of their indices.
     pub list: Arc<VariantList>,
+    facts: FreezeFacts,
+}
+
+/// What a freeze says about the rows of its scans.
+#[derive(Clone, Default)]
+pub(crate) struct FreezeFacts {
     /// The digest of the imputation panel's model, if the freeze has one.
     model: Option<String>,
+    set_aside: SetAside,
+}
+
+impl FreezeFacts {
+    pub(crate) fn of(outline: &FreezeOutline) -> Self {
+        Self { model: outline.model.clone(), set_aside: SetAside(outline.set_aside.clone()) }
+    }
 }
 
 /// Reads and verifies a scan's rows up to a snapshot, and can then continue to a newer one.
@@ -193,7 +206,7 @@ pub async fn frozen(
         Ok(list) => list,
         Err(error) => list_of_another_freeze(source, digest, outline.list).await.ok_or(error)?,
     };
-    Ok(FrozenVariants { digest, list: Arc::new(list), model: outline.model })
+    Ok(FrozenVariants { digest, list: Arc::new(list), facts: FreezeFacts::of(&outline) })
 }
 
 /// Fetches the parts that a freeze names, and checks that they are its list.
@@ -273,8 +286,7 @@ impl ScanReader {
         }
         let asked = request.variants.clone();
         let (reader, mut results) =
-            Self::over(source, snapshot, frozen.list.clone(), frozen.model.clone(), new_results)
-                .await?;
+            Self::over(source, snapshot, frozen.list.clone(), &frozen.facts, new_results).await?;
         if asked.count() < u64::from(frozen.list.len()) {
             results.limit_to(asked.iter());
         }
@@ -286,14 +298,16 @@ impl ScanReader {
         source: &mut impl CoordinatorApi,
         snapshot: Snapshot,
         list: Arc<VariantList>,
-        model: Option<String>,
+        freeze: &FreezeFacts,
         new_results: NewResults,
     ) -> Result<(Self, Results), Error> {
         require_sound(source, &snapshot.status)?;
         let mut results = new_results(list, provenance(source.charter(), &snapshot));
         results.is_unfinished = snapshot.status.state != ScanState::Complete;
         results.name.clone_from(&snapshot.request.body.labels.name);
-        let model = model.map(|model| ("panel_model".into(), model));
+        let asked = &snapshot.request.body.variants;
+        results.set_aside = freeze.set_aside.select(|it| asked.contains(it).then_some(it));
+        let model = freeze.model.clone().map(|model| ("panel_model".into(), model));
         results.provenance.fields.extend(model);
         results.has_had_refusals = snapshot.has_had_refusals;
         results.unplanned_sites = Some(snapshot.request.body.sites.clone());

@@ -275,7 +275,8 @@ impl Analyst {
         let (wanted, mut seen) = (snapshot.request.body.variants.count(), SeenVariants::default());
         let source = &mut FromArchives(self, scan);
         let (mut reader, _) =
-            ScanReader::over(source, snapshot, Arc::default(), None, Results::new).await?;
+            ScanReader::over(source, snapshot, Arc::default(), &Default::default(), Results::new)
+                .await?;
         loop {
             let batches = match reader.next_batches(source).await {
                 Err(Error::MissingRows) => break,

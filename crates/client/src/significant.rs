@@ -10,7 +10,7 @@ use cofit_genotypes::{
 use cofit_protocol::{FreezeOutline, Heterogeneity, ScanId};
 use cofit_report::{DuplicateRow, Results};
 
-use crate::reader::{OTHER_LEADS, verify_heterogeneity};
+use crate::reader::{FreezeFacts, OTHER_LEADS, verify_heterogeneity};
 use crate::{
     Analyst, CheckedBatch, CoordinatorApi, Error, ScanReader, freeze, snapshot, untrusted,
 };
@@ -55,9 +55,9 @@ impl Analyst {
         if !snapshot.request.body.variants.is_within(outline.variants) {
             return Err(untrusted("it describes another scan"));
         }
-        let model = outline.model.clone();
+        let facts = FreezeFacts::of(&outline);
         let (mut reader, mut results) =
-            ScanReader::over(self, snapshot, Arc::default(), model, Results::new).await?;
+            ScanReader::over(self, snapshot, Arc::default(), &facts, Results::new).await?;
         let mut seen = SeenVariants::default();
         let (mut kept, mut indices) = (Vec::new(), Vec::new());
         while reader.missing_rows(&results) > indices.len() as u64 {

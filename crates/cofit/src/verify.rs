@@ -9,8 +9,8 @@ use cofit_client::{CoordinatorApi, EvidenceError, ProvenExport, prove};
 use cofit_core::ExtraColumn;
 use cofit_protocol::{CharterChain, ScanId};
 use cofit_report::{
-    Checked, Mismatch, Results, Sidecar, VariantStatus, compare, has_column, read_provenance,
-    read_sidecar, sidecar_path,
+    Checked, Mismatch, Results, SetAside, Sidecar, VariantStatus, compare, has_column,
+    read_provenance, read_sidecar, sidecar_path,
 };
 use serde_json::json;
 
@@ -115,9 +115,16 @@ async fn against_sidecar(
              STATUS; {exporter}, who exported it, vouches for the others and for the model"
         );
     }
+    let is_marked = results.set_aside.is_some() && has_every_status;
+    if is_marked {
+        text += &format!(
+            "\n{exporter}, who exported it, vouches for {}; --online checks that against the freeze",
+            SetAside::COLUMN
+        );
+    }
     let object = json!({
         "id": id, "rows": rows, "lacking": lacking, "superseded": 0, "unpublished": unpublished,
-        "exporter": exporter, "sites_signed_every_column": !is_earlier,
+        "exporter": exporter, "sites_signed_every_column": !is_earlier && !is_marked,
     });
     output.print(&text, &object)
 }
@@ -227,6 +234,12 @@ async fn against_ledger(
 fn compare_with_ledger(results: &mut Results, file: &Path) -> Result<Checked, Mismatch> {
     if !has_column(file, ExtraColumn::HeterogeneityQ.name()) {
         results.set_lead_columns(&[], Vec::new());
+    }
+    if !has_column(file, SetAside::COLUMN) && results.set_aside.take().is_some() {
+        eprintln!(
+            "notice: the file does not mark the rows at which a site's dosages were set aside; \
+             an export by this release does"
+        );
     }
     compare(results, file)
 }

@@ -231,7 +231,11 @@ impl StoreImporter {
         if is_unchecked {
             self.record_upgrade();
         }
+        // Releases up to 0.5.0 imputed from excluded markers.
+        let excludes = self.settings.exclude.is_some() || self.settings.exclude_palindromic;
+        let may_be_unchanged = !(excludes && self.imputing.is_some());
         if is_unchecked
+            && may_be_unchanged
             && self.inventory().and_then(|held| self.settings.declarations_of(&held)).is_some_and(
                 |declared| {
                     confirm_by_declarations(&self.settings.store, &declared).unwrap_or(false)
@@ -243,7 +247,9 @@ impl StoreImporter {
         self.awaits_files.store(is_unchecked && inputs.missing().is_some(), Relaxed);
         let confirm = || match inputs.describe_missing() {
             Some(cause) => Err(failed(cause)),
-            None if confirm_by_headers(&self.settings.store, &inputs.files).unwrap_or(false) => {
+            None if may_be_unchanged
+                && confirm_by_headers(&self.settings.store, &inputs.files).unwrap_or(false) =>
+            {
                 Ok(())
             }
             None if self.imputing.is_some() => self.import_now(inputs).map(drop),

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use cofit_core::format::{FormatError, Stored};
-use cofit_core::{Digest, Family, SiteName, SiteSet};
+use cofit_core::{Digest, Family, SiteName, SiteSet, VariantIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -31,6 +31,8 @@ pub struct FreezeOutline {
     pub model: Option<String>,
     /// The list's [genome build](crate::FreezeDetails::build), which no freeze up to release 0.3.0 has.
     pub build: Option<String>,
+    /// The sites that were outvoted at each variant, and whose dosages there are read as missing.
+    pub set_aside: BTreeMap<VariantIndex, SiteSet>,
 }
 
 /// What a reader needs of a [`Plan`].
@@ -171,7 +173,15 @@ fn read_freeze(format: u8, body: &[u8]) -> Result<FreezeOutline, FormatError> {
     let model = (!models_in_use.is_empty()).then(|| models_in_use.join(","));
     let variants = eligibility.variants();
     let identities = Some(request.identities);
+    let mut set_aside = BTreeMap::<_, Vec<_>>::new();
+    for (site, reversed) in sites.iter().zip(details.0.reversed.iter().flatten()) {
+        reversed.missing.iter().for_each(|&it| set_aside.entry(it).or_default().push(site.clone()));
+    }
     Ok(FreezeOutline {
+        set_aside: set_aside
+            .into_iter()
+            .map(|(it, sites)| (it, SiteSet::from_iter(sites)))
+            .collect(),
         sites,
         list: request.list,
         identities,

@@ -37,6 +37,7 @@ mod paged;
 mod plot;
 mod provenance;
 mod results;
+mod set_aside;
 pub mod signals;
 pub mod summary;
 
@@ -52,3 +53,4 @@ pub use page::{Page, Report, rounded};
 pub use plot::{Axis, Figure};
 pub use provenance::Provenance;
 pub use results::{DuplicateRow, Results, SiteSetId, SiteSetInfo, VariantStatus};
+pub use set_aside::SetAside;

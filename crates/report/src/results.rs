@@ -9,6 +9,7 @@ use cofit_core::{
 };
 use cofit_genotypes::{ListExcerpt, Variant, VariantList};
 
+use crate::SetAside;
 use crate::paged::Table;
 use crate::provenance::{PROGRAM, Provenance};
 
@@ -39,6 +40,9 @@ pub struct Results {
     pub unplanned_sites: Option<SiteSet>,
     /// The estimate of each burden mask of several units, by its units, if the scan has fitted masks.
     pub masks: Option<BTreeMap<Vec<VariantIndex>, cofit_core::Estimate>>,
+    /// The scan's variants at which some site's dosages are ignored, if it has any. They are numbered as in
+    /// the freeze if the results are of an excerpt.
+    pub set_aside: Option<SetAside>,
     site_sets: Vec<SiteSetInfo>,
     /// Whether large tables may lie in temporary files.
     may_page: bool,
@@ -143,6 +147,7 @@ impl Results {
             has_earlier_exports: false,
             unplanned_sites: None,
             masks: None,
+            set_aside: None,
             site_sets: Vec::new(),
             may_page,
             rows,
@@ -358,6 +363,13 @@ impl Results {
         of_row.map(|cell| cell.filter(|value| !value.is_nan())).chain(of_lead)
     }
 
+    /// Returns the sites that a variant's published row names although it ignores their dosages, if there are any.
+    pub fn sites_set_aside(&self, variant: VariantIndex) -> Option<SiteSet> {
+        let set_aside = self.set_aside.as_ref()?;
+        let index = self.excerpt.as_ref().map_or(variant, |it| it.0.at_place(variant).0);
+        set_aside.among(index, &self.get(variant).site_set()?.sites)
+    }
+
     /// Marks a pending variant as refused. Any other variant is left as it is.
     pub fn mark_refused(&mut self, variant: VariantIndex) {
         let stored = self.rows.get_mut(variant as usize);
@@ -510,14 +522,23 @@ impl<'a> VariantStatus<'a> {
 impl Results {
     /// Returns the description for a file that may be deposited in public. The notices name approvers too.
     pub(crate) fn public_description(&self) -> serde_json::Value {
-        let mut description = self.description();
+        let mut description = self.description_of_scan();
         description["fields"] = serde_json::json!(self.provenance.public_fields());
         description["notices"] = serde_json::json!([]);
         description
     }
 
-    /// Returns the provenance as JSON, together with the notices, the row counts and the site sets.
+    /// Returns the description for a sidecar. It has the variants that are set aside, which the rows' signatures lack.
     pub(crate) fn description(&self) -> serde_json::Value {
+        let mut description = self.description_of_scan();
+        if let Some(set_aside) = &self.set_aside {
+            description["set_aside"] = serde_json::json!(set_aside);
+        }
+        description
+    }
+
+    /// Returns the provenance as JSON, together with the notices, the row counts and the site sets.
+    fn description_of_scan(&self) -> serde_json::Value {
         let site_sets = self.site_sets().iter().filter(|site_set| site_set.rows > 0).map(|site_set| {
             serde_json::json!({"sites": site_set.sites, "people": site_set.people, "cases": site_set.cases, "rows": site_set.rows})
         });

@@ -42,7 +42,8 @@ export const stateText = ({ state, rows, was_reduced: wasReduced, unconfirmed })
 export const stateBadge = (scan) => badge(stateText(scan), ROW_MARKS[scan.rows] ?? (scan.rows === "reduced" ? "warn" : scan.state));
 
 /** Returns a variant's status in a scan. Only a scan that is getting more rows has pending ones. */
-export function rowStatus({ status }, { id, state }) {
+export function rowStatus({ status, set_aside: setAside }, { id, state }) {
+  if (setAside) return `${status}, without the dosages of ${setAside.join(", ")}`;
   if (status === "UNASKED") return "Not part of this scan";
   if (status !== "PENDING" || ["running", "queued"].includes(state)) return status;
   return state === "cancelled" ? `Not run; cofit scan resume ${id} continues the scan` : "Not run";

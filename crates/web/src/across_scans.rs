@@ -216,9 +216,12 @@ impl Matches {
         variant: VariantIndex,
     ) -> Result<(), HttpError> {
         let read = |(scan, index): (ScanStatus, Option<Arc<ScanIndex>>)| async move {
-            let found =
+            let mut found =
                 published_row(state, client.clone(), (&scan.id, index.clone()), list, variant)
                     .await?;
+            if let Some(row) = &mut found {
+                state.set_aside.mark(client.clone(), (scan.freeze, variant), row).await?;
+            }
             let sites = found.as_ref().and_then(|row| SiteSet::deserialize(&row["sites"]).ok());
             let gaps =
                 gaps_of(client.clone(), (&scan, index.as_deref()), &(variant..variant + 1), sites)

@@ -47,6 +47,7 @@ mod scan_cache;
 mod scan_index;
 mod scan_view;
 mod search;
+mod set_aside;
 mod signals;
 mod strata;
 
@@ -94,6 +95,7 @@ struct AppState {
     cache: Arc<ScanCache>,
     genes: GeneFile,
     builds: FreezeBuilds,
+    set_aside: set_aside::SetAsideCache,
     lists: PolledLists,
     queries: Arc<Semaphore>,
     /// Allows one download at a time, because each takes about 100 MB.
@@ -181,6 +183,7 @@ pub async fn serve(
         cache: Arc::new(ScanCache::new(IndexFolder::new(files.index))),
         genes: GeneFile::read(files.genes),
         builds: FreezeBuilds::default(),
+        set_aside: Default::default(),
         lists: PolledLists::default(),
         queries: Arc::new(Semaphore::new(MAX_CONCURRENT_QUERIES)),
         downloads: Arc::new(Semaphore::new(1)),

@@ -147,6 +147,12 @@ impl ScanView {
 
     /// Returns a variant's row.
     pub(crate) async fn row(&self, number: VariantIndex) -> Result<Value, HttpError> {
+        let (mut row, variant) = (self.unmarked_row(number).await?, (self.status.freeze, number));
+        self.state.set_aside.mark(self.client.clone(), variant, &mut row).await?;
+        Ok(row)
+    }
+
+    async fn unmarked_row(&self, number: VariantIndex) -> Result<Value, HttpError> {
         let list = self.list().await?;
         if number >= list.len() {
             return Err(HttpError::not_found("there is no such variant"));

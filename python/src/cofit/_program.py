@@ -97,7 +97,7 @@ class Program:
 
         texts = ["SCAN", "NAME", "TRAIT", "CHROM", "ID", "REF", "ALT", "SITES", "GENE"]
         texts += ["CREDIBLE_SET", "PIP", "FLAGS", "LACKING", "CONDITIONED_ON", "SCAN_COND"]
-        texts += ["LEAD_1", "LEAD_2", "FLAGS_1", "FLAGS_2", "TERM"]
+        texts += ["LEAD_1", "LEAD_2", "FLAGS_1", "FLAGS_2", "TERM", "SITES_SET_ASIDE"]
         texts += ["DIRECTION", "EFFECT_ALLELE", "BEST_MASK", "BEST_UNIT", "MASK", "UNITS"]
         with tempfile.TemporaryDirectory(prefix="cofit-") as folder:
             path = Path(folder, "table.tsv")

@@ -328,7 +328,12 @@ pub(crate) async fn export(
     if results.published() > 0 {
         let description = Digest::default();
         let evidence = analyst.sign_evidence(evidence, description).to_bytes();
-        let sidecar = Sidecar { provenance: results.provenance, description, evidence };
+        let sidecar = Sidecar {
+            provenance: results.provenance,
+            set_aside: results.set_aside,
+            description,
+            evidence,
+        };
         prove(sidecar, &lock(&cluster.analysts_charter)).map_err(|error| error.to_string())?;
     }
     Ok(estimates)

@@ -12,7 +12,7 @@ use cofit_client::{Analyst, Error, checked_rows, readable_rows};
 use cofit_core::{Coding, names_by_line};
 use cofit_protocol::ScanRows;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
-use cofit_report::{Results, TableRow, VariantStatus, has_contents, write_turned_table};
+use cofit_report::{Results, SetAside, TableRow, VariantStatus, has_contents, write_turned_table};
 use serde_json::json;
 
 use self::effect_alleles::{Alignment, PublishedTable};
@@ -113,6 +113,8 @@ pub(crate) async fn run(
         }
         let (list, indices) = (variants.by_place(), variants.indices());
         ensure!(indices.len() <= MAX_VARIANTS, too_many);
+        let set_aside = SetAside(analyst.freeze_outline(freeze).await?.set_aside);
+        let set_aside = set_aside.select(|index| variants.place_of(index));
         while !indices.is_empty() && !ids.is_empty() {
             match checked_rows(analyst, &ids, list.clone(), indices).await {
                 Err(Error::LostRows(damaged)) => {
@@ -123,7 +125,8 @@ pub(crate) async fn run(
                     ensure!(left(analyst, &mut scans, &mut ids, &args.out).await?, refusal);
                 }
                 answer => {
-                    let (results, checked) = answer?;
+                    let (mut results, checked) = answer?;
+                    results.iter_mut().for_each(|it| it.set_aside.clone_from(&set_aside));
                     found.extend(ids.drain(..).zip(results));
                     verified += checked as u64;
                 }

@@ -16,7 +16,10 @@ pub const DIPLOID_KEY: &str = "COFIT_DIPLOID";
 
 const MODEL_PREFIX: &str = "##cofit_model=";
 const WARNING_PREFIX: &str = "##cofit_warning=";
-/// Marks a file whose array was checked for false phase, contradictory probes and halved males.
+/// Starts the value of a structured header line. Of the other lines with one key, `bcftools concat` and `merge`
+/// keep only the first file's. Releases up to 0.5.0 wrote those.
+const ID_PREFIX: &str = "<ID=";
+/// Marks a file of those releases whose array was checked for false phase, contradictory probes and halved males.
 const CHECKS_LINE: &str = "##cofit_array_checks=3";
 /// The check of the warning about a file without that line.
 const EARLIER_IMPUTATION: &str = "earlier imputation";
@@ -56,14 +59,17 @@ pub struct ImputationOrigin {
 impl ImputationOrigin {
     /// Formats the lines for a VCF's header.
     pub fn header_lines(&self) -> String {
-        let models = self.models.iter().map(|model| format!("{MODEL_PREFIX}{model}\n"));
+        let models = self.models.iter().map(|model| format!("{MODEL_PREFIX}{ID_PREFIX}{model}>\n"));
         let warnings = self.warnings.iter().map(|ArrayWarning { warning, chromosomes }| {
             let SiteWarning { check, verdict, detail, .. } = warning;
             let chromosomes = chromosomes.join(" ");
             let fields = [check, &chromosomes, verdict, detail].map(String::as_str);
-            format!("{WARNING_PREFIX}{}\n", fields.join(FIELD_SEPARATOR))
+            // Tools differ in how they read escapes within quotes.
+            let text = fields.join(FIELD_SEPARATOR).replace(['"', '\\'], "'");
+            let id = cofit_core::Digest::of("cofit array warning", &text);
+            format!("{WARNING_PREFIX}{ID_PREFIX}{id:.16},Description=\"{text}\">\n")
         });
-        models.chain([format!("{CHECKS_LINE}\n")]).chain(warnings).collect()
+        models.chain(warnings).collect()
     }
 
     /// Returns whether an earlier release imputed X although it found the array's males halved.
@@ -78,6 +84,7 @@ impl ImputationOrigin {
         let mut stream = InputStream::random(input, Compression::of(input)?);
         let (mut origin, mut line) = (Self::default(), Vec::new());
         let (mut is_checked, mut steps) = (false, RecordedSteps::default());
+        let mut has_earlier_model = false;
         let mut read = || -> Result<(), ParseError> {
             if stream.fill_buf()?.starts_with(b"BCF") {
                 stream.bytes(BCF_PREAMBLE_BYTES, &mut line)?;
@@ -85,7 +92,9 @@ impl ImputationOrigin {
             while stream.line(&mut line)? && without_byte_order_mark(&line).starts_with(b"##") {
                 steps.take_line(&line);
                 is_checked |= line.trim_ascii_end() == CHECKS_LINE.as_bytes();
-                origin.take_line(String::from_utf8_lossy(&line).trim_end());
+                let (text, models) = (String::from_utf8_lossy(&line), origin.models.len());
+                origin.take_line(text.trim_end());
+                has_earlier_model |= origin.models.len() > models && !text.contains(ID_PREFIX);
             }
             Ok(())
         };
@@ -93,7 +102,7 @@ impl ImputationOrigin {
         if let Some(error) = read().err().filter(ParseError::is_failed_read) {
             return Err(error.in_file(&input.path));
         }
-        if !origin.models.is_empty() && !is_checked {
+        if has_earlier_model && !is_checked {
             let verdict = "an earlier release imputed its genotypes, and may have used calls that \
                            were not phased, or the wrong one of two probes; the site should run \
                            `cofit impute` on its array again, and import the new file";
@@ -107,8 +116,15 @@ impl ImputationOrigin {
     fn take_line(&mut self, line: &str) {
         let is_digest =
             |text: &&str| text.len() == 64 && text.bytes().all(|b| b.is_ascii_hexdigit());
-        self.models.extend(line.strip_prefix(MODEL_PREFIX).filter(is_digest).map(String::from));
-        let Some(text) = line.strip_prefix(WARNING_PREFIX) else { return };
+        // A BCF adds a field to each structured line.
+        let model = line.strip_prefix(MODEL_PREFIX).and_then(|value| {
+            value.strip_prefix(ID_PREFIX).map_or(Some(value), |it| it.split([',', '>']).next())
+        });
+        self.models.extend(model.filter(is_digest).map(String::from));
+        let text = line.strip_prefix(WARNING_PREFIX).and_then(|value| {
+            value.strip_prefix(ID_PREFIX).map_or(Some(value), |it| it.split('"').nth(1))
+        });
+        let Some(text) = text else { return };
         let fields: Vec<_> = text.splitn(4, FIELD_SEPARATOR).collect();
         if let [check, chromosomes, verdict, detail] = fields[..] {
             self.warnings.push(ArrayWarning {

@@ -16,7 +16,8 @@ use crate::{Declarations, EncodedChunk, GenotypeFile, ImportError, InputError, I
 /// The importer of this revision differs from the next one only in the steps that it saw in a header, and in
 /// comparing no batches' frequencies.
 const REVISION_WITH_FEWER_STEPS: u32 = 8;
-/// The importer of this revision differs from the present one only in sequenced files and pools.
+/// The importer of this revision differs from the present one only in sequenced files, pools, and the
+/// excluded markers of an array.
 const REVISION_WITHOUT_TARGETS: u32 = 9;
 
 /// Marks the store in `folder` as checked if the `declarations` of its import show that its files would be read as

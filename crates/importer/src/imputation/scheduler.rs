@@ -138,7 +138,11 @@ impl ImputationScheduler {
         let checked = ArrayGenotypes::read(array.path, &array.declared, &model, store)?;
         let samples = checked.people().to_vec();
         checked.matching().notices().iter().for_each(|notice| tracing::info!("{notice}"));
-        let warnings = Imputer::new(model, checked, list)?.store_warnings(list, array.path)?;
+        let warnings = {
+            let mut imputer = Imputer::new(model, checked, list)?;
+            imputer.exclude(&array.excluded);
+            imputer.store_warnings(list, array.path)?
+        };
         let writer = StoreWriter::resume(
             store,
             list.digest(),

@@ -163,6 +163,16 @@ impl ArrayGenotypes {
         self.chromosomes.contains(&chromosome_key(chromosome))
     }
 
+    /// Stops using the marker that types this variant of the model, if there is one.
+    pub(super) fn remove_marker(&mut self, variant: u32) {
+        self.rows.remove(&variant);
+    }
+
+    /// Notes that a chromosome has no marker left.
+    pub(super) fn remove_chromosome(&mut self, chromosome: &str) {
+        self.chromosomes.remove(&chromosome_key(chromosome));
+    }
+
     /// Returns the people who get no dosages on the chromosome.
     pub(super) fn missing_on(&self, chromosome: &str) -> &[usize] {
         if chromosome_key(chromosome) == ChromosomeKey::X { &self.without_x } else { &[] }

@@ -1,5 +1,6 @@
 //! Produces dosages as chunks of a site's store, in the order of the consortium's variant list.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use cofit_core::{CHUNK_VARIANTS, SiteWarning};
@@ -88,11 +89,32 @@ impl Imputer {
         Ok([self.array.store_warnings(list), self.warnings.clone()].concat())
     }
 
-    /// Leaves out the list's variants with these indices, so that the site lacks them.
+    /// Leaves out the list's variants with these indices, so that the site lacks them. Those that are typed also
+    /// leave the array, since a faulty marker would spoil its neighbours. A chromosome that loses all its markers
+    /// is not imputed.
     pub fn exclude(&mut self, variants: &[u32]) {
-        for &variant in variants {
-            self.positions.get_mut(variant as usize).map(Option::take);
+        let model = &self.model;
+        for position in
+            variants.iter().filter_map(|&it| self.positions.get_mut(it as usize)?.take())
+        {
+            let core = model.variants_of(self.windows[position.window as usize].core.clone());
+            self.array.remove_marker(core.start + position.variant);
         }
+        let chunks = &model.manifest().chunks;
+        let chromosome_of =
+            |window: &ImputationWindow| chunks[window.core.start].chromosome.as_str();
+        let is_typed = |window: &&ImputationWindow| {
+            self.array.typed(model.variants_of(window.core.clone())).next().is_some()
+        };
+        let typed = BTreeSet::from_iter(self.windows.iter().filter(is_typed).map(chromosome_of));
+        for position in &mut self.positions {
+            let chromosome = position.map(|it| chromosome_of(&self.windows[it.window as usize]));
+            if let Some(untyped) = chromosome.filter(|it| !typed.contains(it)) {
+                *position = None;
+                self.array.remove_chromosome(untyped);
+            }
+        }
+        self.current = None;
     }
 
     /// Returns the array genotypes from which the dosages are imputed.

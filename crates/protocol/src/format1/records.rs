@@ -31,6 +31,7 @@ pub(crate) fn freeze(body: &[u8]) -> Result<FreezeOutline, FormatError> {
         variants: (tables.codes.len() / 2) as u32,
         model: old.model,
         build: None,
+        set_aside: Default::default(),
     })
 }
 

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use cofit_core::{ExtraColumn, Method, Precision, VariantIndex};
 use cofit_genotypes::{ChromosomeKey, Variant, chromosome_key};
 
-use crate::{Results, VariantStatus};
+use crate::{Results, SetAside, VariantStatus};
 
 /// One value of an exported row, independent of the file format.
 #[derive(Clone, Debug, PartialEq)]
@@ -65,6 +65,23 @@ impl<'a, T: Into<Cell<'a>>> From<Option<T>> for Cell<'a> {
     }
 }
 
+/// Returns the names of the columns that only some scans have, in the order of an export of `results`.
+pub(super) fn further_columns(results: &Results) -> impl Iterator<Item = &'static str> {
+    let set_aside = results.set_aside.as_ref().map(|_| SetAside::COLUMN);
+    results.extra_columns().map(ExtraColumn::name).chain(set_aside)
+}
+
+/// Returns a variant's cell in each of the [`further_columns`].
+pub(super) fn further_cells<'a>(
+    results: &Results,
+    variant: VariantIndex,
+) -> impl Iterator<Item = Cell<'a>> {
+    let text = |sites: cofit_core::SiteSet| Cell::Text(sites.to_string().into());
+    let set_aside = results.set_aside.as_ref().map(|_| results.sites_set_aside(variant).map(text));
+    let extra = results.extra_columns().zip(results.extra_cells(variant)).map(Cell::extra);
+    extra.chain(set_aside.map(Cell::from))
+}
+
 /// A set of columns for an export. The first two are always the chromosome and the position.
 pub(super) trait Layout {
     const COLUMNS: &[&str];
@@ -77,8 +94,8 @@ pub(super) trait Layout {
 
     /// Returns the names of all columns in an export of `results`.
     fn columns(results: &Results) -> Vec<&'static str> {
-        let extra = results.extra_columns().filter(|_| Self::HAS_EXTRA_COLUMNS);
-        Self::COLUMNS.iter().copied().chain(extra.map(ExtraColumn::name)).collect()
+        let extra = further_columns(results).filter(|_| Self::HAS_EXTRA_COLUMNS);
+        Self::COLUMNS.iter().copied().chain(extra).collect()
     }
 
     fn chromosome(name: &str) -> Cell<'_> {
@@ -109,8 +126,8 @@ pub(super) trait Layout {
         if Self::includes(&variant, &status) {
             Self::cells(ListedVariant { variant, is_reference_aligned }, status, row);
             if Self::HAS_EXTRA_COLUMNS {
-                let published = results.extra_cells(index).map(|cell| status.site_set().and(cell));
-                row.extend(results.extra_columns().zip(published).map(Cell::extra));
+                let published = |cell| status.site_set().map_or(Cell::Missing, |_| cell);
+                row.extend(further_cells(results, index).map(published));
             }
         }
     }

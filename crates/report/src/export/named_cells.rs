@@ -1,8 +1,8 @@
 //! Gives a row's usual cells as text, for a table of more scans than memory holds at once.
 
-use cofit_core::{ExtraColumn, VariantIndex};
+use cofit_core::VariantIndex;
 
-use super::layout::{Cell, InfoLayout, Layout, NativeLayout};
+use super::layout::{Cell, InfoLayout, Layout, NativeLayout, further_cells, further_columns};
 use super::table::printed;
 use crate::Results;
 
@@ -12,8 +12,7 @@ fn fixed_columns(results: &Results) -> &'static [&'static str] {
 
 /// Returns the columns of an export of `results`.
 pub fn export_columns(results: &Results) -> Vec<&'static str> {
-    let extra = results.extra_columns().map(ExtraColumn::name);
-    fixed_columns(results).iter().copied().chain(extra).collect()
+    fixed_columns(results).iter().copied().chain(further_columns(results)).collect()
 }
 
 /// Returns a variant's cells in the [`export_columns`], as an export prints them. It must have a row.
@@ -21,7 +20,7 @@ pub fn export_cells(results: &Results, variant: VariantIndex) -> Vec<Option<Stri
     let mut cells = Vec::new();
     InfoLayout::fill(results, variant, results.get(variant), &mut cells);
     cells.truncate(fixed_columns(results).len());
-    cells.extend(results.extra_columns().zip(results.extra_cells(variant)).map(Cell::extra));
+    cells.extend(further_cells(results, variant));
     let text = |cell| match cell {
         Cell::Missing => None,
         Cell::Text(text) => Some(text.to_string()),

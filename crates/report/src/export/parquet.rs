@@ -45,9 +45,14 @@ enum ColumnValues {
 impl ColumnBuffer {
     pub(super) fn named(name: &str) -> Self {
         let values = match name {
-            "CHROM" | "ID" | "REF" | "ALT" | "METHOD" | "STATUS" | "SITES" => {
-                ColumnValues::Texts(vec![])
-            }
+            "CHROM"
+            | "ID"
+            | "REF"
+            | "ALT"
+            | "METHOD"
+            | "STATUS"
+            | "SITES"
+            | crate::SetAside::COLUMN => ColumnValues::Texts(vec![]),
             "POS" | "N" | "N_CASES" | "N_CALLED" | "HET_Q" | "HET_DF" => {
                 ColumnValues::Counts(vec![])
             }

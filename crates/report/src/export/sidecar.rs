@@ -17,7 +17,7 @@ use serde_json::Value;
 
 use super::output::{OutputFiles, SIDECAR_SUFFIX, with_suffix};
 use super::parquet;
-use crate::{Provenance, Results};
+use crate::{Provenance, Results, SetAside};
 
 const EVIDENCE_KEY: &str = "evidence";
 /// How much base64 is decoded at a time. It is a multiple of four.
@@ -27,6 +27,8 @@ const BASE64_STEP_BYTES: usize = 1 << 16;
 pub struct Sidecar {
     /// The description of the scan.
     pub provenance: Provenance,
+    /// The variants at which the export's rows ignore some site's dosages, by their indices in the freeze.
+    pub set_aside: Option<SetAside>,
     /// The digest of everything in the file but the evidence.
     pub description: Digest,
     /// The encoded signatures, which this crate does not interpret.
@@ -125,7 +127,8 @@ pub fn read_sidecar(export: &Path) -> io::Result<Option<Sidecar>> {
     let evidence = decode_in_place(bytes, place);
     let evidence = evidence.ok_or_else(|| io::Error::other("its evidence is not in base64"))?;
     let provenance = Provenance::deserialize(&json)?;
-    Ok(Some(Sidecar { provenance, description: digest(json), evidence }))
+    let set_aside = json.get("set_aside").map(SetAside::deserialize).transpose()?;
+    Ok(Some(Sidecar { provenance, set_aside, description: digest(json), evidence }))
 }
 
 /// Replaces `bytes` by the meaning of the base64 text at `place` in them.

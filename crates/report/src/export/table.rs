@@ -7,9 +7,9 @@ use std::path::Path;
 
 use cofit_core::{ExtraColumn, Outcome, VariantIndex};
 
-use super::layout::{Cell, InfoLayout, Layout, NativeLayout};
+use super::layout::{Cell, InfoLayout, Layout, NativeLayout, further_cells, further_columns};
 use super::{text, write_atomically};
-use crate::{Results, VariantStatus};
+use crate::{Results, SetAside, VariantStatus};
 
 /// One row of a table.
 pub struct TableRow<'a> {
@@ -54,8 +54,9 @@ pub fn write_turned_table<'a>(
     let has_info = scans.iter().any(|scan| scan.has_info());
     let fixed = if has_info { InfoLayout::COLUMNS } else { NativeLayout::COLUMNS };
     let extra = BTreeSet::from_iter(scans.iter().flat_map(|scan| scan.extra_columns()));
-    let extra = extra.into_iter().map(ExtraColumn::name).filter(|name| !after.contains(name));
-    let extra = Vec::from_iter(extra);
+    let set_aside = scans.iter().any(|scan| scan.set_aside.is_some()).then_some(SetAside::COLUMN);
+    let extra = extra.into_iter().map(ExtraColumn::name).chain(set_aside);
+    let extra = Vec::from_iter(extra.filter(|name| !after.contains(name)));
     let write = |out: &mut dyn Write| {
         writeln!(out, "{}", [before, fixed, &extra, after].concat().join("\t"))?;
         let (mut usual, mut line) = (Vec::new(), Vec::new());
@@ -72,8 +73,8 @@ pub fn write_turned_table<'a>(
                 if let Some(cell) = is_turned.and_then(|it| effect_cell(name, &row, it)) {
                     return cell;
                 }
-                let mut cells = results.extra_columns().zip(results.extra_cells(variant));
-                cells.find(|(column, _)| column.name() == *name).map_or(Cell::Missing, Cell::extra)
+                let mut cells = further_columns(results).zip(further_cells(results, variant));
+                cells.find(|(column, _)| column == name).map_or(Cell::Missing, |(_, cell)| cell)
             };
             let own = |text: &Option<&'a str>| text.map_or(Cell::Missing, as_text);
             let cells = (row.before.iter().map(own))

@@ -84,7 +84,8 @@ pub(super) fn warnings(
         let verdict = format!(
             "some of its variants seem to count the other allele, since their linkage or frequency is \
              the opposite of the other sites', so {effect}; the site can list them with `cofit qc \
-             --reversed FILE`, and should correct or exclude them and import again before the next freeze"
+             --reversed FILE`, and should correct or exclude them and import again before the next freeze. \
+             If it imputes, the variants around them are affected until then"
         );
         let warning = SiteWarning::new(check, verdict, format!("{} variants", variants.len()));
         SiteWarning { variants: variants.iter().map(|&it| it..it + 1).collect(), ..warning }

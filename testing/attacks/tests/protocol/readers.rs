@@ -129,7 +129,12 @@ pub(crate) async fn verify_forged(
     forge(&mut evidence);
     let description = Default::default();
     let evidence = analyst.sign_evidence(evidence, description).to_bytes();
-    let sidecar = Sidecar { provenance: results.provenance, description, evidence };
+    let sidecar = Sidecar {
+        provenance: results.provenance,
+        set_aside: results.set_aside,
+        description,
+        evidence,
+    };
     prove(sidecar, analyst.charter()).map(drop).map_err(|error| error.to_string())
 }
 
@@ -236,7 +241,12 @@ fn a_sidecar_cannot_describe_another_scan() {
             let (results, evidence, _) = analyst.results_with_evidence(&ours).await.unwrap();
             let description = Digest::default();
             let evidence = analyst.sign_evidence(evidence, description).to_bytes();
-            let mut sidecar = Sidecar { provenance: results.provenance, description, evidence };
+            let mut sidecar = Sidecar {
+                provenance: results.provenance,
+                set_aside: results.set_aside,
+                description,
+                evidence,
+            };
             forge(&mut sidecar);
             let reason = prove(sidecar, analyst.charter()).err().expect("it was believed");
             assert!(reason.to_string().contains("description of the scan was altered"));
