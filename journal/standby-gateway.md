@@ -46,6 +46,6 @@ Those are single runs on loopback, from the coordinator's log. The standby is co
 - A site that imputes has one address for its imputing workers.
 - The simulation runs no pair. Only the model of replication and the tests on real processes do.
 - The standby's first takeover copies all of the site's rows to it, though the primary may be back in a minute.
-- A standby counts as a keeper. Rows whose five keepers were all on their standbys are out of reach if the primaries return just as the coordinator loses its database. Stopping one primary gives them back.
+- A standby counts as a keeper. Its rows were out of reach while its primary served, which [has since been fixed](bugs/rows-only-on-standbys.md).
 
 The outside tester repeated both failed schedules, and four with up to half of the sites on their standbys for six scans. All held.

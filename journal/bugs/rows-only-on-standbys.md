@@ -1,21 +1,15 @@
 # Rows that only standby gateways have kept are out of reach
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** The design of [the standby gateway](../standby-gateway.md). A test with ten sites then showed it.
 
 **How it showed.** All five sites of a privacy group ran a scan on their standbys. The coordinator lost its database just as their primaries returned. The export then lacked every row, and advised `ledger check`. Stopping one primary gave the rows back.
 
-**Cause.** A standby counts as a keeper, and a coordinator asks only the gateway that serves. The primaries get those rows from the coordinator, which had lost them.
+**Cause.** A standby counts as a keeper, and a coordinator asked only the gateway that serves. The primaries get those rows from the coordinator, which had lost them.
 
-**Fix.** None yet. A coordinator could fetch missing rows from a gateway that stands by.
+**Fix.** A gateway that stands by answers requests to read its rows, and a coordinator asks it for what no serving gateway has. It still stores and deletes nothing.
 
-**Cost.** None so far.
+**Test.** `test_the_last_copy_is_read_from_a_standby_while_its_primary_serves`.
 
-## Known issue: The ledger, rank 60
-
-**Rows whose five keepers were all on their standby gateways are not served** if the primaries return just as the coordinator loses its database. The export blames the ledger.
-
-**Meanwhile.** Stop one of those primaries until the export succeeds.
-
-**Shown by.** `test_rows_that_only_standbys_have_are_served_after_a_lost_database`
+**Cost.** None while the serving gateways have the rows.

@@ -56,7 +56,9 @@ def test_no_command_uses_a_doubted_scan_unless_it_is_named(cluster, tmp_path):
         (["fit", "--scan", "bad"], "fit.tsv"),
     ]
     for words, name in commands:
-        done = cluster.run(*words, "--out", tmp_path / name, "--accept-doubted", "good", check=False)
+        done = cluster.run(
+            *words, "--out", tmp_path / name, "--accept-doubted", "good", check=False
+        )
         assert done.returncode and not (tmp_path / name).exists(), words
         assert "site b: its trait y seems to have the wrong sign" in done.stderr, words
         cluster.run(*words, "--out", tmp_path / name, "--accept-doubted", "paper/bad")

@@ -2,7 +2,7 @@
 
 import shutil
 
-from e2e.cluster import NO_ADMISSION, synth, until
+from e2e.cluster import NO_ADMISSION, cofit, synth, until
 
 from .test_rollbacks import GATEWAYS, HEIGHT, HUB, Consortium
 
@@ -37,3 +37,16 @@ def test_an_earlier_withdrawal_does_not_fork_the_empty_ledger(tmp_path):
         restore(cluster, backup)
         assert cluster.results(scan).read_bytes() == rows
         assert cluster.scan_status(cluster.finish(*HEIGHT))["people"] == 899
+
+
+def test_an_amended_charter_does_not_fork_the_empty_ledger(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=900, variants=200)
+    with Consortium(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        rows = cluster.unseen_rows(scan := cluster.finish(*HEIGHT))
+        key = cofit("key", "new", tmp_path / "new.key").stdout.strip()
+        cluster.amend_charter("add", f"--analyst=new,{key}")
+        backup = start_on_empty_disks(cluster)
+        until(lambda: cluster.run("doctor", check=False).returncode == 0, "the sites to be ready")
+        assert cluster.value("SELECT count(*) FROM entries") == 0
+        restore(cluster, backup)
+        assert cluster.results(scan).read_bytes() == rows

@@ -251,7 +251,9 @@ def test_a_recall_begins_only_with_some_rows_and_a_retirement_undoes_it(start, t
     cluster = start()
     move(cluster, "retire")
     wait_until_deleted(cluster)
-    files = [next(it.iterdir()) for it in cluster.archives] + [own_file(cluster, it) for it in SITES]
+    files = [next(it.iterdir()) for it in cluster.archives] + [
+        own_file(cluster, it) for it in SITES
+    ]
     away = [shutil.move(file, tmp_path / f"away{index}") for index, file in enumerate(files)]
     entries = ledger(cluster.state / "ledger", "check").stdout
     assert "nor any archive" in move(cluster, "recall", check=False).stderr

@@ -115,6 +115,16 @@ def test_a_backup_of_a_former_leader_fails_until_it_leads_again(cluster, tmp_pat
     until(lambda: back_up().returncode == 0, "the backup to succeed")
 
 
+def test_a_backup_of_a_stopped_former_leader_is_written_but_fails(cluster, tmp_path):
+    cluster.kill(HUB)
+    cluster.finish(*DISEASE)
+    done = cluster.ledger("backup", backup := tmp_path / "backup")
+    assert done.returncode and "a standby may have published more" in done.stderr
+    cluster.ledger("check", at=backup, check=True)
+    cluster.ledger("backup", backup, at=settings_of(cluster.config(STANDBY))["ledger"], check=True)
+    cluster.ledger("backup", tmp_path / "declared", "--led-last", check=True)
+
+
 def test_a_leader_that_was_replaced_while_paused_answers_nothing_from_its_old_database(cluster):
     with paused(cluster.node(name=HUB)["pid"]):
         scan = cluster.finish(*DISEASE)

@@ -50,18 +50,6 @@ def test_the_log_does_not_grow_at_a_site_that_is_full(start):
     require(entries("site01") == before, "the log grows past the quota")
 
 
-@known_issue("a backup asks no site whether its database is behind")
-def test_a_backup_of_a_stopped_former_leader_fails(start, tmp_path):
-    cluster, standby = start(standby=True), "coordinator-2"
-    cluster.kill(standby)
-    finish(cluster, *HEIGHT)
-    cluster.start(standby)
-    cluster.kill(COORDINATOR)
-    finish(cluster, "--pheno", "disease")
-    done = ledger(cluster, "backup", tmp_path / "backup")
-    require(done.returncode != 0, "the backup succeeds without the second scan")
-
-
 @known_issue("rows count as lost until the database has them")
 def test_a_report_can_be_replaced_during_a_long_refill(start, tmp_path):
     cluster = start()

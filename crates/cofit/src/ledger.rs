@@ -24,7 +24,13 @@ pub(crate) enum LedgerCommand {
     /// Check every entry of a ledger or a backup, without writing to it
     Check(LedgerArg),
     /// Copy the ledger, while it is in use, and read the copy back. Run it again to add what is new
-    Backup(CopyArgs),
+    Backup {
+        #[command(flatten)]
+        copy: CopyArgs,
+        /// Declare that no standby has taken over since this database's coordinator was stopped
+        #[arg(long)]
+        led_last: bool,
+    },
     /// Copy a backup into an empty or older ledger of either kind, with its coordinators stopped
     Restore(CopyArgs),
     /// Replace the ledger's damaged entries with those of a backup, if the sites lack them
@@ -88,10 +94,17 @@ pub(crate) async fn run(
             let report = maintenance::check_complete(&LedgerCopy::open(&ledger.url).await?).await?;
             print_report(&report, None, output)
         }
-        LedgerCommand::Backup(CopyArgs { backup, ledger }) => {
+        LedgerCommand::Backup { copy: CopyArgs { backup, ledger }, led_last } => {
             let source = LedgerCopy::open(&ledger.url).await?;
             PrivateFolders::new([("BACKUP", backup.clone())]).close_for_command()?;
             let head = maintenance::backup(&source, &backup).await?;
+            ensure!(
+                led_last || maintenance::is_still_leading(&source).await?,
+                "the backup has all {} entries of this database, but may lack results: its coordinator \
+                 is not leading, and a standby may have published more. Back up the database of the \
+                 coordinator that leads. If all are stopped and this one led last, pass --led-last",
+                head.sequence
+            );
             print_head(&backup.display().to_string(), head, output)
         }
         LedgerCommand::Restore(CopyArgs { backup, ledger }) => {
@@ -125,7 +138,7 @@ impl LedgerCommand {
     /// Fails if another user's link would lead root to write elsewhere. A URL names no folder, and passes.
     fn check_links(&self) -> std::io::Result<()> {
         let folders: &[&Path] = match self {
-            Self::Backup(args) => &[args.ledger.url.as_ref(), &args.backup],
+            Self::Backup { copy: args, .. } => &[args.ledger.url.as_ref(), &args.backup],
             Self::Restore(CopyArgs { ledger, .. }) | Self::Repair { ledger, .. } => {
                 &[ledger.url.as_ref()]
             }

@@ -148,7 +148,7 @@ impl RequestHandler<'_> {
             Request::PutListPart(part) => {
                 self.coordinator.check_room()?;
                 let key = keys::list_part(&keys::list_part_digest(&part));
-                // A ledger must begin with the charter, as one does that a coordinator begins by itself.
+                // A ledger begins with the charter.
                 if view.head.borrow().sequence == 0 {
                     self.coordinator.record_charter().await.map_err(request_error)?;
                 }

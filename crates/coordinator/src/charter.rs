@@ -138,7 +138,11 @@ pub(crate) fn logged(before: &CharterChain, after: CharterChain) -> CharterChain
 }
 
 /// Endorses each new edition and records it in the ledger. It never returns.
+///
+/// An empty ledger may be about to be restored, and any entry would give it a history of its own. So it stays
+/// empty until somebody asks for something, or amends the charter.
 pub(crate) async fn run(coordinator: Arc<Coordinator>) {
+    let at_start = coordinator.charter().fingerprint();
     let mut known = coordinator.charter().fingerprint();
     loop {
         // A site may have endorsed an edition before this coordinator had it.
@@ -152,6 +156,7 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
             coordinator.charter.update(|own| own.with_endorsements_of(&charter));
         }
         if *coordinator.view.status.borrow() == LedgerStatus::Verified
+            && (coordinator.view.head.borrow().sequence > 0 || known != at_start)
             && let Err(error) =
                 coordinator.record_charter().await.and(coordinator.release_sites().await)
         {

@@ -59,6 +59,11 @@ impl Coordinator {
             health.is_catching_up &= !is_standby;
             health
         };
+        // An empty ledger waits for no edition, since it records them with its first request.
+        let published_editions = match self.view.head.borrow().sequence {
+            0 => charter.editions().len(),
+            _ => crate::lock(&self.view.recorded_charter).editions_upto(watermark),
+        };
         let unreleased_sites = self.unreleased_sites();
         let unknown = self.sites_with_unknown_key();
         HealthReport {
@@ -73,7 +78,7 @@ impl Coordinator {
             editions: charter.editions().iter().map(|edition| edition.digest).collect(),
             scans_lacking_copies: self.keepers.short_scans(),
             archives: self.archive_health(),
-            published_editions: crate::lock(&self.view.recorded_charter).editions_upto(watermark),
+            published_editions,
             sites_without_log: shown.clone().filter(|s| catching_up.contains(s)).cloned().collect(),
             unreleased_sites,
             is_standby,

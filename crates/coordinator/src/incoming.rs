@@ -106,7 +106,7 @@ pub(crate) async fn serve(
 }
 
 /// Returns a gateway's role and the first message of its session. One of a pair may first stand by, and is
-/// meanwhile shown only the charter's editions.
+/// meanwhile only shown the charter's editions and asked for missing rows.
 async fn await_session(
     coordinator: &Coordinator,
     site: &SiteName,
@@ -117,13 +117,19 @@ async fn await_session(
         if role.is_none() {
             let (sender, peer) = (link.sender.clone(), link.peer);
             let has_decisions = || coordinator.view.has_sealed_parts(site);
+            let keeper = coordinator.keepers.connect_waiting(site.clone(), sender.clone());
+            let take_reply = |reply| keeper.receive(reply);
             role = Some(tokio::select! {
                 biased;
-                role = coordinator.site_connections.await_turn(site, link, status, has_decisions) => role?,
+                role = coordinator.site_connections.await_turn(site, link, status, has_decisions, take_reply) => role?,
                 () = coordinator.send_charters(sender, peer, Some(site), ToSite::Charter) => return None,
             });
         }
         message = link.receiver.recv().await.ok()?;
+        // These answer requests from the time when it stood by.
+        while matches!(message, FromSite::Keep(_)) {
+            message = link.receiver.recv().await.ok()?;
+        }
     }
     Some((role, message))
 }

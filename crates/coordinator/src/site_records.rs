@@ -205,9 +205,8 @@ impl SiteRecords {
         site: &SiteName,
         part: SealedWithdrawals,
     ) -> Result<(), LedgerError> {
-        // Every ledger begins with the charter. One that has nothing else may be about to be restored, and a
-        // further entry would give it a history of its own.
-        drop(self.view.head.subscribe().wait_for(|head| head.sequence > 1).await);
+        // An empty ledger may be about to be restored, and an entry would give it a history of its own.
+        drop(self.view.head.subscribe().wait_for(|head| head.sequence > 0).await);
         self.view.catch_up().await?;
         {
             let registry = self.view.registry.borrow();

@@ -213,7 +213,14 @@ impl Keepers {
         request: KeeperRequest,
         bodies: &BodyList,
     ) -> ArchiveCount {
-        let replies = join_all(links.iter().map(|link| link.ask_archive(request.clone()))).await;
+        let mut waiting = self.waiting_links();
+        let is_asked = |site| links.iter().any(|link| link.site == site);
+        waiting.retain(|it| {
+            matches!(request, KeeperRequest::VerifyArchive(..)) && is_asked(it.site.clone())
+        });
+        let all = links.iter().chain(&waiting);
+        let mut replies = join_all(all.map(|link| link.ask_archive(request.clone()))).await;
+        let of_waiting = replies.split_off(links.len());
         let (mut lacking, mut refused) = (BTreeMap::new(), Vec::new());
         for (link, reply) in links.iter().zip(replies) {
             match reply {
@@ -222,6 +229,18 @@ impl Keepers {
                 }
                 Some(KeeperReply::Refused) => refused.push(link.site.clone()),
                 _ => {}
+            }
+        }
+        // A site counts once, with what either of its gateways has.
+        for (link, reply) in waiting.iter().zip(of_waiting) {
+            let Some(KeeperReply::Archived(lacks)) = reply else { continue };
+            let lacks = BTreeSet::from_iter(lacks);
+            if bodies.iter().any(|body| !lacks.contains(&body.1)) {
+                refused.retain(|site| *site != link.site);
+                lacking
+                    .entry(&link.site)
+                    .or_insert_with(|| lacks.clone())
+                    .retain(|it| lacks.contains(it));
             }
         }
         let copies = |(_, digest): &_| lacking.values().filter(|it| !it.contains(digest)).count();
@@ -249,7 +268,9 @@ impl Keepers {
         found: &mut [Option<Vec<u8>>],
     ) -> SiteSet {
         let mut silent = Vec::new();
-        for link in self.links().iter().filter(|link| link.is_reachable()) {
+        for link in
+            [self.links(), self.waiting_links()].concat().iter().filter(|it| it.is_reachable())
+        {
             let ask = |it| {
                 link.ask_archive(KeeperRequest::FetchArchived(scan.clone(), bodies.clone(), it))
             };

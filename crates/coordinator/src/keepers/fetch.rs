@@ -38,22 +38,20 @@ impl Keepers {
     ) -> (Vec<Option<Vec<u8>>>, SiteSet) {
         let mut bodies = vec![None; digests.len()];
         let (mut asked, mut answered) = (Vec::new(), Vec::new());
-        while bodies.contains(&None) {
-            let Some(link) = self.next_source(scan, &asked) else {
-                let absent = expected.iter().filter(|site| !answered.contains(*site));
-                return (bodies, absent.cloned().collect());
-            };
+        while bodies.contains(&None)
+            && let Some(link) = self.next_source(scan, &asked)
+        {
             asked.push(link.site.clone());
-            tokio::select! {
-                biased;
-                has_answered = fetch_from(|it| link.ask(KeeperRequest::Fetch(it)), digests, &mut bodies) => {
-                    answered.extend(has_answered.then(|| link.site.clone()));
-                }
-                () = link.wait_until_unreachable() => {}
-                () = sleep(MAX_REPLY_TIME) => link.record_slowness(),
+            if fetch_in_time(&link, digests, &mut bodies).await {
+                answered.push(link.site.clone());
             }
         }
-        (bodies, SiteSet::default())
+        for link in self.waiting_links() {
+            fetch_in_time(&link, digests, &mut bodies).await;
+        }
+        let absent = expected.iter().filter(|site| !answered.contains(*site));
+        let is_lacking = bodies.contains(&None);
+        (bodies, absent.filter(|_| is_lacking).cloned().collect())
     }
 
     /// Returns the least busy site that is known to keep the scan. The others come last, since
@@ -68,6 +66,23 @@ impl Keepers {
             .filter(|keeper| keeper.link.is_reachable() && !asked.contains(&keeper.link.site))
             .min_by_key(|it| (!keeps_scan(it), !it.link.is_prompt(), it.link.unanswered()))
             .map(|keeper| keeper.link.clone())
+    }
+}
+
+/// Does what [`fetch_from`] does with a gateway's kept rows, but gives up if it is silent or slow.
+async fn fetch_in_time(
+    link: &KeeperLink,
+    digests: &[Digest],
+    bodies: &mut [Option<Vec<u8>>],
+) -> bool {
+    tokio::select! {
+        biased;
+        has_answered = fetch_from(|it| link.ask(KeeperRequest::Fetch(it)), digests, bodies) => has_answered,
+        () = link.wait_until_unreachable() => false,
+        () = sleep(MAX_REPLY_TIME) => {
+            link.record_slowness();
+            false
+        }
     }
 }
 

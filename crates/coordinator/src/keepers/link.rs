@@ -32,6 +32,8 @@ struct LinkState {
     was_slow: Option<Instant>,
     /// The number of the last request for the site's archive that was given up.
     overdue: Option<u64>,
+    /// Whether it takes no further request, although the connection may go on.
+    is_given_up: bool,
 }
 
 impl KeeperLink {
@@ -50,7 +52,7 @@ impl KeeperLink {
 
     fn send(&self, request: KeeperRequest) -> (u64, oneshot::Receiver<KeeperReply>) {
         let (mut state, (to_caller, reply)) = (lock(&self.state), oneshot::channel());
-        if self.is_open() {
+        if self.is_open() && !state.is_given_up {
             state.last_number += 1;
             let number = state.last_number;
             state.unanswered.insert(number, to_caller);
@@ -90,7 +92,14 @@ impl KeeperLink {
 
     pub(super) fn close(&self) {
         self.sender.close();
-        lock(&self.state).unanswered.clear();
+        self.give_up();
+    }
+
+    /// Ends all requests, and leaves the connection open.
+    pub(super) fn give_up(&self) {
+        let mut state = lock(&self.state);
+        state.is_given_up = true;
+        state.unanswered.clear();
     }
 
     pub(super) fn is_open(&self) -> bool {

@@ -4,7 +4,7 @@
 //! chooses them, and `store` gives them a new batch before it is appended to the ledger. `fetch`
 //! gets batches back for a database that lacks them. `reconcile` finds row sets with too few
 //! copies, whatever the cause, and `transfer` copies those. `surplus` deletes further copies,
-//! and `retired` those of scans that are in archives, which `archives` watches.
+//! and `retired` those of scans that are in archives, which `archives` watches. `waiting` reaches the gateways that stand by.
 //!
 //! Nothing here is durable. The sites report what they keep whenever they connect, and after a takeover.
 
@@ -19,6 +19,7 @@ mod surplus;
 #[cfg(test)]
 mod tests;
 mod transfer;
+mod waiting;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
@@ -51,6 +52,8 @@ fn fewest_safe_copies(members: usize) -> usize {
 pub(crate) struct Keepers {
     charter: Live<CharterChain>,
     sites: Mutex<BTreeMap<SiteName, Keeper>>,
+    /// The links of the gateways that stand by.
+    waiting: Mutex<Vec<Arc<KeeperLink>>>,
     /// What their archives last had of each scan, with the step by which it was retired.
     archives: Mutex<BTreeMap<ScanId, archives::ArchiveRecord>>,
     /// Is notified when a site connects, reports or disconnects.
@@ -144,6 +147,7 @@ impl Keepers {
         Self {
             charter,
             sites: Mutex::default(),
+            waiting: Mutex::default(),
             archives: Mutex::default(),
             changes,
             progress,
@@ -181,6 +185,13 @@ impl Keepers {
         sites.insert(link.site.clone(), keeper);
         self.changes.send_replace(());
         KeeperInbox { keepers: self, link, report_reservation: None }
+    }
+
+    /// Has the batches that could not be found sought again, since a gateway has come that may have them.
+    fn search_again(&self, sites: &mut BTreeMap<SiteName, Keeper>) {
+        let all = sites.values_mut().flat_map(|keeper| keeper.holdings.values_mut());
+        all.for_each(|holding| holding.retry = None);
+        self.changes.send_replace(());
     }
 
     /// Returns whether `site` has yet to report, or to get back the rows that it may have lost.
@@ -242,11 +253,8 @@ impl KeeperInbox<'_> {
                 (keeper.holdings, keeper.space) = (holdings, space);
                 (keeper.has_reported, keeper.is_catching_up) = (true, true);
                 keeper.revision += 1;
-                // The site may have a batch that could not be found.
-                let all = sites.values_mut().flat_map(|keeper| keeper.holdings.values_mut());
-                all.for_each(|holding| holding.retry = None);
                 self.report_reservation = Some(reservation);
-                self.keepers.changes.send_replace(());
+                self.keepers.search_again(&mut sites);
             }
         }
     }

@@ -170,6 +170,8 @@ struct Replicator<'a> {
     marked_at: Option<(u64, u64)>,
     /// The term in which this coordinator has last removed that mark.
     unmarked_in: Option<Term>,
+    /// When the leader's mark is next renewed, or `None` if the database is known to have none.
+    next_leader_mark: Option<Instant>,
     sharers: Sharers,
     following: Following,
     next_round: Instant,
@@ -201,6 +203,7 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
         yielded_after: None,
         marked_at: None,
         unmarked_in: None,
+        next_leader_mark: Some(now),
         sharers: Sharers::new(&coordinator),
         following: Following::default(),
         next_round: now,

@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use cofit_core::{Digest, LedgerPosition, SiteSet};
 use cofit_ledger::LedgerError;
-use cofit_ledger::maintenance::{forget_restores, mark_as_behind, mark_as_current};
+use cofit_ledger::maintenance::{
+    LEADER_MARK_INTERVAL, forget_restores, mark_as_behind, mark_as_current, remove_leader_mark,
+    renew_leader_mark,
+};
 use cofit_protocol::WitnessedPosition;
 use cofit_replication::Status;
 use futures::TryFutureExt;
@@ -77,6 +80,7 @@ impl Replicator<'_> {
             self.record_term(term).await?;
         }
         self.mark_as_current().await?;
+        self.mark_as_leading().await?;
         let published = self.leader.published();
         if std::mem::replace(&mut self.published, published) != published && published.is_some() {
             let now_ms = self.links.median_clock_ms().unwrap_or_default();
@@ -151,6 +155,27 @@ impl Replicator<'_> {
             (self.marked_at, self.unmarked_in) = (None, self.leader.term());
         }
         Ok(())
+    }
+
+    /// Shows a backup that this database is still the leader's, while a standby with another one could take over.
+    async fn mark_as_leading(&mut self) -> Result<(), LedgerError> {
+        let (ledger, charter) = (&*self.coordinator.view.ledger, self.coordinator.charter());
+        let (now, is_replaceable) = (Instant::now(), !self.sharers.include_all(&charter));
+        let written = match self.next_leader_mark {
+            Some(due) if now < due => return Ok(()),
+            None if !is_replaceable => return Ok(()),
+            _ if is_replaceable => {
+                let names = Vec::from_iter(charter.coordinators.iter().map(|it| it.name.as_str()));
+                renew_leader_mark(ledger, &names).await
+            }
+            _ => remove_leader_mark(ledger).await,
+        };
+        self.next_leader_mark =
+            (is_replaceable || written.is_err()).then(|| now + LEADER_MARK_INTERVAL);
+        match written {
+            Err(LedgerError::DiskFull(_)) => Ok(()),
+            written => written,
+        }
     }
 
     fn start_serving(&self) {

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use cofit_ledger::LedgerError;
+use cofit_ledger::maintenance::SHARING_PREFIX;
 use cofit_protocol::Charter;
 use tokio::time::Instant;
 
@@ -70,5 +71,5 @@ impl Sharers {
 }
 
 fn answer(challenge: &str, coordinator: &str) -> String {
-    format!("answer/{coordinator}/{challenge}")
+    format!("{SHARING_PREFIX}{coordinator}/{challenge}")
 }

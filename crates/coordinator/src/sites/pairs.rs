@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use cofit_core::SiteName;
 use cofit_protocol::analyst::SiteHealth;
+use cofit_protocol::keeping::FromKeeper;
 use cofit_protocol::site::{FromSite, GatewayRole, PairStatus, ToSite};
 use cofit_transport::Link;
 use tokio::time::{Instant, timeout};
@@ -32,13 +33,15 @@ impl SiteConnections {
     /// if its link ends first.
     ///
     /// `has_decisions` says whether the ledger has anything that the site's gateways have left there. Until it
-    /// has, a standby would accept no phenotypes, so it does not count as a spare.
+    /// has, a standby would accept no phenotypes, so it does not count as a spare. `take_reply` gets its answers
+    /// to requests for its kept rows.
     pub(crate) async fn await_turn(
         &self,
         site: &SiteName,
         link: &mut Link,
         mut status: PairStatus,
         has_decisions: impl Fn() -> bool,
+        take_reply: impl Fn(FromKeeper),
     ) -> Option<GatewayRole> {
         let (counters, mut has_been_told, mut since) = (self.counters_of(site), false, None);
         let began = Instant::now();
@@ -70,6 +73,7 @@ impl SiteConnections {
             }
             match timeout(POLL_INTERVAL, link.receiver.recv()).await {
                 Ok(Ok(FromSite::Paired(newer))) => status = newer,
+                Ok(Ok(FromSite::Keep(reply))) => take_reply(reply),
                 Ok(_) => return None,
                 // One that has fallen silent itself must not displace the other.
                 Err(_) if link.sender.silent_for() > super::MAX_SILENCE => return None,

@@ -21,7 +21,7 @@ pub(super) async fn is_backup(copy: &LedgerCopy) -> Result<bool> {
 
 /// Returns the scans that have a mark in `copy`.
 pub(super) async fn marked_scans(copy: &LedgerCopy) -> Result<BTreeSet<String>> {
-    let names = unless_damaged(copy.0.lease_names(HOLDER).await)?.unwrap_or_default();
+    let names = unless_damaged(copy.lease_names(HOLDER).await)?.unwrap_or_default();
     Ok(names.iter().filter_map(|name| Some(name.split_once('/')?.1.to_owned())).collect())
 }
 

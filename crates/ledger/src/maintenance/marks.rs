@@ -20,6 +20,15 @@ use crate::{Ledger, LedgerError, Location, Result};
 
 const RESTORE_PREFIX: &str = "restore/";
 const STANDBY_MARK: &str = "behind";
+/// The lease that a leader renews while another coordinator could take over with another database. Its holder
+/// is the names of all coordinators, a line for each.
+const LEADER_MARK: &str = "leading";
+/// How often it is renewed. The value is a choice: a backup waits for one renewal.
+pub const LEADER_MARK_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a backup waits for that. The value is a choice: it outlasts an election.
+const MAX_WAIT_FOR_LEADER: Duration = Duration::from_secs(20);
+/// Begins the name of each lease by which a coordinator shows another that they use one database.
+pub const SHARING_PREFIX: &str = "answer/";
 
 /// Notes in a database that the sites have published entries which it lacks.
 ///
@@ -65,7 +74,7 @@ pub(super) async fn remove_mark(ledger: &dyn Ledger, name: &str) -> Result<()> {
 ///
 /// Returns [`LedgerError::Unsuitable`] if one has.
 pub async fn require_current(copy: &LedgerCopy) -> Result<()> {
-    let names = copy.0.lease_names("standby").await?;
+    let names = copy.lease_names("standby").await?;
     if names.iter().any(|name| name == STANDBY_MARK) || copy.has_file_mark()? {
         let reason = "this is a standby's database or was rolled back, and lacked published entries when \
                       a coordinator last used it; use the database of the coordinator that leads and \
@@ -73,6 +82,47 @@ pub async fn require_current(copy: &LedgerCopy) -> Result<()> {
         return Err(LedgerError::Unsuitable(reason.into()));
     }
     Ok(())
+}
+
+/// Notes that the coordinator of this database leads now, and that the other `coordinators` could take over.
+///
+/// # Errors
+///
+/// Fails if the database cannot be written.
+pub async fn renew_leader_mark(ledger: &dyn Ledger, coordinators: &[&str]) -> Result<()> {
+    ledger.lease(LEADER_MARK, &coordinators.join("\n"), Duration::ZERO).await.map(drop)
+}
+
+/// Undoes [`renew_leader_mark`], once no other database can take this one's place.
+///
+/// # Errors
+///
+/// Fails if the database cannot be written.
+pub async fn remove_leader_mark(ledger: &dyn Ledger) -> Result<()> {
+    remove_mark(ledger, LEADER_MARK).await
+}
+
+/// Returns whether `copy` is known to have all that is published: either no other database can have taken its
+/// place, or its coordinator still leads. Finding that out can take some seconds.
+///
+/// # Errors
+///
+/// Fails if the database cannot be read.
+pub async fn is_still_leading(copy: &LedgerCopy) -> Result<bool> {
+    let (began, mut first) = (tokio::time::Instant::now(), None);
+    while began.elapsed() < MAX_WAIT_FOR_LEADER {
+        let leases = copy.0.held_leases().await?;
+        let Some(mark) = leases.iter().find(|it| it.name == LEADER_MARK) else { return Ok(true) };
+        let uses_it =
+            |name| leases.iter().any(|it| it.holder == name && it.name.starts_with(SHARING_PREFIX));
+        if mark.holder.lines().all(uses_it)
+            || *first.get_or_insert(mark.renewed_ms) != mark.renewed_ms
+        {
+            return Ok(true);
+        }
+        tokio::time::sleep(LEADER_MARK_INTERVAL / 10).await;
+    }
+    Ok(false)
 }
 
 /// What a restore, a repair or a refill is to give a database.
@@ -132,7 +182,7 @@ impl RestoreMark {
 
     pub(super) async fn all_in(copy: &LedgerCopy) -> Result<Vec<Self>> {
         let mut names = BTreeSet::new();
-        for listed in [copy.0.lease_names(Self::HOLDER).await, copy.0.spare_marks().await] {
+        for listed in [copy.lease_names(Self::HOLDER).await, copy.0.spare_marks().await] {
             names.extend(unless_damaged(listed)?.unwrap_or_default());
         }
         Ok(names.iter().filter_map(|name| Self::parse(name)).collect())

@@ -25,7 +25,8 @@ pub use check::{CheckReport, check, check_complete};
 pub use copy::{backup, repair, replay, restore};
 pub use end::{lacks_hash, missing_end};
 pub use marks::{
-    RestoreMark, forget_restores, mark_as_behind, mark_as_current, require_current,
+    LEADER_MARK_INTERVAL, RestoreMark, SHARING_PREFIX, forget_restores, is_still_leading,
+    mark_as_behind, mark_as_current, remove_leader_mark, renew_leader_mark, require_current,
     restored_positions,
 };
 pub use scrub::scrub;
@@ -109,6 +110,12 @@ impl LedgerCopy {
         self.0.directory().map_or(Ok(false), is_marked_behind)
     }
 
+    /// Returns the name of every lease that `holder` has not released, even if it has expired.
+    async fn lease_names(&self, holder: &str) -> Result<Vec<String>> {
+        let leases = self.0.held_leases().await?.into_iter();
+        Ok(leases.filter(|it| it.holder == holder).map(|it| it.name).collect())
+    }
+
     /// Returns an entry without verifying it, or `None` if it cannot be read.
     async fn record(&self, sequence: u64) -> Result<Option<LedgerRecord>> {
         let page = unless_damaged(self.0.page(sequence.saturating_sub(1), sequence, 0).await)?;
@@ -119,6 +126,14 @@ impl LedgerCopy {
         let record = self.record(position.sequence).await?;
         Ok(record.map(|record| record.position).unwrap_or_default() == position)
     }
+}
+
+/// A lease, as a [`CopyReader`] finds it.
+pub(crate) struct HeldLease {
+    pub name: String,
+    pub holder: String,
+    /// When it was last taken or renewed, in milliseconds since 1970.
+    pub renewed_ms: i64,
 }
 
 /// The reads that a back end provides for a [`LedgerCopy`].
@@ -158,8 +173,8 @@ pub(crate) trait CopyReader: Send + Sync {
         Ok(LedgerPosition::default())
     }
 
-    /// Returns the name of every lease that `holder` has not released, even if it has expired.
-    async fn lease_names(&self, holder: &'static str) -> Result<Vec<String>>;
+    /// Returns every lease that has not been released, even if it has expired.
+    async fn held_leases(&self) -> Result<Vec<HeldLease>>;
 
     /// Returns the second copies of the names of the restores' marks.
     async fn spare_marks(&self) -> Result<Vec<String>>;

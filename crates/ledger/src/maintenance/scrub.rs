@@ -82,7 +82,7 @@ impl Progress {
     }
 
     async fn read(copy: &LedgerCopy) -> Result<Option<Self>> {
-        let names = unless_damaged(copy.0.lease_names(HOLDER).await)?.unwrap_or_default();
+        let names = unless_damaged(copy.lease_names(HOLDER).await)?.unwrap_or_default();
         let parts = names.iter().filter_map(|name| name.split_once('/')?.1.parse().ok());
         Ok(parts.filter(|&part| part < PARTS).max().map(Self))
     }

@@ -13,7 +13,7 @@ use super::reads::Tables;
 use super::{standbys, url};
 use crate::claims::StoredClaims;
 use crate::error::unless_damaged;
-use crate::maintenance::CopyReader;
+use crate::maintenance::{CopyReader, HeldLease};
 use crate::{LedgerError, LedgerRecord, Location, RecordFilter, Result};
 
 /// The amount of data from which the time limit of a statement that reads a whole table is derived.
@@ -122,9 +122,20 @@ impl CopyReader for PostgresCopy {
         self.tables().claims(scan, self.head().await?.sequence).await
     }
 
-    async fn lease_names(&self, holder: &'static str) -> Result<Vec<String>> {
-        let sql = format!("SELECT name FROM {}.leases WHERE holder = '{holder}'", self.schema);
-        self.connection.rows(&sql, &[], 0).await?.iter().map(|row| column(row, 0)).collect()
+    async fn held_leases(&self) -> Result<Vec<HeldLease>> {
+        let sql = format!(
+            "SELECT name, holder, (extract(epoch FROM renewed) * 1000)::bigint FROM {}.leases
+             WHERE holder IS NOT NULL",
+            self.schema
+        );
+        let lease = |row| {
+            Ok(HeldLease {
+                name: column(row, 0)?,
+                holder: column(row, 1)?,
+                renewed_ms: column(row, 2)?,
+            })
+        };
+        self.connection.rows(&sql, &[], 0).await?.iter().map(lease).collect()
     }
 
     async fn spare_marks(&self) -> Result<Vec<String>> {

@@ -14,7 +14,7 @@ use super::database::{add_absent_tables, check_version, require_contents, uri_of
 use super::files::{self, DATABASE_FILE, LOG_FILE, LOG_INDEX_FILE};
 use super::{log, queries, reads};
 use crate::claims::StoredClaims;
-use crate::maintenance::CopyReader;
+use crate::maintenance::{CopyReader, HeldLease};
 use crate::{LedgerError, LedgerRecord, Location, RecordFilter, Result};
 
 /// An embedded ledger that was opened read-only.
@@ -168,10 +168,13 @@ impl CopyReader for SqliteCopy {
         in_thread(move || files::recorded_head(&directory)).await
     }
 
-    async fn lease_names(&self, holder: &'static str) -> Result<Vec<String>> {
+    async fn held_leases(&self) -> Result<Vec<HeldLease>> {
         self.read(move |db| {
-            let mut query = db.prepare("SELECT name FROM leases WHERE holder = ?1")?;
-            Ok(query.query_map([holder], |row| row.get(0))?.collect::<Result<_, _>>()?)
+            let sql = "SELECT name, holder, renewed_ms FROM leases WHERE holder IS NOT NULL";
+            let lease = |row: &rusqlite::Row| {
+                Ok(HeldLease { name: row.get(0)?, holder: row.get(1)?, renewed_ms: row.get(2)? })
+            };
+            Ok(db.prepare(sql)?.query_map([], lease)?.collect::<Result<_, _>>()?)
         })
         .await
     }

@@ -90,15 +90,33 @@ pub(super) async fn serve(sender: AuditedSender, requests: UnboundedReceiver<Num
         biased;
         report_faults(&sender),
         report_and_answer(&sender, requests, to_archive),
-        answer_for_archive(&sender, for_archive)
+        answer_in_turn(&sender, for_archive)
     );
 }
 
-/// Answers the requests that use the site's archive. They have a queue of their own, since it may be slow or hang.
-async fn answer_for_archive(
-    sender: &AuditedSender,
+/// Answers for a gateway that stands by. It may have the last copy of rows from a time when it served, so it gives
+/// those back. It stores and deletes nothing.
+pub(super) async fn serve_reads(
+    sender: AuditedSender,
     mut requests: UnboundedReceiver<NumberedRequest>,
 ) {
+    use KeeperRequest::{Fetch, FetchArchived, VerifyArchive};
+    let ((to_rows, for_rows), (to_archive, for_archive)) =
+        (unbounded_channel(), unbounded_channel());
+    let sorting = async {
+        while let Some(request) = requests.recv().await {
+            match request.1 {
+                Fetch(_) => drop(to_rows.send(request)),
+                VerifyArchive(..) | FetchArchived(..) => drop(to_archive.send(request)),
+                _ => {}
+            }
+        }
+    };
+    tokio::join!(biased; sorting, answer_in_turn(&sender, for_rows), answer_in_turn(&sender, for_archive));
+}
+
+/// Answers requests one at a time. Those that use the site's archive have a queue of their own, since it may be slow or hang.
+async fn answer_in_turn(sender: &AuditedSender, mut requests: UnboundedReceiver<NumberedRequest>) {
     while let Some(request) = requests.recv().await {
         let site = sender.site.clone();
         for message in run_blocking(move || answer(&site, vec![request])).await {

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use cofit_protocol::site::{FromSite, GatewayRole, PairStatus, ToSite};
-use cofit_transport::{Link, LinkError, Receiver, Sender};
+use cofit_transport::{Link, LinkError, Receiver, Sender, spawn};
 use futures::future::OptionFuture;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -76,6 +76,8 @@ pub(super) async fn await_turn<'a>(
     receiver: &mut Receiver,
 ) -> Result<Turn<'a>, LinkError> {
     let (pairing, mut reported, mut waiting) = (&site.pairing, None, None);
+    let (to_keeper, requests) = mpsc::unbounded_channel();
+    let _keeping = spawn(super::keeper::serve_reads(sender.clone(), requests));
     loop {
         let is_serving = pairing.turns.borrow().serving > 0;
         let is_sound = !site.settings.ledger_copy.is_failing()
@@ -95,6 +97,9 @@ pub(super) async fn await_turn<'a>(
                 waiting = Some(pairing.begin(|turns| &mut turns.waiting));
             }
             Some(ToSite::Charter(shown)) => site.settings.membership.consider(*shown),
+            Some(ToSite::Keep(number, request)) => {
+                drop(to_keeper.send((number, request, receiver.keep_last())));
+            }
             _ => {}
         }
     }
