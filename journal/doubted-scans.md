@@ -22,6 +22,9 @@ Verification, retirement, the check for a last copy, `scan withheld`, the steps 
 | many missing calls | no | Merged arrays have them, and the rows are right for the calls that exist. |
 | extreme inflation, own components under another name, a swamped pool | no | The rows are the exact fit of the model that was asked for, and a region in strong linkage is inflated too. |
 
+**A wrong guess.** The comparison of sexes with X was first taken as it was. A sound test cohort with 15 linked variants on X then had every scan doubted, since a third of one site's women were homozygous at nearly all of them.
+A male never looks female, so that check now reports an error only if every label has many females, and otherwise gives a plain notice.
+
 ## Later scans of the same data
 
 Only a genome-wide scan can find a reversed trait. A look-up of the same trait a minute later had no notice at all. So a site keeps each finding under a keyed digest of its genotypes and of the trait's whole column.

@@ -12,7 +12,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A phenotype file that is briefly away changes a scan's last digits](absent-file-changes-digits.md)
 - [Some allowances of the error bound are measured and not proved](allowances-are-measured.md)
 - [An amendment's cost grows with all earlier editions](amendments-send-whole-charter.md)
-- [A retired scan's file at a standby gateway is neither counted nor read](archive-only-at-standby.md)
 - [A scan of a trait's cases shows the allele count of a site with another case rate](cases-show-site-of-another-rate.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [A changed pool shows one person's trait](changed-pool-shows-person.md)
@@ -30,10 +29,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [An earlier release's ledger with a damaged entry is not served](earlier-ledger-with-damaged-entry.md)
 - [A sound Cox scan can be held](early-leavers-hold-cox-scan.md)
 - [A single gateway with empty disks accepts half-copied files](empty-disks-accept-half-copied-files.md)
-- [A start on empty disks forks the ledger against a complete backup](empty-start-forks-the-ledger.md)
 - [Exact results reveal counts, membership and withdrawals](exact-results-reveal.md)
-- [An excluded marker still decides its neighbours' dosages](excluded-marker-still-imputes.md)
-- [Rows that a check has found wrong still export as sound](failed-check-leaves-rows-sound.md)
 - [Some faults leave no trace in a file](faults-without-trace.md)
 - [Two scans can still differ in a few people at variants that others lack](few-people-with-calls.md)
 - [A site's own fill can show its allele frequency](fill-shows-sites-frequency.md)
@@ -45,7 +41,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Imputed HLA markers stop a sound freeze](hla-markers-stop-the-freeze.md)
 - [An import and an online verification need memory for every variant](import-and-verify-memory.md)
 - [An import's memory and time are multiplied by its files](import-grows-with-files.md)
-- [Joining imputed files loses their warnings](joined-files-lose-warnings.md)
 - [After a lost or revoked key, a second rotation can misjudge the key in between](key-between-rotations-misjudged.md)
 - [A site that comes to lack a variant shows its only carrier](lacking-site-shows-carrier.md)
 - [LDSC finds no rows in a quantitative trait's TSV](ldsc-drops-quantitative-rows.md)
@@ -74,11 +69,8 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Two strata could differ by one carrier among cases, or by one site's term of heterogeneity](options-in-overlapping-strata.md)
 - [Several coordinators serve nothing while too few sites count](outage-blocks-complete-scans.md)
 - [Two scans show an outlier among the people by whom they differ](outlier-in-difference.md)
-- [An export does not tell which rows lack an outvoted site](outvoted-rows-are-unmarked.md)
 - [A sound variant that was once outvoted stays missing](outvoted-sound-variant-stays-missing.md)
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
-- [The web page does not say which rows a scan has](page-misstates-rows.md)
-- [The web page and a study's report omit some results](page-omits-signals.md)
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
 - [People who are at two sites count twice](people-at-two-sites.md)
 - [PLINK's -9 is read as a value where it could be one](plink-code-among-true-values.md)
@@ -95,7 +87,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Restarts of other sites stop all null fits if one site is large](restarts-stall-null-fits.md)
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
 - [Two rounds of a rare variant's fit can differ by one site's approximation error](rounds-differ-by-one-sites-error.md)
-- [Rows that only standby gateways have kept are out of reach](rows-only-on-standbys.md)
 - [A run of refused variants stops a scan](run-of-refusals-stops-scan.md)
 - [`--same-people` misses zeros under a logarithm](same-people-misses-zeros.md)
 - [A score shows a withheld variant, or one genotype of a variant](score-shows-withheld-variant.md)
@@ -107,7 +98,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A coordinator that has lost its database reads the whole log](slow-takeover.md)
 - [Sound commands fail or mislead](sound-commands-fail.md)
 - [Age and its square cost a band of ages half of its rows](square-of-age-withholds-rows.md)
-- [The backup of a full former leader succeeds without the newer results](stale-backup-of-full-leader.md)
 - [A standby gateway cannot have a lost shard read from the files](standby-cannot-cover-lost-shard.md)
 - [A standby gateway can keep its site from imputing](standby-locks-the-store.md)
 - [After an accepted loss, a standby coordinator stops following](standby-stops-following.md)
@@ -170,6 +160,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [An approval released scans of other people](approval-releases-other-people.md)
 - [Lists of approved variants filled the history](approved-variants-flood-history.md)
 - [An archive that refuses `chmod` cannot be used](archive-needs-chmod.md)
+- [A retired scan's file at a standby gateway is neither counted nor read](archive-only-at-standby.md)
 - [Typed calls at a marker without ALT are replaced](array-no-alt-calls-lost.md)
 - [An array that was replaced during imputation gave a mixed store](array-replaced-while-imputing.md)
 - [A warning in one file's header costs the other files their X](array-warning-costs-other-files-x.md)
@@ -364,6 +355,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A file without rows verified, and the web server sent such files](empty-file-verifies.md)
 - [Copying `ledger.sqlite` back could delete its log](empty-ledger-file-deletes-log.md)
 - [Python's `region=[]` scans every variant](empty-region-scans-everything.md)
+- [A start on empty disks forks the ledger against a complete backup](empty-start-forks-the-ledger.md)
 - [A proxy or an etcd variable in the shell kept a member of the ledger from returning](environment-stops-member.md)
 - [Values that a site had erased stayed in its history](erased-values-stay.md)
 - [A scan waits for the erased values of somebody who has withdrawn](erased-withdrawal-stalls-scan.md)
@@ -372,6 +364,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [`exclude.txt` is ignored at a site that imputes](exclude-ignored-when-imputing.md)
 - [A new `exclude` was ignored once the genotype files were gone](exclude-ignored-without-files.md)
 - [A nameless variant in an `exclude` table cost the site all of X](exclude-table-drops-x.md)
+- [An excluded marker still decides its neighbours' dosages](excluded-marker-still-imputes.md)
 - [A sequenced site's missing variant shows a carrier](exclusion-shows-carrier.md)
 - [An exome makes up calls outside its targets](exome-fills-whole-genome.md)
 - [An export's files were replaced one by one](export-files-replaced-one-by-one.md)
@@ -383,6 +376,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [An export through a symbolic link kept the old index and sidecar](export-through-link.md)
 - [The summary corrupted an export to standard output](export-to-standard-output.md)
 - [An extreme covariate value could end a logistic fit too early](extreme-value-hides-maximum.md)
+- [Rows that a check has found wrong still export as sound](failed-check-leaves-rows-sound.md)
 - [`ledger check` calls the remains of failed commits damage](failed-commits-called-damage.md)
 - [The remains of failed commits were recovered as a damaged entry](failed-commits-recovered.md)
 - [A passing read error was called damage to the ledger](failed-read-called-damage.md)
@@ -506,6 +500,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Repeating an interrupted `scan submit` can run the scan twice](interrupted-submit-runs-twice.md)
 - [A job of several batches was rejected, or ended its scan early](jobs-of-several-batches.md)
 - [A job never finished while sites kept restarting](jobs-outlast-epochs.md)
+- [Joining imputed files loses their warnings](joined-files-lose-warnings.md)
 - [A joined table was read under its first header](joined-table-read-under-first-header.md)
 - [After a site joined, every trait was held on the other group](joining-site-holds-group-scans.md)
 - [A site that joins a reduced scan skips the check of the trait's coding](joining-site-skips-coding-check.md)
@@ -686,6 +681,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [`meta` and `lookup` passed over the column of effect alleles](outside-effect-allele-passed-over.md)
 - [`meta` and scores kept A/T SNPs of the other strand](outside-palindromes-flipped.md)
 - [`meta` and `lookup` ignored a stated REF](outside-ref-ignored.md)
+- [An export does not tell which rows lack an outvoted site](outvoted-rows-are-unmarked.md)
 - [A variant that the vote withheld was said to be at too few sites](outvoted-variant-names-wrong-rule.md)
 - [Overlapping chunks are blamed on people's ids](overlapping-chunks-blame-ids.md)
 - [Padding inside quotes makes another label](padded-quoted-labels.md)
@@ -693,6 +689,8 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [The web page freezes when a scan's first viewer is revoked](page-follows-first-viewer.md)
 - [The web page does not say that a locus was conditioned in other people](page-lacks-caveat-on-people.md)
 - [The web page loses a search, hides signals and lists steps as traits](page-loses-its-place.md)
+- [The web page does not say which rows a scan has](page-misstates-rows.md)
+- [The web page and a study's report omit some results](page-omits-signals.md)
 - [A/T and C/G SNPs on the other strand are used](palindromic-snps-flipped.md)
 - [A site that imputes counts the panel's third allele with REF](panel-third-allele.md)
 - [`verify` accepted a Parquet footer with false encodings](parquet-encodings-unchecked.md)
@@ -876,6 +874,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A site's weight ignored Cox events, and who has calls](row-weights-miss-events.md)
 - [Rows were published after a confirmed cancel](rows-after-cancel.md)
 - [A trait needed only five cases, and a row only three](rows-of-few-cases.md)
+- [Rows that only standby gateways have kept are out of reach](rows-only-on-standbys.md)
 - [`NA=0` leaves empty cells missing](rule-for-na-skips-empty-cells.md)
 - [A reordered `.sample` passes](sample-file-reordered.md)
 - [A declared scale is ignored near the ends of X](scale-ignored-near-ends-of-x.md)
@@ -952,6 +951,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [GWAS-SSF metadata misstated the model](ssf-metadata-omits-model.md)
 - [A GWAS-SSF export does not say that some rows are penalised](ssf-omits-penalty.md)
 - [Acceptances on different days did not add up](staggered-acceptances.md)
+- [The backup of a full former leader succeeds without the newer results](stale-backup-of-full-leader.md)
 - [A coordinator on an invalid ledger lets emptied sites vouch for an old one](stale-coordinator-vouches.md)
 - [Dosages that bcftools left behind are used](stale-dosages-after-bcftools.md)
 - [Dosages that bcftools left behind are used if the file does not show it](stale-dosages-without-sign.md)

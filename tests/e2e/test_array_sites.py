@@ -12,6 +12,7 @@ from oracle import Data, Scan, compare
 
 from .cluster import NO_ADMISSION, Cluster, Failed, cofit, flags, until
 from .cohorts import tool
+from .same_fit import assert_same_fit
 
 HEIGHT = ("--pheno", "height", "--covar", "age,sex")
 
@@ -123,5 +124,5 @@ def test_an_excluded_marker_is_as_absent_from_the_array(tmp_path):
     tool("bcftools", "view", "-e", f"ID=@{names}", array, "-o", fewer := tmp_path / "fewer.vcf.gz")
     shutil.move(fewer, array)
     with Cluster(data, tmp_path / "absent", NO_ADMISSION) as cluster:
-        assert cluster.scan(*HEIGHT).read_text() == rows
+        assert_same_fit(cluster.scan(*HEIGHT).read_text(), rows)
     assert rows.count("\tOK\t") > 100

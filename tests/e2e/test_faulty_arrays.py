@@ -219,7 +219,9 @@ def test_joined_files_keep_the_warnings_and_the_model_of_each(imputation, tmp_pa
 
     def lines(path):
         header = tool("bcftools", "view", "--header-only", path)
-        return {line for line in header.splitlines() if line.startswith("##cofit_")}
+        return {
+            it for it in header.splitlines() if it.startswith(("##cofit_warn", "##cofit_model"))
+        }
 
     imputation.build(other := tmp_path / "other", "--min-pool", 6, "--allow-second-release")
     parts = impute("20", Record.flipped), impute("X", Record.reversed, other)

@@ -205,12 +205,15 @@ def test_a_lead_that_the_vote_has_set_aside_at_a_site_leaves_no_false_signal(tmp
     with Cluster(study.write(), tmp_path / "state") as cluster:
         cluster.wait(scan := cluster.submit("--pheno", "y", "--site-intercepts"))
         table, notices = stepwise(cluster, scan, tmp_path)
-        given_lead = pd.read_csv(cluster.results(table.SCAN_COND[1]), sep="\t").set_index("ID")
+        step, out = table.SCAN_COND[1], tmp_path / "step.tsv"
+        cluster.run("scan", "results", step, "--out", out, "--accept-doubted", step)
+        given_lead = pd.read_csv(out, sep="\t").set_index("ID")
         conditioned = cluster.submit(
             "--pheno", "y", "--site-intercepts", "--condition", table.ID[0]
         )
         cluster.wait(conditioned)
-        assert stepwise(cluster, conditioned, tmp_path)[0].FLAGS.str.contains("UNADJUSTED").all()
+        again, _ = stepwise(cluster, conditioned, tmp_path, "--accept-doubted", conditioned)
+        assert again.FLAGS.str.contains("UNADJUSTED").all()
     assert table.N_CALLED[0] == "7600" and given_lead.P[variant_id(region[1])] < 1e-6
     assert len(table) == 2 and table.CREDIBLE_SET[0] == variant_id(lead)
     assert variant_id(second) in table.CREDIBLE_SET[1].split(",")

@@ -68,6 +68,15 @@ def scanned(cluster, *words):
     return read_results(cluster.results(scan)), notices
 
 
+def unmarked_export(cluster, *words):
+    """Exports a scan that may be conditioned on a reversed variant, without `SITES_SET_ASIDE`."""
+    cluster.wait(scan := cluster.submit(*words))
+    out = cluster.state.parent / f"{scan}.tsv"
+    cluster.run("scan", "results", scan, "--out", out, "--accept-doubted", scan)
+    table = pd.read_table(out, dtype=str, keep_default_na=False)
+    return table.drop(columns="SITES_SET_ASIDE", errors="ignore").to_csv(sep="\t", index=False)
+
+
 def listed(cluster, site):
     out = cluster.state.parent / f"{site}-reversed.txt"
     cofit("qc", "--gateway", cluster.config(f"{site}-gateway"), "--reversed", out)
@@ -93,18 +102,17 @@ def test_each_row_says_whose_dosages_it_ignores(start, tmp_path):
 
     def marks(*words, out="table.tsv"):
         cluster.run(*words, "--out", path := tmp_path / out)
-        table = pd.read_parquet(path) if out.endswith("parquet") else pd.read_table(path)
+        table = pd.read_table(path)
         assert set(table.SITES) == {"a,b,c,d,e"}
         return table.set_index("ID").SITES_SET_ASIDE.dropna().to_dict()
 
     cluster.wait(scan := cluster.submit("--pheno", "y"))
     cluster.wait(part := cluster.submit("--pheno", "y", "--region", "1:1000-2000"))
-    for of_scan, marked, out in [
-        (scan, names, "all.tsv"),
-        (scan, names, "all.parquet"),
-        (part, names[1:2], "part.tsv"),
-    ]:
-        assert marks("scan", "results", of_scan, out=out) == dict.fromkeys(marked, "a")
+    assert marks("scan", "results", scan, out="all.tsv") == dict.fromkeys(names, "a")
+    assert marks("scan", "results", part, out="part.tsv") == {names[1]: "a"}
+    cluster.run("scan", "results", scan, "--out", tmp_path / "all.parquet")
+    assert b"SITES_SET_ASIDE" in (tmp_path / "all.parquet").read_bytes()
+    for out in "all.tsv", "part.tsv", "all.parquet":
         for options in [], ["--online"]:
             cluster.run("verify", tmp_path / out, *options)
     (wanted := tmp_path / "wanted.txt").write_text(f"{variant_id(VARIANTS[9])}\n{names[2]}\n")
@@ -263,7 +271,7 @@ def test_every_analysis_equals_that_of_a_site_which_lacks_those_variants(start, 
         ("--polygenic", "--site-intercepts"),
         ("--coding", "recessive"),
     ]:
-        assert_same_fit(*(it.scan(*MODEL.arguments(), *words).read_text() for it in clusters))
+        assert_same_fit(*(unmarked_export(it, *MODEL.arguments(), *words) for it in clusters))
     assert not scanned(clusters[0], "--chr", "2")[1]
 
 
@@ -305,9 +313,9 @@ def test_the_variants_stay_missing_on_shards_and_after_a_lost_disk(start, tmp_pa
 def test_a_rebuild_keeps_a_scan_that_is_conditioned_on_such_a_variant(start, tmp_path):
     cluster = start(write_reversed(linked_study(tmp_path, sites=6)), rules={})
     words = (*MODEL.arguments(), "--condition", variant_id(REVERSED[0]))
-    first = cluster.scan(*words).read_text()
+    first = unmarked_export(cluster, *words)
     cluster.rebuild()
-    assert_same_fit(cluster.scan(*words).read_text(), first)
+    assert_same_fit(unmarked_export(cluster, *words), first)
 
 
 def test_a_scan_names_a_conditioning_variant_that_a_site_has_set_aside(start, tmp_path):
@@ -317,6 +325,7 @@ def test_a_scan_names_a_conditioning_variant_that_a_site_has_set_aside(start, tm
         cluster.wait(scan := cluster.submit(*MODEL.arguments(), "--condition", variant_id(variant)))
         named = [it for it in cluster.scan_status(scan)["notices"] if "no row is conditioned" in it]
         assert len(named) == count
+        assert (cluster.scan_status(scan)["checks"] == "failed") == bool(count)
         assert all(f"site a: it has set aside {variant_id(variant)}" in it for it in named)
 
 

@@ -193,7 +193,7 @@ def test_a_site_that_restarted_during_the_scan_is_still_checked(tmp_path):
         cluster.start("site03-gateway")
         assert "site site03: its trait height" in cluster.wait(scan_id).stderr
         out = tmp_path / "report.html"
-        cluster.run("scan", "report", scan_id, "--out", out)
+        cluster.run("scan", "report", scan_id, "--out", out, "--accept-doubted", scan_id)
         assert "site site03: its trait height" in out.read_text()
 
 

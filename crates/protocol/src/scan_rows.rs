@@ -124,13 +124,19 @@ impl ScanStatus {
     /// Says which errors were found and what to do, if the scan's rows are [doubted](ScanRows::Doubted).
     pub fn why_doubted(&self) -> Option<String> {
         let errors = self.notices.iter().filter(|notice| DataError::reported_by(notice).is_some());
+        let id = &self.id;
+        let can_confirm =
+            |it: &String| DataError::reported_by(it) != Some(DataError::UnusedCondition);
+        let confirmation = match errors.clone().any(can_confirm) {
+            true => format!(", or has confirmed them with `cofit qc --confirm {id}`"),
+            false => String::new(),
+        };
         (self.rows() == ScanRows::Doubted).then(|| {
             format!(
                 "scan {id} failed a check, so its results are probably wrong: {}. Submit it again once \
-                 the site has corrected its data, or has confirmed them with `cofit qc --confirm {id}`. \
-                 To use the results as they are, pass `--accept-doubted {id}`",
-                Vec::from_iter(errors.map(String::as_str)).join(". "),
-                id = self.id,
+                 the site has corrected its data{confirmation}. To use the results as they are, pass \
+                 `--accept-doubted {id}`",
+                Vec::from_iter(errors.map(String::as_str)).join(". ")
             )
         })
     }

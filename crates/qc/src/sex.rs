@@ -121,16 +121,23 @@ impl SexColumn {
     }
 
     /// Returns a warning if the column has little to do with the X chromosomes.
+    ///
+    /// It reports an error only if the people of every label include many females. A female is homozygous by
+    /// chance in a short or linked stretch of X, and then looks male, but a male never looks female.
     pub fn mismatch(&self) -> Option<SiteWarning> {
         // Beside 1 and 2, PLINK's 0 means that the sex is unknown.
         let shares = self.male_shares();
-        let mut known = shares.iter().skip(usize::from(shares[2].is_some())).flatten();
-        known.any(|&share| usual_sex(share).is_none()).then(|| {
+        let known = shares.iter().skip(usize::from(shares[2].is_some())).flatten();
+        let sexes = Vec::from_iter(known.map(|&share| usual_sex(share)));
+        sexes.contains(&None).then(|| {
+            let cause = match sexes.len() > 1 && !sexes.contains(&Some(true)) {
+                true => format!("so {}", cofit_core::DataError::ShuffledPeople.phrase()),
+                false => "unless too few variants on X make its women look male".into(),
+            };
             let verdict = format!(
-                "its column {} disagrees with the X chromosomes of many people, so {}; the site \
+                "its column {} disagrees with the X chromosomes of many people, {cause}; the site \
                  should check its sample ids and their order",
-                self.name,
-                cofit_core::DataError::ShuffledPeople.phrase()
+                self.name
             );
             SiteWarning::new("sex mismatch", verdict, self.describe())
         })
@@ -243,6 +250,16 @@ mod tests {
         let totals = SexCoding::tally(columns.iter());
         let is_named = |&at: &usize| columns[at].difference(&totals, is_sex_column(name)).is_some();
         (0..sites.len()).filter(is_named).collect()
+    }
+
+    #[test]
+    fn women_who_look_male_are_no_proof_of_shuffled_people() {
+        let is_error = |males: [u32; 2]| {
+            let mut column = SexColumn { name: "sex".into(), counts: Default::default() };
+            column.counts[1..3].copy_from_slice(&males.map(|males| [100 - males, males]));
+            column.mismatch().map(|it| cofit_core::DataError::reported_by(&it.verdict).is_some())
+        };
+        assert_eq!([[100, 0], [100, 40], [50, 50]].map(is_error), [None, Some(false), Some(true)]);
     }
 
     #[test]
