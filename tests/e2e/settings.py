@@ -31,7 +31,7 @@ def give_room_for_32_scans(cluster, site="site01"):
 
     people = len((cluster.data / "sites" / site / "phenotypes.tsv").read_text().splitlines())
     worker = f"{site}-worker-1"
-    amend(cluster.config(worker), memory_mb=round(0.012 * people))
+    amend(cluster.config(worker), memory_mb=round(125 + 0.012 * people))
     cluster.kill(worker)
     cluster.start(worker)
     until(lambda: last_report() == "32", "the site to report its room")

@@ -2,7 +2,6 @@
 they cannot."""
 
 import re
-from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -10,6 +9,7 @@ import pytest
 from operating.support import restart
 
 from .cluster import NO_ADMISSION, SMALL_GROUPS, Cluster, audit_files, synth, until
+from .memory import WatchedMemory
 from .settings import amend
 
 COORDINATOR, GATEWAY, WORKER = "coordinator-1", "site02-gateway", "site01-worker-1"
@@ -105,11 +105,6 @@ def test_wide_scans_are_admitted_a_few_at_a_time(data, tmp_path):
         assert max(map(int, sizes)) <= 9
 
 
-def peak_mb(cluster, name):
-    status = Path(f"/proc/{cluster.node(name=name)['pid']}/status").read_text()
-    return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024 / 1e6
-
-
 def test_a_site_stays_within_its_memory_although_one_batchs_sums_exceed_it(tmp_path):
     data = synth(tmp_path / "data", sites=3, people=3400, variants=128)
     random, traits = np.random.default_rng(1), [f"event{index}" for index in range(8)]
@@ -123,14 +118,13 @@ def test_a_site_stays_within_its_memory_although_one_batchs_sums_exceed_it(tmp_p
             table[trait] = [1] * levels + [0] * levels + list(others)
         table.to_csv(path, sep="\t", index=False)
     with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=1) as cluster:
-        amend(cluster.config(WORKER), memory_mb=150)
-        restart(cluster, WORKER)
-        limit(cluster, "site01-gateway", 300)
+        worker = WatchedMemory(cluster, WORKER, memory_mb=150)
+        gateway = WatchedMemory(cluster, "site01-gateway", peer_memory_mb=300)
         model = ["--model", "cox", "--time", "time", "--site-cat-covar", "batch"]
         submitted = cluster.run("scan", "submit", "--pheno", *traits, *model).stdout.splitlines()
         assert [cluster.outcome(line.split()[0])["state"] for line in submitted] == ["complete"] * 8
-        assert peak_mb(cluster, WORKER) < 150
-        assert peak_mb(cluster, "site01-gateway") < 300
+        assert worker.peak_mb() < 150
+        assert gateway.peak_mb() < 300
 
 
 def test_cox_null_fits_with_many_levels_stay_within_a_gateways_memory(tmp_path):
@@ -144,10 +138,10 @@ def test_cox_null_fits_with_many_levels_stay_within_a_gateways_memory(tmp_path):
         table[traits] = random.integers(2, size=(len(table), len(traits)))
         table.to_csv(path, sep="\t", index=False)
     with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=1) as cluster:
-        limit(cluster, gateway, limit_mb)
+        watched = WatchedMemory(cluster, gateway, peer_memory_mb=limit_mb)
         model = ["--model", "cox", "--time", "time", "--site-cat-covar", "batch"]
         cluster.run("scan", "submit", "--pheno", *traits, *model)
-        is_within = lambda: peak_mb(cluster, gateway) < limit_mb
+        is_within = lambda: watched.peak_mb() < limit_mb
         plans = lambda: audit_log(cluster, gateway).count("verdict on")
         until(lambda: plans() == len(traits) or not is_within(), "the plans", interval_s=0.5)
-        assert peak_mb(cluster, gateway) < limit_mb
+        assert watched.peak_mb() < limit_mb

@@ -6,7 +6,6 @@ import signal
 import pytest
 from e2e.cluster import NO_ADMISSION, Cluster, cofit, paused, synth, until
 from e2e.cohorts import COVARIATES
-from e2e.settings import amend
 
 from .shards import WatchedSite
 
@@ -215,21 +214,6 @@ def test_a_stand_in_whose_files_have_changed_gives_no_row(tmp_path):
         cluster.start(site.workers[0])
         cluster.wait(scan)
         assert cluster.results(scan).read_text() == whole
-
-
-def test_a_worker_that_is_short_of_memory_says_so_and_gives_the_same_rows(tmp_path):
-    data = synth(tmp_path / "data", sites=3, people=30_000, variants=300)
-    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
-        models = [("--pheno", trait, *MODEL[2:]) for trait in ("disease", "height")]
-        expected = [cluster.scan(*model).read_text() for model in models]
-        (worker,) = cluster.nodes(role="worker", site="site01")
-        amend(cluster.config(worker["name"]), memory_mb=1)
-        WatchedSite(cluster, "site01")
-        scans = [cluster.submit(*model) for model in models]
-        for scan, text in zip(scans, expected, strict=True):
-            cluster.wait(scan)
-            assert cluster.results(scan).read_text() == text
-        assert "raise `memory_mb`" in cluster.log(worker["name"])
 
 
 def test_scans_of_different_people_send_their_covariates_once(tmp_path):

@@ -7,16 +7,7 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use rustix::fs::{FsWord, major, minor};
-
-/// The numbers by which Linux names the file systems in memory, tmpfs and ramfs.
-const MEMORY_TYPES: [u32; 2] = [0x0102_1994, 0x8584_58f6];
-
-/// Returns whether a restart of the machine empties `folder`.
-pub fn is_in_memory(folder: &Path) -> bool {
-    rustix::fs::statfs(folder)
-        .is_ok_and(|it| MEMORY_TYPES.map(|it| it as FsWord).contains(&it.f_type))
-}
+use rustix::fs::{major, minor};
 
 /// Returns whether two of the `archives`, which are canonical paths, share no folder, file system or disk.
 ///

@@ -31,7 +31,7 @@ use cofit_protocol::ScanId;
 use cofit_protocol::retirement::{BodyList, Retirement};
 use tempfile::NamedTempFile;
 
-pub use self::disks::{has_two_disks, is_in_memory};
+pub use self::disks::has_two_disks;
 
 const FORMAT: u8 = 1;
 const HEADER_BYTES: u64 = 3;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use cofit_core::PROTOCOL_VERSION;
+use cofit_core::allocation::{allocated_bytes, peak_allocated_bytes};
 use cofit_transport::ConnectionLimit;
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -48,6 +49,8 @@ impl MetricsExporter {
         tokio::spawn(async move {
             let render = Arc::new(move || {
                 refresh();
+                metrics::gauge!("cofit_allocated_bytes").set(allocated_bytes() as f64);
+                metrics::gauge!("cofit_allocated_peak_bytes").set(peak_allocated_bytes() as f64);
                 recorded.render()
             });
             let mut connections = ConnectionLimit::new(MAX_CONNECTIONS);

@@ -3,7 +3,14 @@
 
 /// The name and the help of each metric, under the roles that record it.
 const METRICS: &[(&str, &[(&str, &str)])] = &[
-    ("every role", &[("cofit_info", "1, with the `role`, `version` and `protocol`")]),
+    (
+        "every role",
+        &[
+            ("cofit_info", "1, with the `role`, `version` and `protocol`"),
+            ("cofit_allocated_bytes", "The memory that the node has allocated"),
+            ("cofit_allocated_peak_bytes", "The most that it has had allocated at once"),
+        ],
+    ),
     (
         "coordinator",
         &[
@@ -91,6 +98,7 @@ const METRICS: &[(&str, &[(&str, &str)])] = &[
         &[
             ("cofit_worker_requests_total", "The requests by `outcome`: `done` or `failed`"),
             ("cofit_worker_designs_total", "The models that were new to it"),
+            ("cofit_worker_memory_waits_total", "The times that work has waited for memory"),
             ("cofit_worker_designs_dropped_total", "The models dropped to stay within `memory_mb`"),
             (
                 "cofit_worker_reads_ahead_total",

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use cofit_archive::{has_two_disks, is_in_memory};
+use cofit_archive::has_two_disks;
 use cofit_client::Analyst;
+use cofit_core::disk_room::is_in_memory;
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
 use serde_json::json;

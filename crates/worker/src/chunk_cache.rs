@@ -20,11 +20,12 @@ const USEFUL_CHUNKS_PER_THREAD: usize = 32;
 /// The limit on the number of cached chunks, which matters because a lookup is a linear search.
 const MAX_CHUNKS: usize = 1024;
 
-/// The chunks that a worker has read recently. It keeps none until it is [resized](Self::resize).
-#[derive(Default)]
+/// The chunks that a worker has read recently.
 pub(crate) struct ChunkCache {
     threads: usize,
     max_bytes: usize,
+    /// Whether it takes new chunks. A single scan has more chunks in progress than would fit.
+    pub is_enabled: bool,
     /// The memory that the cached chunks take.
     bytes: usize,
     /// The cached chunks, with the least recently used first.
@@ -32,20 +33,11 @@ pub(crate) struct ChunkCache {
 }
 
 impl ChunkCache {
-    /// Sets the size limit for a worker that holds the designs of `scans` scans, in `design_bytes`, and
-    /// has `max_bytes` for those and the cache. Half of the rest is left to the system's page cache.
-    ///
-    /// A single scan has more chunks in progress than would fit, so the cache is then turned off.
-    pub(crate) fn resize(
-        &mut self,
-        threads: usize,
-        scans: usize,
-        design_bytes: usize,
-        max_bytes: usize,
-    ) {
-        self.threads = threads;
-        self.max_bytes = if scans > 1 { max_bytes.saturating_sub(design_bytes) / 2 } else { 0 };
-        self.evict();
+    /// Creates the cache of a worker with these `threads`. It takes at most a third of the worker's `budget_bytes`,
+    /// since the system's page cache has only what the worker does not take.
+    pub(crate) fn new(threads: usize, budget_bytes: usize) -> Self {
+        let chunks = VecDeque::new();
+        Self { threads, max_bytes: budget_bytes / 3, is_enabled: false, bytes: 0, chunks }
     }
 
     /// Returns a cached copy of the `pinned` chunk that holds all the `wanted` variants.
@@ -65,25 +57,23 @@ impl ChunkCache {
     /// Caches a chunk of which `variants` variants were read, unless they are under a quarter of
     /// it. Such small reads serve a few slowly converging variants, and are cheap to repeat.
     pub(crate) fn insert(&mut self, pinned: PinnedChunk, chunk: &Arc<Chunk>, variants: usize) {
-        if variants < CHUNK_VARIANTS as usize / 4 {
+        if !self.is_enabled || variants < CHUNK_VARIANTS as usize / 4 {
             return;
         }
         self.bytes += chunk.memory_bytes();
         self.chunks.push_back((pinned, chunk.clone()));
-        self.evict();
+        while self.is_larger_than_useful() && self.evict() {}
     }
 
     fn is_larger_than_useful(&self) -> bool {
-        self.chunks.len() > MAX_CHUNKS
+        self.bytes > self.max_bytes
+            || self.chunks.len() > MAX_CHUNKS
             || self.bytes > self.threads * USEFUL_BYTES_PER_THREAD
                 && self.chunks.len() > self.threads * USEFUL_CHUNKS_PER_THREAD
     }
 
-    fn evict(&mut self) {
-        while (self.bytes > self.max_bytes || self.is_larger_than_useful())
-            && let Some((_, oldest)) = self.chunks.pop_front()
-        {
-            self.bytes -= oldest.memory_bytes();
-        }
+    /// Drops the least recently used chunk, and returns whether there was one.
+    pub(crate) fn evict(&mut self) -> bool {
+        self.chunks.pop_front().inspect(|(_, oldest)| self.bytes -= oldest.memory_bytes()).is_some()
     }
 }

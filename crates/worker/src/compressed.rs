@@ -5,21 +5,39 @@
 
 use pco::ChunkConfig;
 use pco::standalone::{simple_compress, simple_decompress};
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_bytes::ByteBuf;
 
-pub(crate) fn serialize<S: Serializer>(values: &[f64], to: S) -> Result<S::Ok, S::Error> {
-    let bytes = simple_compress(values, &ChunkConfig::default()).map_err(ser::Error::custom)?;
-    // Nothing later would notice a changed value.
-    let back = simple_decompress::<f64>(&bytes).map_err(ser::Error::custom)?;
-    if !back.iter().map(|it| it.to_bits()).eq(values.iter().map(|it| it.to_bits())) {
-        return Err(ser::Error::custom("compression changed a value"));
+/// Some compressed numbers. A worker keeps a covariate in this form, in which a dummy takes next to nothing.
+#[derive(Serialize, Deserialize)]
+pub struct Numbers(ByteBuf);
+
+impl Numbers {
+    /// Compresses `values`.
+    ///
+    /// # Panics
+    ///
+    /// Panics if they would not come back with the same bits, which nothing later would notice.
+    pub fn new(values: &[f64]) -> Self {
+        let bytes = simple_compress(values, &ChunkConfig::default()).expect("numbers compress");
+        let numbers = Self(bytes.into());
+        let back = numbers.values().unwrap_or_default();
+        assert!(back.iter().map(|it| it.to_bits()).eq(values.iter().map(|it| it.to_bits())));
+        numbers
     }
-    ByteBuf::from(bytes).serialize(to)
+
+    /// Returns the numbers, unless the bytes are malformed.
+    pub(crate) fn values(&self) -> Option<Vec<f64>> {
+        simple_decompress(&self.0).ok()
+    }
+}
+
+pub(crate) fn serialize<S: Serializer>(values: &[f64], to: S) -> Result<S::Ok, S::Error> {
+    Numbers::new(values).serialize(to)
 }
 
 pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<f64>, D::Error> {
-    simple_decompress(&ByteBuf::deserialize(from)?).map_err(de::Error::custom)
+    Numbers::deserialize(from)?.values().ok_or_else(|| de::Error::custom("malformed numbers"))
 }
 
 /// Does the same for flags.
@@ -42,13 +60,13 @@ pub(crate) mod columns {
     use super::{Deserialize, Deserializer, Serialize, Serializer};
 
     #[derive(Serialize, Deserialize)]
-    struct Numbers(#[serde(with = "super")] Vec<f64>);
+    struct Column(#[serde(with = "super")] Vec<f64>);
 
     #[derive(Serialize, Deserialize)]
     struct Divided {
         #[serde(with = "super::flags")]
         analysed: Vec<bool>,
-        numbers: Vec<Numbers>,
+        numbers: Vec<Column>,
         rest: Columns,
     }
 
@@ -59,7 +77,7 @@ pub(crate) mod columns {
 
     pub(crate) fn serialize<S: Serializer>(columns: &Columns, to: S) -> Result<S::Ok, S::Error> {
         let mut rest = columns.clone();
-        let numbers = numbers(&mut rest).map(std::mem::take).map(Numbers).collect();
+        let numbers = numbers(&mut rest).map(std::mem::take).map(Column).collect();
         Divided { analysed: std::mem::take(&mut rest.analysed), numbers, rest }.serialize(to)
     }
 
@@ -83,10 +101,11 @@ mod tests {
         let odd = [f64::NAN, -f64::NAN, -0.0, f64::INFINITY, 5e-324, f64::MAX, 0.1 + 0.2];
         values.splice(700..700, odd);
         for values in [&values[..], &odd, &[]] {
-            let part = ModelPart::Covariate(values.to_vec());
+            let part = ModelPart::Covariate(super::Numbers::new(values));
             assert!(Frame::of(&part).size_bytes() < 200 + 3 * values.len());
             let bytes = postcard::to_stdvec(&part).unwrap();
             let Ok(ModelPart::Covariate(back)) = postcard::from_bytes(&bytes) else { panic!() };
+            let back = back.values().unwrap();
             assert!(back.iter().map(|it| it.to_bits()).eq(values.iter().map(|it| it.to_bits())));
         }
     }

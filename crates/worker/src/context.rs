@@ -7,15 +7,17 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use cofit_core::VariantIndex;
-use cofit_genotypes::{Chunk, Store};
-use cofit_kernels::Scratch;
+use cofit_genotypes::{Chunk, Store, StoreError};
+use cofit_kernels::{PreparedDesign, Scratch};
 use tokio::sync::{AcquireError, Semaphore, SemaphorePermit, oneshot, watch};
 use tokio::time::timeout;
 
 use super::chunk_cache::ChunkCache;
 use super::chunk_source::ChunkSource;
-use super::designs::{Designs, HeldDesign, ResolvedTask};
-use super::fused_run::{QueuedFit, run_fused};
+use super::designs::{HeldDesign, ResolvedTask};
+use super::fused_run::{QueuedFit, designs, next_piece, piece_bytes, run_piece};
+use super::memory_budget::{Cache, Cost, MemoryBudget, Reservation, Stage};
+use super::memory_needs::StoreSize;
 use super::messages::{
     ChunkQuery, PinnedChunk, RequestId, TaskOutput, Urgency, WorkerResponse, weighted_rows,
 };
@@ -36,10 +38,14 @@ const MAX_INLINE_READ_DOSAGES: usize = 1 << 21;
 /// How long a request for few rows waits before it interrupts the bulk. A longer wait saves processor time, and
 /// makes jobs longer. Tuned in `journal/shorter-jobs.md`.
 const MAX_FUSION_WAIT: Duration = Duration::from_millis(400);
+/// A run is divided if it would take more than one part in this many of a thread's share of the memory.
+const RUN_PARTS: usize = 4;
 
 /// The state that all requests on one link to the gateway share.
 pub(crate) struct WorkerContext {
     pub source: ChunkSource,
+    store_size: StoreSize,
+    memory: Arc<MemoryBudget>,
     threads: usize,
     bulk: Lane,
     /// Look-ups run beside the long scans, so that they never wait for a whole chunk's arithmetic.
@@ -61,7 +67,7 @@ struct Lane {
     idle_threads: Mutex<Vec<(DedicatedThread, Scratch)>>,
     /// Has one permit for each thread that may compute.
     thread_permits: Semaphore,
-    run_queue: Mutex<RunQueue<(ChunkRecords, QueuedFit)>>,
+    run_queue: Mutex<RunQueue<QueuedFit>>,
 }
 
 impl Lane {
@@ -70,7 +76,7 @@ impl Lane {
         Self { rank, idle_threads, thread_permits: Semaphore::new(threads as usize), run_queue }
     }
 
-    fn run_queue(&self) -> MutexGuard<'_, RunQueue<(ChunkRecords, QueuedFit)>> {
+    fn run_queue(&self) -> MutexGuard<'_, RunQueue<QueuedFit>> {
         self.run_queue.lock().expect("no holder panicked")
     }
 }
@@ -89,18 +95,23 @@ impl WorkerContext {
         importer: Option<Arc<StoreImporter>>,
         threads: u32,
         read_ahead: Arc<ReadAhead>,
-    ) -> Self {
-        Self {
+        memory: &Arc<MemoryBudget>,
+    ) -> Arc<Self> {
+        let context = Arc::new(Self {
+            store_size: StoreSize::of(&store),
+            memory: memory.clone(),
             source: ChunkSource::new(store, importer),
             threads: threads as usize,
             bulk: Lane::new(Rank::Bulk, threads),
             look_ups: Lane::new(Rank::LookUp, threads),
             few_rows: Lane::new(Rank::FewRows, threads),
-            chunk_cache: Mutex::default(),
+            chunk_cache: ChunkCache::new(threads as usize, memory.limit_bytes).into(),
             read_locks: (0..READ_LOCK_STRIPES).map(|_| Default::default()).collect(),
             read_ahead,
             progress: watch::Sender::default(),
-        }
+        });
+        memory.register(&context);
+        context
     }
 
     async fn read_lock(&self, chunk: PinnedChunk) -> tokio::sync::MutexGuard<'_, ()> {
@@ -126,14 +137,17 @@ impl WorkerContext {
         self.chunk_cache.lock().expect("no holder panicked")
     }
 
-    /// Fits the chunk cache beside `designs`, so that both take at most `max_bytes`.
-    pub(crate) fn resize_cache(&self, max_bytes: usize, designs: &Designs) {
-        self.chunk_cache().resize(self.threads, designs.count(), designs.memory_bytes(), max_bytes);
+    /// Notes that the worker holds the designs of so many `scans`.
+    pub(crate) fn note_scans(&self, scans: usize) {
+        let mut cache = self.chunk_cache();
+        cache.is_enabled = scans > 1;
+        while !cache.is_enabled && cache.evict() {}
     }
 
     /// Returns the `wanted` variants of a chunk, from the cache or else from the store.
     ///
-    /// Reading takes no thread permit, so the disk works while all the threads compute.
+    /// Reading takes no thread permit, so the disk works while all the threads compute. The caller must
+    /// have reserved the memory.
     async fn fetch(
         self: &Arc<Self>,
         pinned: PinnedChunk,
@@ -186,7 +200,15 @@ impl WorkerContext {
     pub(crate) async fn prepare(self: Arc<Self>, design: Arc<HeldDesign>) {
         let _turn = self.read_ahead.turns.begin_request();
         let _permit = self.bulk.thread_permits.acquire().await;
-        self.compute(&self.bulk, move |_| design.prepare_early()).await;
+        self.prepare_if_room(&self.bulk, design).await;
+    }
+
+    /// Prepares a design, unless others would have to make way. The caller must hold a permit of `lane`.
+    async fn prepare_if_room(&self, lane: &Lane, design: Arc<HeldDesign>) {
+        let reserve = || self.memory.try_reserve(Stage::Run, design.size().preparation_bytes(0), 0);
+        if let Some(reservation) = design.kept().is_none().then(reserve).flatten() {
+            self.compute(lane, move |_| drop((design.prepared(), reservation))).await;
+        }
     }
 
     /// Does what [`Self::fit`] does, for those of a long scan's tasks that were not read ahead.
@@ -211,8 +233,11 @@ impl WorkerContext {
         query: ChunkQuery,
     ) -> Result<Vec<TaskOutput>, BoxError> {
         let _permit = self.bulk.thread_permits.acquire_many(query.computes().into()).await?;
-        let context = self.clone();
-        Ok(vec![run_blocking(move || query.answer(&context.source, chunk)).await?])
+        let bytes = query.working_bytes(self.store_size, self.source.store.inventory().variants);
+        let (context, reservation) =
+            (self.clone(), self.memory.run_turn().await.reserve(bytes).await);
+        let answer = move || (query.answer(&context.source, chunk), drop(reservation)).0;
+        Ok(vec![run_blocking(answer).await?])
     }
 
     /// Queues `tasks` for a fused run, and waits for their partial sums.
@@ -224,7 +249,7 @@ impl WorkerContext {
         tasks: Vec<ResolvedTask>,
     ) -> Result<Vec<TaskOutput>, BoxError> {
         let (reply, mut answer) = oneshot::channel();
-        let request = QueuedFit::new(chunk, tasks, reply);
+        let mut request = QueuedFit::new(chunk, tasks, reply);
         if let Some(outputs) = request.known_outputs() {
             return Ok(outputs);
         }
@@ -232,14 +257,17 @@ impl WorkerContext {
         let (variants, samples) = (wanted.len(), self.source.store.inventory().sample_ids.len());
         let is_quick = variants <= MAX_INLINE_READ_VARIANTS
             || variants * samples <= MAX_INLINE_READ_DOSAGES && !request.counts();
-        let records = if let Some(borrowed) = borrowed {
-            ChunkRecords::Read(borrowed)
-        } else if !is_quick || !self.source.stores(chunk) {
-            ChunkRecords::Read(self.fetch(chunk, wanted).await?)
-        } else {
-            let cached = self.chunk_cache().get(chunk, &wanted);
-            cached.map_or(ChunkRecords::Unread(chunk, wanted), ChunkRecords::Read)
-        };
+        let mut reservation = None;
+        if borrowed.is_some() || !is_quick || !self.source.stores(chunk) {
+            let bytes = if borrowed.is_some() { 0 } else { self.store_size.read_bytes(variants) };
+            let run_bytes = request.least_run_bytes(self.store_size);
+            let reservation = reservation.insert(self.memory.reserve_read(bytes, run_bytes).await);
+            request.records = Some(match borrowed {
+                Some(borrowed) => borrowed,
+                None => self.fetch(chunk, wanted).await?,
+            });
+            reservation.mark_allocated();
+        }
         let lane = match urgency {
             Urgency::LookUp => &self.look_ups,
             Urgency::FewRows => &self.few_rows,
@@ -247,7 +275,7 @@ impl WorkerContext {
         };
         // A run takes at most half of the requests in flight, so that the next need not wait for more.
         let size = variants.min(2 * weighted_rows(request.rows(), samples));
-        let ticket = lane.run_queue().push(size, (records, request));
+        let ticket = lane.run_queue().push(size, request);
         // An earlier request's run may take this one along. Its response must then not wait for a thread.
         tokio::select! {
             biased;
@@ -273,44 +301,64 @@ impl WorkerContext {
     ///
     /// The results are handed over here, and not by the computing thread, so that their responses share a packet.
     async fn run_group(self: &Arc<Self>, lane: &Lane, ticket: Ticket, permit: SemaphorePermit<'_>) {
-        let (context, group) = (self.clone(), lane.run_queue().pop_group(ticket, self.threads));
-        if group.is_empty() {
-            return;
+        let (mut group, mut results) =
+            (lane.run_queue().pop_group(ticket, self.threads), Vec::new());
+        let unprepared = Vec::from_iter(designs(&group).filter(|it| it.kept().is_none()).cloned());
+        for design in unprepared {
+            self.prepare_if_room(lane, design).await;
         }
-        let results = self.compute(lane, move |scratch| {
-            let group = group.into_iter().filter_map(|request| context.read(request));
-            run_fused(group.collect(), scratch)
-        });
-        let results = results.await;
+        while !group.is_empty() {
+            let (prepared, reservation) = self.reserve_piece(&group).await;
+            let context = self.clone();
+            let work = move |scratch: &mut _| {
+                let read = |chunk, wanted: &_| context.read_at_once(chunk, wanted);
+                let done = run_piece(&mut group, prepared, read, scratch);
+                drop(reservation);
+                (group, done)
+            };
+            let done;
+            (group, done) = self.compute(lane, work).await;
+            results.extend(done);
+        }
         drop(permit);
         results.into_iter().for_each(|(reply, outputs)| drop(reply.send(outputs)));
     }
 
-    /// Reads a request's records if they are still unread. If that fails, the request is sent the
-    /// error and this returns `None`.
-    fn read(
-        &self,
-        (records, request): (ChunkRecords, QueuedFit),
-    ) -> Option<(Arc<Chunk>, QueuedFit)> {
-        let read = match records {
-            ChunkRecords::Read(chunk) => Ok(chunk),
-            ChunkRecords::Unread(chunk, wanted) => self
-                .source
-                .store
-                .read(chunk.number, &wanted)
-                .map(|it| it.hiding(chunk.hidden).into()),
-        };
-        match read {
-            Ok(chunk) => return Some((chunk, request)),
-            Err(error) => drop(request.reply.send(Err(error.into()))),
+    /// Reserves the memory for the first tasks of a `group`, and returns the design of each. If there is none, the
+    /// reservation is for the first task alone, and for preparing its design.
+    async fn reserve_piece(&self, group: &[QueuedFit]) -> (Vec<Arc<PreparedDesign>>, Reservation) {
+        let (turn, store) = (self.memory.run_turn().await, self.store_size);
+        let first = designs(group).next().map(|design| (design.size(), design.kept()));
+        if let Some((size, None)) = first {
+            let bytes = size.preparation_bytes(piece_bytes(group, 1, store));
+            return (Vec::new(), turn.reserve(bytes).await);
         }
-        None
+        // Only the first design is held meanwhile, so the piece ends before any other that has to make way.
+        let max_bytes = self.memory.limit_bytes / (RUN_PARTS * self.threads);
+        let (count, bytes) = next_piece(group, store, max_bytes);
+        let reservation = turn.reserve(bytes).await;
+        (designs(group).take(count).map_while(|design| design.kept()).collect(), reservation)
+    }
+
+    /// Returns a few `wanted` variants of a stored chunk. This blocks the thread.
+    fn read_at_once(
+        &self,
+        chunk: PinnedChunk,
+        wanted: &[VariantIndex],
+    ) -> Result<Arc<Chunk>, StoreError> {
+        let cached = self.chunk_cache().get(chunk, wanted);
+        let read = || Ok(self.source.store.read(chunk.number, wanted)?.hiding(chunk.hidden).into());
+        cached.map_or_else(read, Ok)
     }
 }
 
-/// The genotype records that a queued request needs.
-enum ChunkRecords {
-    Read(Arc<Chunk>),
-    /// A stored chunk and a few of its variants, which the computing thread will read.
-    Unread(PinnedChunk, Vec<VariantIndex>),
+impl Cache for WorkerContext {
+    fn evict(&self, cost: Cost) -> bool {
+        let has_ended_thread =
+            |lane: &Lane| lane.idle_threads.lock().expect("no holder panicked").pop().is_some();
+        cost == Cost::Low
+            && (self.source.store.free_spare_memory()
+                || self.chunk_cache().evict()
+                || [&self.look_ups, &self.few_rows, &self.bulk].into_iter().any(has_ended_thread))
+    }
 }

@@ -17,10 +17,15 @@ use super::messages::PinnedChunk;
 const MAX_WAIT: Duration = Duration::from_secs(60);
 
 /// The memory of all scans' early reads, and its limit.
-#[derive(Default)]
 pub(crate) struct EarlyReadBudget {
-    pub max_bytes: AtomicUsize,
+    max_bytes: usize,
     used_bytes: AtomicUsize,
+}
+
+impl EarlyReadBudget {
+    pub(crate) fn new(max_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { max_bytes, used_bytes: 0.into() })
+    }
 }
 
 /// The early reads of one design.
@@ -45,13 +50,17 @@ impl EarlyReads {
 
     /// Returns whether there is room for another read, after dropping old ones if there is not.
     pub(crate) fn make_room(&self) -> bool {
-        let has_room =
-            || self.budget.used_bytes.load(Relaxed) < self.budget.max_bytes.load(Relaxed);
+        let has_room = || self.budget.used_bytes.load(Relaxed) < self.budget.max_bytes;
         if !has_room() {
             let now = Instant::now();
             self.reads.lock().retain(|_, (_, made)| now < *made + MAX_WAIT);
         }
         has_room()
+    }
+
+    /// Drops all reads, and returns whether there was any.
+    pub(crate) fn clear(&self) -> bool {
+        !std::mem::take(&mut *self.reads.lock()).is_empty()
     }
 
     pub(crate) fn keep(&self, chunk: PinnedChunk, read: EarlyRead) {

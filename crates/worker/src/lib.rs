@@ -14,9 +14,12 @@ mod early_reads;
 mod fused_run;
 pub mod list_query;
 pub mod matrix_query;
+mod memory_budget;
+pub mod memory_needs;
 pub mod messages;
 pub mod model_inputs;
 mod precedence;
+mod purging;
 mod queries;
 mod read_ahead;
 mod run_queue;
@@ -29,7 +32,6 @@ use std::time::Duration;
 
 use cofit_genotypes::Store;
 use cofit_masking::PublicKey;
-use cofit_protocol::room::Room;
 use cofit_transport::{Dial, Link, handshake};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -38,6 +40,8 @@ use self::activity::Activity;
 use self::borrowed::Borrowed;
 use self::context::{RequestKind, WorkerContext};
 use self::designs::Designs;
+use self::memory_budget::MemoryBudget;
+use self::memory_needs::WorkerMemory;
 use self::messages::{FOREIGN_STORE, ToWorker, WorkerHello, WorkerResponse};
 use self::read_ahead::ReadAhead;
 use self::store_watch::StoreWatch;
@@ -49,16 +53,6 @@ use cofit_transport::blocking::run_blocking;
 /// An error that is only ever logged or turned into a message.
 type BoxError = Box<dyn std::error::Error + Send + Sync>;
 
-/// The memory that a thread needs beside the designs and the chunk cache: for the chunks that it reads,
-/// the kernels' buffers, and preparing a design. It is measured at 210,000 samples.
-const WORKING_BYTES_PER_THREAD_AND_SAMPLE: usize = 1200;
-/// The memory of a usual model for each sample, with a margin that leaves some for the chunk cache.
-/// `journal/slots.md` has the measurements.
-const MODEL_BYTES_PER_SAMPLE: usize = 256;
-/// The memory of the program itself, with what its allocator has yet to return. An idle worker takes 32 MB.
-const PROGRAM_BYTES: usize = 64 << 20;
-/// The memory of a thread whatever the site's size, most of it for the accumulators of Newton-Raphson rounds.
-const FIXED_BYTES_PER_THREAD: usize = 32 << 20;
 /// Requests and replies may take one part in this many of a worker's memory, and early reads as much again.
 const MESSAGE_PARTS: usize = 8;
 /// They take no more than this for each thread, which is enough to keep it busy.
@@ -70,7 +64,7 @@ const LANE_PARTS: usize = 4;
 const FULL_LINK_PAUSE: Duration = Duration::from_millis(50);
 
 const UNKNOWN_DESIGN: &str = "the gateway named a design that it has not sent";
-/// How often the worker looks for spare designs to drop, and at its disk's room.
+/// How often the worker looks for spare designs to drop, at its memory, and at its disk's room.
 const SPARES_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The settings of a worker, which [`Worker::run`] starts.
@@ -90,7 +84,7 @@ pub struct Worker {
     pub importer: Option<Arc<StoreImporter>>,
     /// The number of threads that compute at once.
     pub threads: u32,
-    /// The memory within which the worker stays, as far as one scan allows.
+    /// The memory within which the worker stays. Only a [counting allocator](cofit_core::allocation) lets it see what it holds.
     pub memory_bytes: usize,
 }
 
@@ -119,14 +113,16 @@ impl Worker {
     async fn keep_serving(&self, dialer: &dyn Dial, activity: &Activity) -> Infallible {
         let mut backoff = Backoff::new("gateway");
         let folder = self.scratch.as_ref().unwrap_or(&self.store).clone();
-        let designs = Mutex::new(Designs::new(
-            ReadAhead::new(folder, self.threads as usize, self.memory_bytes).into(),
-        ));
+        let memory = MemoryBudget::of_process(self.memory_bytes);
+        let read_ahead = ReadAhead::new(folder, self.threads as usize, &memory);
+        let designs = Arc::new(Mutex::new(Designs::new(read_ahead, self.message_bytes())));
+        memory.register(&designs);
         let serving = async {
             let (mut idle_tasks, mut is_imported) = (JoinSet::new(), false);
             loop {
-                let Err(error) =
-                    self.serve(dialer, activity, &designs, &mut idle_tasks, &mut is_imported).await;
+                let Err(error) = self
+                    .serve(dialer, activity, (&designs, &memory), &mut idle_tasks, &mut is_imported)
+                    .await;
                 designs.lock().unlink();
                 backoff.wait(error.to_string()).await;
             }
@@ -135,6 +131,7 @@ impl Worker {
             loop {
                 tokio::time::sleep(SPARES_CHECK_INTERVAL).await;
                 designs.lock().drop_spares();
+                memory.review();
             }
         };
         let making_way = async {
@@ -152,13 +149,19 @@ impl Worker {
         tokio::join!(biased; serving, dropping_spares, making_way, scrubbing).0
     }
 
+    /// Returns the memory for requests and replies.
+    fn message_bytes(&self) -> usize {
+        (self.memory_bytes / MESSAGE_PARTS)
+            .min(MAX_MESSAGE_BYTES_PER_THREAD * self.threads as usize)
+    }
+
     /// Connects to the gateway, and answers its requests until the link fails. The `idle_tasks` go on
     /// until the next link replaces them. `is_imported` is set once the store has been brought up to date.
     async fn serve(
         &self,
         dialer: &dyn Dial,
         activity: &Activity,
-        designs: &Mutex<Designs>,
+        (designs, memory): (&Mutex<Designs>, &Arc<MemoryBudget>),
         idle_tasks: &mut JoinSet<()>,
         is_imported: &mut bool,
     ) -> Result<Infallible, BoxError> {
@@ -166,43 +169,28 @@ impl Worker {
         handshake(&mut link, None).await?;
         let read_ahead = designs.lock().read_ahead.clone();
         let (store, watch) = self.open_store(is_imported).await?;
-        let context = Arc::new(WorkerContext::new(
-            store,
-            self.importer.clone(),
-            self.threads,
-            read_ahead.clone(),
-        ));
+        let (importer, own_memory) =
+            (self.importer.clone(), WorkerMemory::new(memory.limit_bytes, &store));
+        let context = WorkerContext::new(store, importer, self.threads, read_ahead.clone(), memory);
         *idle_tasks = context.use_idle_time();
         let Link { sender, mut receiver, .. } = link;
         receiver.set_frame_limit(MAX_FRAME_BYTES);
-        let samples = context.source.store.inventory().sample_ids.len();
-        let working_bytes = WORKING_BYTES_PER_THREAD_AND_SAMPLE * self.threads as usize * samples;
-        // Dropping designs would not make up for a limit that is far too low for the threads.
-        let left_bytes = self.memory_bytes - working_bytes.min(self.memory_bytes / 2);
-        let message_bytes = (self.memory_bytes / MESSAGE_PARTS)
-            .min(MAX_MESSAGE_BYTES_PER_THREAD * self.threads as usize);
         sender.send(&WorkerHello {
             name: self.name.clone(),
             threads: self.threads,
-            room: Room::of(left_bytes, MODEL_BYTES_PER_SAMPLE * samples),
-            lane_bytes: message_bytes / LANE_PARTS,
+            room: own_memory.room(self.threads as usize),
+            memory: own_memory,
+            lane_bytes: self.message_bytes() / LANE_PARTS,
             store: watch.identity.clone(),
             has_files: self.importer.as_ref().is_some_and(|importer| importer.has_files()),
         });
 
-        let fixed_bytes = PROGRAM_BYTES + FIXED_BYTES_PER_THREAD * self.threads as usize;
-        let max_bytes =
-            left_bytes.saturating_sub(fixed_bytes + 2 * message_bytes).max(left_bytes / 4);
-        designs.lock().resize(
-            max_bytes,
-            WORKING_BYTES_PER_THREAD_AND_SAMPLE * samples,
-            message_bytes,
-        );
         let mut borrowed = Borrowed::default();
         let mut running = JoinSet::new();
         running.spawn(watch.clone().confirm_when_files_return());
         loop {
-            context.resize_cache(max_bytes, &designs.lock());
+            context.note_scans(designs.lock().count());
+            memory.trim();
             let message = tokio::select! {
                 biased;
                 () = watch.replaced() => return Err("its store has been imported again".into()),
@@ -226,7 +214,6 @@ impl Worker {
                     if let Some(design) = designs.lock().get(id) {
                         running.spawn(context.clone().prepare(design));
                     }
-                    context.source.store.free_spare_memory();
                     continue;
                 }
                 ToWorker::Forget(id) => {

@@ -9,6 +9,7 @@ use cofit_regression::linalg::vectorised;
 use serde::{Deserialize, Serialize};
 
 use super::chunk_source::ChunkSource;
+use super::memory_needs::StoreSize;
 use super::messages::PinnedChunk;
 use crate::BoxError;
 
@@ -108,6 +109,13 @@ impl MatrixQuery {
         let dosages = if let MatrixWork::Dosages(at) = &*self.work { at.len() } else { 0 };
         let numbers = (self.people.len() + variants) * self.vector_count().max(1);
         numbers * size_of::<f64>() + variants * dosages
+    }
+
+    /// Returns the most that the records, the decoded rows and the vectors of an answer take.
+    pub(crate) fn working_bytes(&self, store: StoreSize) -> usize {
+        let most = self.parts.iter().map(|part| part.variants.len()).max().unwrap_or(0);
+        let rows_bytes = 2 * ROWS_AT_ONCE * self.people.len() * size_of::<u16>();
+        2 * store.read_bytes(most) + rows_bytes + 3 * self.exchange_bytes()
     }
 
     /// Answers the query. This blocks the thread.

@@ -15,7 +15,9 @@ use cofit_qc::Survey;
 use cofit_regression::{Partials, Task};
 use serde::{Deserialize, Serialize};
 
+pub use super::compressed::Numbers;
 use super::matrix_query::{MatrixAnswer, MatrixQuery};
+use super::memory_needs::WorkerMemory;
 use super::model_inputs::{AncestryInputs, ModelInputs};
 
 /// The number of samples at which a row counts in full towards a request's size. Derived: a lone scan's
@@ -104,7 +106,7 @@ impl StoreShare {
 #[derive(Serialize, Deserialize)]
 pub enum ModelPart {
     /// A covariate's value for each sample in the store.
-    Covariate(#[serde(with = "crate::compressed")] Vec<f64>),
+    Covariate(Numbers),
     /// The people and columns of some planes, and the key that their ancestry must have. It follows the parts
     /// that it names.
     Ancestry(Box<AncestryInputs>, Digest),
@@ -232,6 +234,8 @@ pub struct WorkerHello {
     pub threads: u32,
     /// The number of scans that its memory holds.
     pub room: cofit_protocol::room::Room,
+    /// Says which models it can fit at all.
+    pub memory: WorkerMemory,
     /// The memory that it has for the unanswered requests of one kind, with their replies.
     pub lane_bytes: usize,
     /// What the worker's store holds, and what it was imported from.

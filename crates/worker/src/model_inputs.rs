@@ -8,6 +8,7 @@ use cofit_regression::{Ancestry, DesignChoices, NullModel};
 use serde::{Deserialize, Serialize};
 
 use super::compressed;
+use super::memory_needs::ModelSize;
 use super::messages::PartId;
 
 /// All that one scan's design is computed from.
@@ -24,8 +25,8 @@ pub struct ModelInputs {
     pub ancestry: PartId,
     /// What the gateway has found out about the design, and the secret that rounds its columns.
     pub choices: DesignChoices,
-    /// The design's samples times its columns.
-    pub design_numbers: usize,
+    /// What decides the design's memory.
+    pub size: ModelSize,
 }
 
 /// All that the [`Ancestry`] of some planes is computed from. Its orthonormal columns would not compress.

@@ -1,6 +1,6 @@
 //! Answers the queries about a chunk's genotypes that need no design.
 
-use cofit_core::Genotype;
+use cofit_core::{CHUNK_VARIANTS, Genotype, VariantIndex};
 use cofit_disclosure::{MIN_PATTERN_PEOPLE, MissingCalls};
 use cofit_genotypes::{Carriers, Dosages, RoughFrequency, VariantSummary};
 use cofit_kernels::limit_carriers;
@@ -8,8 +8,14 @@ use cofit_qc::{MIN_VOTE_CALLS, MeasuredLinkage, Survey};
 use cofit_regression::CarrierLimit;
 
 use super::chunk_source::ChunkSource;
+use super::memory_needs::StoreSize;
 use super::messages::{ChunkQuery, PinnedChunk, TaskOutput};
 use crate::BoxError;
+
+/// The vectors with a number for each sample that a query has at once.
+const QUERY_VECTORS: usize = 6;
+/// The memory of a variant list while it is read.
+const LIST_BYTES_PER_VARIANT: usize = 32;
 
 impl ChunkQuery {
     /// Returns whether the query decodes a whole chunk, and so takes one of the worker's threads.
@@ -22,6 +28,22 @@ impl ChunkQuery {
                 | Self::MissingCalls
                 | Self::Linkage(_)
         )
+    }
+
+    /// Returns the most that answering the query allocates, in a `store` for a list of so many `variants`.
+    pub(crate) fn working_bytes(&self, store: StoreSize, variants: VariantIndex) -> usize {
+        let (vector_bytes, all) = (store.samples * size_of::<f64>(), CHUNK_VARIANTS as usize);
+        let own_bytes = match self {
+            Self::Checksums => return 0,
+            Self::List(..) => return LIST_BYTES_PER_VARIANT * variants as usize,
+            Self::Copy(some) => 2 * store.read_bytes(some.len().min(all)),
+            Self::Dosages(_) => store.read_bytes(1),
+            Self::Linkage(some) | Self::Carriers(some) => 2 * store.read_bytes(some.len()),
+            Self::Summary { .. } | Self::Survey(..) => store.read_bytes(all),
+            Self::MissingCalls => store.read_bytes(all) + 2 * all * store.samples / 8,
+            Self::Matrix(query) => query.working_bytes(store),
+        };
+        own_bytes + QUERY_VECTORS * vector_bytes
     }
 
     /// Answers the query. This blocks the thread.

@@ -181,6 +181,7 @@ pub(crate) async fn gateway(
             name: "doctor".into(),
             threads: 0,
             room: cofit_protocol::room::Room::ASSUMED,
+            memory: cofit_worker::memory_needs::WorkerMemory::UNLIMITED,
             lane_bytes: 0,
             store,
             has_files: false,

@@ -139,7 +139,10 @@ impl Loans {
         let (mut tasks, mut offers) = (Vec::new(), None);
         for (&id, borrower) in workers {
             let expected = self.in_transit.values().filter(|it| it.borrower == id).count();
-            if self.in_transit.len() >= MAX_COPIES_IN_TRANSIT || !borrower.needs_work(expected) {
+            if self.in_transit.len() >= MAX_COPIES_IN_TRANSIT
+                || !borrower.needs_work(expected)
+                || !borrower.memory.can_borrow(expected + 1)
+            {
                 continue;
             }
             let offers = offers.get_or_insert_with(|| self.offers(workers, queue, &work_left));
@@ -276,9 +279,10 @@ impl BorrowedChunks {
         is_last: bool,
         now: Instant,
     ) {
-        let WorkerState { borrowed, sender, counted, threads, .. } = worker;
+        let WorkerState { borrowed, sender, counted, threads, memory, .. } = worker;
         borrowed.0.insert(chunk, Loan { used: now, bytes, is_whole: is_last });
-        let limit = u64::from(*threads) * MAX_BORROWED_BYTES_PER_THREAD;
+        let limit =
+            (u64::from(*threads) * MAX_BORROWED_BYTES_PER_THREAD).min(memory.loan_bytes as u64);
         while borrowed.0.values().map(|loan| loan.bytes).sum::<u64>() > limit
             && let Some((&oldest, _)) = (borrowed.0.iter())
                 .filter(|(other, loan)| loan.is_whole && **other != chunk)

@@ -44,14 +44,19 @@ use worker_state::MAX_TASK_BYTES;
 
 use crate::row_memory::ROWS_PER_ROW_LEFT;
 use cofit_importer::StoreImporter;
+use cofit_worker::memory_needs::{ModelSize, WorkerMemory};
 use cofit_worker::messages::{
-    FitTask, ModelPart, PartId, PinnedChunk, TaskOutput, ToWorker, Urgency,
+    FitTask, ModelPart, Numbers, PartId, PinnedChunk, TaskOutput, ToWorker, Urgency,
 };
 use cofit_worker::model_inputs::{AncestryInputs, ModelInputs};
 
 /// What a site says while its workers' stores are not all from the same files.
 const WORKERS_DISAGREE: &str = "the site's workers hold different versions of its \
     genotypes; give every machine the same files, and restart its workers, or stop those that have old ones";
+
+/// What a site says of a model that [a worker cannot fit](WorkerPool::holds). Any number would show its size.
+pub const MODEL_EXCEEDS_WORKER: &str = "the model does not fit in a worker's memory; use fewer \
+    covariates or levels, or ask the site's operator to raise the workers' `memory_mb`";
 
 /// What a gateway reserves for a usual model, for each sample. Its covariates are shared with other models.
 const MODEL_BYTES_PER_SAMPLE: usize = 32;
@@ -72,6 +77,8 @@ pub struct WorkerPool {
     capacity: watch::Receiver<u32>,
     /// The least room of any connected worker.
     workers_room: watch::Receiver<Option<Room>>,
+    /// The memory of each connected worker.
+    workers_memory: watch::Receiver<Vec<WorkerMemory>>,
     has_disagreement: watch::Receiver<bool>,
     silence: watch::Receiver<bool>,
     /// Describes each worker that is much slower than the others.
@@ -111,6 +118,8 @@ pub struct SharedModel {
     pub manifest: Arc<SiteManifest>,
     /// It stays the same across links and epochs, so it is part of each cache key.
     key: ModelKey,
+    /// What decides its memory at a worker.
+    pub size: ModelSize,
     /// The id of its last part.
     id: PartId,
     /// All that a worker needs to compute the design, in the order in which it must be sent.
@@ -165,6 +174,25 @@ impl WorkerPool {
         let observer_bytes = manifest.chunks().len() * CHUNK_VARIANTS as usize / 8;
         let scan_bytes = MODEL_BYTES_PER_SAMPLE * manifest.samples.len() + observer_bytes;
         Some(workers.min(Room::of(budget_bytes / BUDGET_PARTS, scan_bytes)))
+    }
+
+    /// Returns whether every connected worker can fit a model of this `size`.
+    pub fn holds(&self, size: ModelSize) -> bool {
+        self.workers_memory.borrow().iter().all(|worker| worker.holds(size))
+    }
+
+    /// Waits until a worker is connected that cannot fit some of the `models`, and returns their places.
+    pub async fn unfit_models(&self, models: &[Arc<SharedModel>]) -> Vec<usize> {
+        let mut memory = self.workers_memory.clone();
+        loop {
+            memory.mark_unchanged();
+            let unfit =
+                Vec::from_iter((0..models.len()).filter(|&at| !self.holds(models[at].size)));
+            if !unfit.is_empty() {
+                return unfit;
+            }
+            or_pending(memory.changed().await.ok()).await;
+        }
     }
 
     /// Returns the protocol version of the workers of another release that are trying to join, if any are.
@@ -249,7 +277,9 @@ impl WorkerPool {
     /// Returns the part that holds a covariate with these `values`.
     pub fn share_covariate(&self, values: Vec<f64>) -> Arc<SharedPart> {
         let digest = Digest::of_numbers(&values);
-        self.models().parts.intern(digest, || SharedPart::new(digest, ModelPart::Covariate(values)))
+        self.models()
+            .parts
+            .intern(digest, || SharedPart::new(digest, ModelPart::Covariate(Numbers::new(&values))))
     }
 
     /// Returns the site's one copy of the ancestry that [`Ancestry::new`] makes of these arguments, and the parts
@@ -289,7 +319,7 @@ impl WorkerPool {
         mut parts: Vec<Arc<SharedPart>>,
         variants: Selection,
     ) -> Arc<SharedModel> {
-        let digest = Digest::of("cofit model inputs", &inputs);
+        let (digest, size) = (Digest::of("cofit model inputs", &inputs), inputs.size);
         let last = SharedPart::new(digest, ModelPart::Inputs(Box::new(inputs)));
         let id = last.id;
         parts.push(last.into());
@@ -297,7 +327,8 @@ impl WorkerPool {
         metrics::counter!("cofit_models_built_total").increment(1);
         let expected = Frame::of(&ToWorker::Expect(id, variants, manifest.hidden_variants()));
         let charge = Default::default();
-        let model = Arc::new(SharedModel { model, manifest, key, id, parts, expected, charge });
+        let model =
+            Arc::new(SharedModel { model, manifest, key, size, id, parts, expected, charge });
         self.models().insert(&model);
         model
     }

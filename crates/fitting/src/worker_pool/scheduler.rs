@@ -31,6 +31,7 @@ use super::{SharedModel, WORKERS_DISAGREE};
 use cofit_importer::worker_link::WorkerId;
 use cofit_importer::{StoreIdentity, StoreImporter};
 use cofit_transport::blocking::run_blocking;
+use cofit_worker::memory_needs::WorkerMemory;
 use cofit_worker::messages::{
     self, PinnedChunk, RequestId, TaskOutput, ToWorker, Urgency, WorkerHello, WorkerResponse,
 };
@@ -94,6 +95,7 @@ pub(super) struct Scheduler {
     manifest: watch::Sender<Option<Arc<SiteManifest>>>,
     capacity: watch::Sender<u32>,
     workers_room: watch::Sender<Option<Room>>,
+    workers_memory: watch::Sender<Vec<WorkerMemory>>,
     /// Whether two connected workers hold different versions of the genotypes.
     has_disagreement: watch::Sender<bool>,
     slow_workers: watch::Sender<Vec<String>>,
@@ -135,6 +137,7 @@ impl Scheduler {
             manifest: watch::Sender::new(None),
             capacity: watch::Sender::new(0),
             workers_room: watch::Sender::default(),
+            workers_memory: watch::Sender::default(),
             has_disagreement: watch::Sender::new(false),
             unreadable: broadcast::Sender::new(64),
             missing: watch::Sender::default(),
@@ -152,6 +155,7 @@ impl Scheduler {
             manifest: self.manifest.subscribe(),
             capacity: self.capacity.subscribe(),
             workers_room: self.workers_room.subscribe(),
+            workers_memory: self.workers_memory.subscribe(),
             has_disagreement: self.has_disagreement.subscribe(),
             slow_workers: self.slow_workers.subscribe(),
             silence: self.silence.subscribe(),
@@ -386,6 +390,7 @@ impl Scheduler {
         self.publish_awaited();
         metrics::gauge!("cofit_workers").set(self.workers.len() as f64);
         metrics::gauge!("cofit_worker_threads").set(threads);
+        self.workers_memory.send_replace(self.workers.values().map(|it| it.memory).collect());
         self.workers_room.send_replace(self.workers.values().map(|it| it.room).min());
         self.capacity.send_replace(threads);
     }

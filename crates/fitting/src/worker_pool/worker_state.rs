@@ -20,6 +20,7 @@ use super::queue::{Lane, TaskGroup};
 use super::speed::{MIN_NORMAL_SPEED, SpeedMeter, WorkKind, relative_speeds};
 use cofit_importer::StoreIdentity;
 use cofit_importer::worker_link::{MAX_QUEUED_BYTES, WorkerId};
+use cofit_worker::memory_needs::WorkerMemory;
 use cofit_worker::messages::{
     self, PartId, PinnedChunk, RequestId, StoreShare, ToWorker, Urgency, WorkerHello,
     WorkerResponse,
@@ -47,6 +48,7 @@ pub(super) struct WorkerState {
     pub sender: Sender,
     pub threads: u32,
     pub room: Room,
+    pub memory: WorkerMemory,
     /// A lane gets no further request while those in flight take this much with their replies.
     lane_bytes: usize,
     pub store: StoreIdentity,
@@ -122,6 +124,7 @@ impl WorkerState {
             sender,
             threads: hello.threads.clamp(1, 4096),
             room: hello.room,
+            memory: hello.memory,
             lane_bytes: hello.lane_bytes.max(MAX_TASK_BYTES),
             store: hello.store,
             store_checks: BTreeMap::new(),
@@ -302,11 +305,13 @@ impl WorkerState {
         in_lanes.map(|request| request.slots).sum()
     }
 
-    /// Sends the parts of a model that the worker lacks, if its link has room. Returns whether the
+    /// Sends the parts of a model that the worker lacks, if its link has room and it can fit the model. Returns whether the
     /// worker will have the model.
     pub(super) fn provide(&mut self, model: &SharedModel) -> bool {
         if self.parts.contains(&model.id) {
             return true;
+        } else if !self.memory.holds(model.size) {
+            return false;
         }
         for part in &model.parts {
             if self.sender.backlog_bytes() >= MAX_QUEUED_BYTES {
@@ -324,7 +329,7 @@ impl WorkerState {
     /// Sends the models ahead for which the link has room, and returns whether none is left.
     pub(super) fn send_models_ahead(&mut self) -> bool {
         while let Some(next) = self.models_ahead.front() {
-            if let Some(model) = next.upgrade() {
+            if let Some(model) = next.upgrade().filter(|it| self.memory.holds(it.size)) {
                 if self.sender.backlog_bytes() >= MAX_BYTES_AHEAD || !self.provide(&model) {
                     return false;
                 }

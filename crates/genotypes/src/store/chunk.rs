@@ -233,8 +233,8 @@ impl SpareBuffers {
         vec![0; length + length / 4]
     }
 
-    pub(super) fn free(&self) {
-        self.0.lock().clear();
+    pub(super) fn free(&self) -> bool {
+        !std::mem::take(&mut *self.0.lock()).is_empty()
     }
 }
 

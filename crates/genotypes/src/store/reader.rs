@@ -107,9 +107,9 @@ impl Store {
         Ok(is_wanted)
     }
 
-    /// Frees the buffers of dropped chunks, which are otherwise kept for later reads.
-    pub fn free_spare_memory(&self) {
-        self.spare_buffers.free();
+    /// Frees the buffers of dropped chunks, which are otherwise kept for later reads. Returns whether there was any.
+    pub fn free_spare_memory(&self) -> bool {
+        self.spare_buffers.free()
     }
 
     /// Reads and verifies every record of a chunk.

@@ -11,7 +11,8 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use cofit_archive::{ArchivedScan, is_in_memory};
+use cofit_archive::ArchivedScan;
+use cofit_core::disk_room::is_in_memory;
 use cofit_core::{Digest, LogEntry};
 use cofit_protocol::keeping::KeeperReply;
 use cofit_protocol::retirement::{BodyList, MAX_RETIRING_READING_AGE, Retirement};

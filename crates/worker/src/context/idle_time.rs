@@ -12,11 +12,15 @@ use tokio::time::sleep;
 use super::WorkerContext;
 use crate::BoxError;
 use crate::designs::ResolvedTask;
+use crate::memory_budget::Stage;
+use crate::memory_needs::{RequestNeeds, run_bytes};
 use crate::messages::{PinnedChunk, TaskOutput};
 use cofit_transport::blocking::{DedicatedThread, run_blocking};
 
 /// How long a worker does without reading ahead after that has failed.
 const FAILURE_PAUSE: Duration = Duration::from_secs(60);
+/// A reader leaves one part in this many of the memory to the requests, since they cannot wait for it.
+const SPARE_PARTS: usize = 8;
 
 impl WorkerContext {
     /// Starts reading ahead, until the result is dropped. One task more than there are threads lets the
@@ -43,15 +47,31 @@ impl WorkerContext {
         }
     }
 
-    /// Reads a chunk or two ahead. Returns `false` if none is wanted, or there is no room.
+    /// Reads a chunk or two ahead. Returns `false` if none is wanted, or there is no room. The reader has a thread,
+    /// its buffers, and the memory that its last claims needed.
     async fn read_next_chunks(
         self: &Arc<Self>,
-        (thread, scratch): &mut (DedicatedThread, Scratch),
+        (thread, scratch, last_bytes): &mut (DedicatedThread, Scratch, usize),
     ) -> Result<bool, BoxError> {
+        // A claim that is given up would keep its chunks from being read ahead.
+        let spare_bytes = self.memory.limit_bytes / SPARE_PARTS;
+        let reserve = |bytes| self.memory.try_reserve(Stage::Idle, bytes, spare_bytes);
+        if reserve(*last_bytes).is_none() {
+            *scratch = Scratch::default();
+            return Ok(false);
+        }
         let this = self.clone();
         let claim = move || this.read_ahead.claim(this.source.store.inventory());
+        let claimed = run_blocking(claim).await?;
+        let needs = claimed.iter().map(|claim| RequestNeeds {
+            records: None,
+            tasks: claim.tasks.iter().map(|it| (it.design.size(), &it.task)),
+        });
+        *last_bytes = run_bytes(self.store_size, needs);
+        let reservation = (!claimed.is_empty()).then(|| reserve(*last_bytes));
+        let Some(reservation) = reservation.flatten() else { return Ok(false) };
         let mut claims = Vec::new();
-        for claim in run_blocking(claim).await? {
+        for claim in claimed {
             let mut wanted = self.source.variants_of(claim.chunk);
             wanted.retain(|it| {
                 claim.tasks.iter().any(|one| one.variants().binary_search(it).is_ok())
@@ -59,14 +79,12 @@ impl WorkerContext {
             let records = self.fetch(claim.chunk, wanted).await?;
             claims.push((claim, records));
         }
-        if claims.is_empty() {
-            return Ok(false);
-        }
         let (read_ahead, runtime) = (self.read_ahead.clone(), Handle::current());
         let mut memory = std::mem::take(scratch);
         let read = move || (read_ahead.read(&claims, runtime, &mut memory), memory);
         let outcome;
         (outcome, *scratch) = thread.run(read).await;
+        drop(reservation);
         outcome.map(|()| true)
     }
 

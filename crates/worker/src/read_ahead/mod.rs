@@ -16,6 +16,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
 use cofit_core::CHUNK_VARIANTS;
+use cofit_core::disk_room::is_in_memory;
 use cofit_genotypes::{Chunk, Inventory};
 use cofit_kernels::{ChunkTask, EarlyRead, Scratch};
 use cofit_protocol::Selection;
@@ -28,6 +29,7 @@ use self::position::Position;
 use self::spill::{SpillFile, Spilled};
 use self::turns::{Attempt, Turns};
 use super::designs::{HeldDesign, ResolvedTask};
+use super::memory_budget::{Cache, Cost, MemoryBudget};
 use super::messages::{HiddenVariants, PartId, PinnedChunk, StoreShare};
 use crate::BoxError;
 
@@ -36,6 +38,8 @@ use crate::BoxError;
 const MAX_SITE_BYTES: u64 = 48_000_000_000;
 /// A worker's disk space is at most this many times its memory. The index then takes about a sixteenth of that.
 const MAX_DISK_PER_MEMORY_BYTE: u64 = 3;
+/// If that disk is in memory, as a tmpfs is, the file takes at most one part in this many of the worker's memory.
+const MEMORY_PARTS: u64 = 4;
 /// The most chunks that a reader computes together. One chunk leaves its last register of variants half empty on
 /// average. Tuned, as is the next limit: `journal/leaner-first-read.md` has the measurements.
 const MAX_JOINT_CHUNKS: usize = 2;
@@ -53,7 +57,7 @@ pub(super) struct ReadAhead {
     file: Mutex<Weak<SpillFile>>,
     scans: Mutex<BTreeMap<PartId, FollowedScan>>,
     pub share: Mutex<StoreShare>,
-    max_bytes: u64,
+    memory: Arc<MemoryBudget>,
     pub turns: Arc<Turns>,
 }
 
@@ -94,16 +98,18 @@ impl Drop for Claim {
 
 impl ReadAhead {
     /// Creates an empty one, whose file will be in `folder`, for a worker with these threads and this memory.
-    pub(super) fn new(folder: PathBuf, threads: usize, memory_bytes: usize) -> Self {
+    pub(super) fn new(folder: PathBuf, threads: usize, memory: &Arc<MemoryBudget>) -> Arc<Self> {
         let (file, scans) = Default::default();
-        Self {
+        let read_ahead = Arc::new(Self {
             folder,
             file,
             scans,
             share: Mutex::new(StoreShare::WHOLE),
-            max_bytes: MAX_DISK_PER_MEMORY_BYTE.saturating_mul(memory_bytes as u64),
+            memory: memory.clone(),
             turns: Turns::new(threads).into(),
-        }
+        });
+        memory.register(&read_ahead);
+        read_ahead
     }
 
     /// Notes which variants a design's scan will ask for.
@@ -185,7 +191,11 @@ impl ReadAhead {
         let file = self.open_file()?;
         let all = u64::from(store.variants.div_ceil(CHUNK_VARIANTS)) * share.count as u64;
         let own_bytes = MAX_SITE_BYTES / all.max(1) * store.chunks.len() as u64;
-        if !file.has_room(own_bytes.min(self.max_bytes))? {
+        let max_bytes = match file.is_in_memory() {
+            true => self.memory.limit_bytes as u64 / MEMORY_PARTS,
+            false => MAX_DISK_PER_MEMORY_BYTE.saturating_mul(self.memory.limit_bytes as u64),
+        };
+        if !file.has_room(own_bytes.min(max_bytes))? {
             return Ok(Vec::new());
         }
         let (mut scans, attempt, mut claims) =
@@ -212,7 +222,8 @@ impl ReadAhead {
 
     fn open_file(&self) -> std::io::Result<Arc<SpillFile>> {
         let mut known = self.file.lock();
-        let file = known.upgrade().map_or_else(|| SpillFile::create(&self.folder), Ok)?;
+        let memory = || is_in_memory(&self.folder).then(|| self.memory.empty_charge());
+        let file = known.upgrade().map_or_else(|| SpillFile::create(&self.folder, memory()), Ok)?;
         *known = Arc::downgrade(&file);
         Ok(file)
     }
@@ -330,6 +341,17 @@ impl ReadAhead {
         let of = |variant| Some(counts[counted.variants().binary_search(variant).ok()?]);
         let counts = task.variants().iter().map(of).collect::<Option<_>>()?;
         (counted_up_to(counted.work()) == Some(wanted)).then_some(Partials::Counts(counts))
+    }
+}
+
+impl Cache for ReadAhead {
+    fn evict(&self, cost: Cost) -> bool {
+        let is_due =
+            cost == Cost::Medium && self.scans.lock().values().any(|it| !it.reads.is_empty());
+        if is_due {
+            self.clear();
+        }
+        is_due
     }
 }
 

@@ -17,6 +17,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twox_hash::XxHash3_128;
 
+use crate::memory_budget::Reservation;
+
 const BLOCK_BYTES: usize = 16 * PAGE_BYTES;
 const PAGE_BYTES: usize = 4096;
 /// A chunk's first read fits in this with a dozen columns.
@@ -39,6 +41,8 @@ pub(super) struct SpillFile {
 struct Blocks {
     count: u32,
     free: BTreeSet<u32>,
+    /// Counts them against the worker's memory, if the file is in memory.
+    memory: Option<Reservation>,
 }
 
 /// A block that is in use. Dropping it frees it.
@@ -56,9 +60,13 @@ pub(super) struct Spilled {
 }
 
 impl SpillFile {
-    pub(super) fn create(folder: &Path) -> io::Result<Arc<Self>> {
-        let (blocks, last) = Default::default();
+    pub(super) fn create(folder: &Path, memory: Option<Reservation>) -> io::Result<Arc<Self>> {
+        let (blocks, last) = (Blocks { memory, ..Blocks::default() }.into(), Mutex::default());
         Ok(Arc::new(Self { file: tempfile::tempfile_in(folder)?, blocks, last }))
+    }
+
+    pub(super) fn is_in_memory(&self) -> bool {
+        self.blocks.lock().memory.is_some()
     }
 
     /// Returns whether the values take less than `max_bytes`, and less than their share of the disk.
@@ -106,8 +114,11 @@ impl SpillFile {
 
     fn allocate(self: &Arc<Self>) -> Arc<Block> {
         metrics::gauge!("cofit_worker_read_ahead_bytes").increment(BLOCK_BYTES as f64);
-        let Blocks { count, free } = &mut *self.blocks.lock();
-        let number = free.pop_first().unwrap_or_else(|| std::mem::replace(count, *count + 1));
+        let Blocks { count, free, memory } = &mut *self.blocks.lock();
+        let number = free.pop_first().unwrap_or_else(|| {
+            memory.iter_mut().for_each(|memory| memory.grow(BLOCK_BYTES));
+            std::mem::replace(count, *count + 1)
+        });
         Arc::new(Block { file: self.clone(), number })
     }
 }
@@ -144,6 +155,7 @@ impl Drop for Block {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::memory_budget::{MemoryBudget, Stage};
 
     fn value(seed: usize, length: usize) -> Vec<u8> {
         (0..length).map(|at| ((at + seed) % 251) as u8).collect()
@@ -151,7 +163,7 @@ mod tests {
 
     #[test]
     fn freed_blocks_are_used_again_and_values_stay_apart() {
-        let file = SpillFile::create(&std::env::temp_dir()).unwrap();
+        let file = SpillFile::create(&std::env::temp_dir(), None).unwrap();
         // With its length, each takes a block and a half.
         let length = 3 * BLOCK_BYTES / 2 - 3;
         let [first, second, third] = [1, 2, 3].map(|at| file.write(&value(at, length)).unwrap());
@@ -167,7 +179,8 @@ mod tests {
 
     #[test]
     fn values_of_any_length_come_back_while_others_come_and_go() {
-        let (file, mut kept) = (SpillFile::create(&std::env::temp_dir()).unwrap(), Vec::new());
+        let (file, mut kept) =
+            (SpillFile::create(&std::env::temp_dir(), None).unwrap(), Vec::new());
         for seed in 0..600 {
             let bytes = value(seed, seed * seed * 7919 % (1 << (seed % 19)));
             kept.push((file.write(&bytes).unwrap(), bytes));
@@ -180,8 +193,20 @@ mod tests {
     }
 
     #[test]
+    fn a_file_in_memory_counts_against_the_budget_until_it_is_gone() {
+        let budget = MemoryBudget::new(3 * BLOCK_BYTES, None, || 0);
+        let has_room = || budget.try_reserve(Stage::Run, 2 * BLOCK_BYTES, 0).is_some();
+        let file = SpillFile::create(&std::env::temp_dir(), Some(budget.empty_charge())).unwrap();
+        assert!(has_room());
+        drop(file.write(&value(1, BLOCK_BYTES)).unwrap());
+        assert!(!has_room());
+        drop(file);
+        assert!(has_room());
+    }
+
+    #[test]
     fn a_damaged_or_cut_value_is_missing() {
-        let file = SpillFile::create(&std::env::temp_dir()).unwrap();
+        let file = SpillFile::create(&std::env::temp_dir(), None).unwrap();
         let all = [1, 2, 3].map(|seed| file.write(&value(seed, 100)).unwrap());
         file.file.write_all_at(&[255], 50).unwrap();
         file.file.set_len(250).unwrap();

@@ -89,7 +89,8 @@ pub(crate) struct Tap<First, Up, Down> {
     /// The charter that both ends pin in their handshake.
     pub pinned: Option<Digest>,
     pub edit: Arc<dyn Fn(Up) -> Option<Up> + Send + Sync>,
-    pub messages: std::marker::PhantomData<fn(First, Down)>,
+    pub edit_first: fn(&mut First),
+    pub messages: std::marker::PhantomData<fn(Down)>,
 }
 
 impl<First, Up, Down> Dial for Tap<First, Up, Down>
@@ -99,8 +100,8 @@ where
     Down: Serialize + DeserializeOwned + Send + 'static,
 {
     fn dial(&self, address: &str, peer: PublicKey) -> BoxFuture<'static, io::Result<Link>> {
-        let (dialing, pinned, edit) =
-            (self.dialer.dial(address, peer), self.pinned, self.edit.clone());
+        let (dialing, pinned, edit, edit_first) =
+            (self.dialer.dial(address, peer), self.pinned, self.edit.clone(), self.edit_first);
         Box::pin(async move {
             let (mut listener, (near, far)) = (dialing.await?, duplex(PIPE_BYTES));
             tokio::spawn(async move {
@@ -109,7 +110,8 @@ where
                     handshake(link, pinned).await.ok()?;
                 }
                 let up = async {
-                    let Ok(first) = node.receiver.recv::<First>().await else { return };
+                    let Ok(mut first) = node.receiver.recv::<First>().await else { return };
+                    edit_first(&mut first);
                     listener.sender.send(&first);
                     while let Ok(message) = node.receiver.recv::<Up>().await {
                         edit(message).inspect(|message| listener.sender.send(message));

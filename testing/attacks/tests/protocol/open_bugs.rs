@@ -31,8 +31,13 @@ async fn rows_with_error(error: f64) -> Result<Vec<Row>, String> {
         }
         Some(response)
     });
-    let worker =
-        Tap::<WorkerHello, _, ToWorker> { dialer, pinned: None, edit, messages: PhantomData };
+    let worker = Tap::<WorkerHello, _, ToWorker> {
+        dialer,
+        pinned: None,
+        edit,
+        edit_first: |_| {},
+        messages: PhantomData,
+    };
     attacker.testbed.stop("a");
     attacker.testbed.start_with("a", [gateway, Arc::new(worker)]);
     attacker.accept_sites(1).await;
@@ -67,7 +72,13 @@ fn a_keeper_that_only_claims_its_rows_is_not_counted() {
             Some(message)
         });
         let ([dialer, worker], pinned) = (testbed.dialers("d"), Some(testbed.charter.root()));
-        let gateway = Tap::<FromSite, _, ToSite> { dialer, pinned, edit, messages: PhantomData };
+        let gateway = Tap::<FromSite, _, ToSite> {
+            dialer,
+            pinned,
+            edit,
+            edit_first: |_| {},
+            messages: PhantomData,
+        };
         testbed.stop("d");
         testbed.start_with("d", [Arc::new(gateway), worker]);
         let (_coordinator, mut analyst) =

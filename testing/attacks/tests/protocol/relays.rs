@@ -52,6 +52,7 @@ impl SharedScan {
                     counted.fetch_add(matches!(message, ToRelay::Start(..)).into(), Relaxed);
                     edit(message)
                 }),
+                edit_first: |_| {},
                 messages: PhantomData,
             };
             let charter = (*testbed.charter).clone();

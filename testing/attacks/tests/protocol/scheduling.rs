@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use cofit_core::Firth;
 use cofit_protocol::analyst::{ScanControl, ScanState};
+use cofit_protocol::room::Room;
 use cofit_regression::{PackedExpansions, Partials, Task, Work};
 use cofit_worker::messages::{TaskOutput, ToWorker, WorkerHello, WorkerResponse};
 use tokio::time::{Instant, sleep};
@@ -38,8 +39,13 @@ pub(crate) fn edit_responses(
     edit: fn(WorkerResponse) -> Option<WorkerResponse>,
 ) {
     let ([gateway, dialer], edit) = (testbed.dialers("d"), Arc::new(edit));
-    let worker =
-        Tap::<WorkerHello, _, ToWorker> { dialer, pinned: None, edit, messages: PhantomData };
+    let worker = Tap::<WorkerHello, _, ToWorker> {
+        dialer,
+        pinned: None,
+        edit,
+        edit_first: |_| {},
+        messages: PhantomData,
+    };
     testbed.stop("d");
     testbed.start_with("d", [gateway, Arc::new(worker)]);
 }
@@ -103,7 +109,7 @@ fn scans_that_wait_for_their_last_rows_keep_no_other_from_starting() {
     const CARRIERS_PER_SITE: usize = 10;
     run(None, async {
         let mut testbed = Testbed::without_admission_with(1);
-        testbed.worker_memory_bytes = 12_000 * SAMPLES_PER_SITE;
+        testbed.edit_hello = Some(|hello| hello.room = Room::of(32, 1));
         // Every carrier is a case, so the only variant is deferred to Firth's fit.
         let make_case = |(row, line): (usize, &str)| match row {
             1..=CARRIERS_PER_SITE => format!("{}1\n", &line[..line.len() - 1]),

@@ -25,6 +25,7 @@ use cofit_site::gateway::Gateway;
 use cofit_site::ledger_copy::LedgerCopy;
 use cofit_transport::{AbortOnDrop, Dial, spawn};
 use cofit_worker::Worker;
+use cofit_worker::messages::{ToWorker, WorkerHello, WorkerResponse};
 use tempfile::TempDir;
 
 use crate::network::{MemoryNetwork, Tap};
@@ -84,7 +85,8 @@ pub(crate) struct Testbed {
     /// Each site's copy of the ledger, which outlasts a restart.
     ledger_copies: BTreeMap<&'static str, Arc<LedgerCopy>>,
     pub peer_memory_bytes: usize,
-    pub worker_memory_bytes: usize,
+    /// Changes what the workers that are started from now on say of themselves.
+    pub edit_hello: Option<fn(&mut WorkerHello)>,
     pub worker_threads: u32,
     running: BTreeMap<&'static str, [AbortOnDrop<()>; 2]>,
     folder: TempDir,
@@ -157,7 +159,7 @@ impl Testbed {
             allowed_columns: None,
             ledger_copies: BTreeMap::new(),
             peer_memory_bytes: 1 << 30,
-            worker_memory_bytes: usize::MAX,
+            edit_hello: None,
             worker_threads: 1,
             running: BTreeMap::new(),
             folder: tempfile::tempdir().unwrap(),
@@ -262,7 +264,13 @@ impl Testbed {
         let edit =
             move |sent| Some(sent).filter(|sent| !(is_silenced.load(Relaxed) && is_lost(sent)));
         let (pinned, edit) = (Some(self.charter.root()), Arc::new(edit));
-        let gateway = Tap::<FromSite, _, ToSite> { dialer, pinned, edit, messages: PhantomData };
+        let gateway = Tap::<FromSite, _, ToSite> {
+            dialer,
+            pinned,
+            edit,
+            edit_first: |_| {},
+            messages: PhantomData,
+        };
         self.stop(site);
         self.start_with(site, [Arc::new(gateway), worker]);
     }
@@ -299,7 +307,7 @@ impl Testbed {
         };
         let gateway = gateway.run(gateway_dialer, self.network.listen(key));
         let worker = Worker {
-            memory_bytes: self.worker_memory_bytes,
+            memory_bytes: usize::MAX,
             scratch: None,
             name: "worker".into(),
             gateway_address: "memory".into(),
@@ -308,7 +316,16 @@ impl Testbed {
             importer: None,
             threads: self.worker_threads,
         };
-        let worker = worker.run(worker_dialer);
+        let worker = worker.run(match self.edit_hello {
+            None => worker_dialer,
+            Some(edit_first) => Arc::new(Tap::<_, WorkerResponse, ToWorker> {
+                dialer: worker_dialer,
+                pinned: None,
+                edit: Arc::new(Some),
+                edit_first,
+                messages: PhantomData,
+            }),
+        });
         let gateway = spawn(async { panic!("{}", gateway.await.unwrap_err()) });
         self.running.insert(site, [gateway, spawn(async { match worker.await {} })]);
     }

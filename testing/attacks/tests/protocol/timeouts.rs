@@ -9,6 +9,7 @@ use cofit_client::Analyst;
 use cofit_core::Digest;
 use cofit_ledger::MemoryLedger;
 use cofit_protocol::analyst::{ScanControl, ScanState};
+use cofit_protocol::room::Room;
 use cofit_protocol::site::{FromSite, Reply};
 use cofit_protocol::{Coordinator, OnSiteLoss, ScanId, ScanRequest};
 use cofit_transport::{AbortOnDrop, spawn};
@@ -83,7 +84,7 @@ impl OneSlot {
     }
 
     async fn start_in(mut testbed: Testbed) -> Self {
-        testbed.worker_memory_bytes = 1;
+        testbed.edit_hello = Some(|hello| hello.room = Room::of(1, 1));
         testbed.start_sites();
         let (ledger, mut analyst) = (Arc::new(MemoryLedger::new()), testbed.analyst("analyst"));
         let coordinator = Some(testbed.honest_coordinator_on(ledger.clone()));
@@ -214,7 +215,7 @@ fn a_queued_scan_does_not_give_up_over_hung_work_that_it_does_not_need() {
         let mut consortium = OneSlot::start_in(Testbed::without_admission_with(4096)).await;
         // The worker never answers for the first chunk, and has room for other tasks.
         consortium.testbed.worker_threads = 4;
-        consortium.testbed.worker_memory_bytes = usize::MAX;
+        consortium.testbed.edit_hello = None;
         edit_responses(&mut consortium.testbed, |response| {
             static HAS_HUNG: AtomicBool = AtomicBool::new(false);
             let is_fit =

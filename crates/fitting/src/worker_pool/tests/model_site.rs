@@ -19,8 +19,10 @@ use crate::worker_pool::parts::SharedPart;
 use crate::worker_pool::scheduler::{PoolEvent, Scheduler};
 use crate::worker_pool::{SharedModel, WorkerPool};
 use cofit_importer::worker_link::WorkerId;
+use cofit_worker::memory_needs::{ModelSize, WorkerMemory};
 use cofit_worker::messages::{
-    ChunkQuery, FitTask, ModelPart, TaskOutput, ToWorker, Urgency, WorkerHello, WorkerResponse,
+    ChunkQuery, FitTask, ModelPart, Numbers, TaskOutput, ToWorker, Urgency, WorkerHello,
+    WorkerResponse,
 };
 
 const SCANS: usize = 30;
@@ -176,7 +178,9 @@ pub(super) fn join(pool: &WorkerPool, id: u64, inventory: Inventory, has_files: 
     let ends = ends.map(|end| Link::over(end, Identity::generate().public()));
     let (name, room) = (id.to_string(), Room::of(1 << 30, 1));
     let store = cofit_importer::StoreIdentity::new(inventory, Default::default());
-    let hello = WorkerHello { name, threads: 1, room, lane_bytes: 32 << 20, store, has_files };
+    let memory = WorkerMemory::UNLIMITED;
+    let hello =
+        WorkerHello { name, threads: 1, room, memory, lane_bytes: 32 << 20, store, has_files };
     drop(pool.events.send(PoolEvent::Joined(WorkerId(id), ends[0].sender.clone(), hello.into())));
     ends
 }
@@ -204,12 +208,13 @@ pub(super) async fn register_models(pool: &WorkerPool) -> Vec<Arc<SharedModel>> 
     let manifest = pool.manifest().await;
     let register = |scan| {
         let digest = Digest::of("scan", &scan);
-        let part = Arc::new(SharedPart::new(digest, ModelPart::Covariate(Vec::new())));
+        let part = Arc::new(SharedPart::new(digest, ModelPart::Covariate(Numbers::new(&[]))));
         let model = Arc::new(SharedModel {
             charge: Default::default(),
             model: SiteModel::new(&null, &columns),
             manifest: manifest.clone(),
             key: (digest, ModelChoice { segment: None, has_own_planes: false }),
+            size: ModelSize::of(&columns, 0, cofit_core::Coding::Additive),
             id: part.id,
             expected: Frame::of(&ToWorker::Withdrawals(digest)),
             parts: vec![part],

@@ -17,6 +17,7 @@ use crate::gateway::inputs::Inputs;
 use crate::gateway::models::{ModelChoice, ReservedModel};
 use crate::gateway::site_pcs::SitePcSource;
 use crate::gateway::worker_pool::SharedModel;
+use cofit_worker::memory_needs::ModelSize;
 use cofit_worker::model_inputs::{ModelInputs, covariates_mut};
 
 /// Returns the plan's model of this `choice`, which the first caller builds.
@@ -127,13 +128,14 @@ async fn build(
         Some((files, _)) => files.table.with_samples(samples, share),
         None => share(samples),
     };
-    let covariates = parts.iter().map(|part| part.id).collect();
+    let (covariates, size) =
+        (parts.iter().map(|part| part.id).collect(), ModelSize::of(&columns, 0, coding));
     let inputs = ModelInputs {
         null: null.clone(),
         columns,
         covariates,
         ancestry: ancestry_parts.last().expect("an ancestry has a part").id,
-        design_numbers: model.shape().samples * model.shape().columns,
+        size,
         choices: model.design_choices(),
     };
     for part in ancestry_parts {

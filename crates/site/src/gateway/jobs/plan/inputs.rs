@@ -8,12 +8,14 @@ use cofit_core::{Columns, Digest, SecureSum, side_by_side};
 use cofit_disclosure::checks::{ColumnSource, fingerprint};
 use cofit_protocol::{FitDefinition, SourceInputs, Verdict};
 use cofit_regression::count_voters;
+use cofit_worker::memory_needs::ModelSize;
 
 use super::{Planning, Stop};
 use crate::blocking::poll_with_permit;
 use crate::gateway::jobs::earlier_plans::has_inputs_of;
 use crate::gateway::jobs::{diploid, genome_build, notices, recipe};
 use crate::gateway::null_fits::NullFit;
+use crate::gateway::worker_pool::MODEL_EXCEEDS_WORKER;
 
 /// What the sites have found while they checked their inputs.
 pub(super) struct CheckedInputs {
@@ -65,7 +67,11 @@ impl Planning<'_> {
         let compare =
             async { self.was_checked() && !columns.is_some_and(|it| self.is_unchanged(it)) };
         let is_outdated = poll_with_permit(permits, compare).await;
-        let find_problem = || data.inputs.report_value_problem(manifest, &scan.request.analysis);
+        let analysis = &scan.request.analysis;
+        let size = columns
+            .map(|it| ModelSize::of(it, analysis.conditioning.len(), analysis.options.coding));
+        let unfit = size.filter(|&it| !site.pool.holds(it)).map(|_| MODEL_EXCEEDS_WORKER.into());
+        let find_problem = || data.inputs.report_value_problem(manifest, analysis).or(unfit);
         let problem = self.pinned.is_none().then(find_problem).flatten();
         let problem = problem.map(|problem| format!("at site {}, {problem}", site.name));
         let fit_inputs = poll_with_permit(permits, async { self.fit_inputs(columns) }).await;
