@@ -42,8 +42,11 @@ impl VectorLayouts {
         let covariates = rows.site_covariates(design);
         let ends_in_ancestry = covariates.is_some() && rows.shared_sources() > 0;
         let limits = CarrierLimits::new(design, covariates);
-        let count = |it| CountedSamples::new(it, &design.ancestry, ends_in_ancestry);
-        let counted = limits.regressions(design).into_iter().map(count).collect();
+        let count = |(group, regression)| {
+            let scan = columns.as_ref().filter(|_| group == SampleGroup::All as usize);
+            CountedSamples::new(regression, &design.ancestry, ends_in_ancestry, scan)
+        };
+        let counted = limits.regressions(design).into_iter().enumerate().map(count).collect();
         (Self { rows, counted, columns }, limits)
     }
 

@@ -1,5 +1,7 @@
 //! A set of samples over which variants are counted, and the columns that measure their variation there.
 
+use std::sync::Arc;
+
 use cofit_core::Digest;
 use cofit_regression::linalg::lanes::{LANES, Lanes, dot, from_fn};
 use cofit_regression::linalg::{add_scaled, total};
@@ -9,6 +11,7 @@ use super::columns::{BLOCK, Columns, Dither, Precision, block_dot};
 use super::members::{Members, Subset};
 use super::sample_list::LIST_COLUMNS;
 use super::sparse_counts::STRETCH;
+use super::task::FirstReadColumns;
 use crate::small_matrix::SmallMatrix;
 
 /// The digits of a basis that has conditioning variants. Derived: those may explain all of a variant, and
@@ -21,7 +24,7 @@ const MAX_SHARED_ERROR: f64 = 0.1;
 /// A set of samples that can be counted over.
 pub(crate) struct CountedSamples {
     /// Its list has the members' columns, if the set shares those.
-    pub(super) subset: Subset,
+    pub(super) subset: Arc<Subset>,
     pub(super) indicator: Columns,
     pub(super) columns: SetColumns,
     regression: DosageRegression,
@@ -61,11 +64,12 @@ pub(super) struct SetSums {
 
 impl CountedSamples {
     /// Takes the samples of `regression`, which must be members of `ancestry`. `ends_in_ancestry` says whether
-    /// its last site covariates are the ancestry's columns.
+    /// its last site covariates are the ancestry's columns. The `scan` may have a list of the same samples.
     pub(crate) fn new(
         regression: DosageRegression,
         ancestry: &Ancestry,
         ends_in_ancestry: bool,
+        scan: Option<&FirstReadColumns>,
     ) -> Self {
         let (chosen, members) = (regression.included(), Members::shared(ancestry));
         let can_share = ends_in_ancestry
@@ -75,8 +79,18 @@ impl CountedSamples {
         let shared = can_share.then(|| SetColumns::new(&regression, Some(&members)));
         let shared = shared.filter(|it| it.max_error <= MAX_SHARED_ERROR);
         let columns = shared.unwrap_or_else(|| SetColumns::new(&regression, None));
-        let subset =
-            Subset::new(members.clone(), chosen, (columns.shared > 0).then_some(&members.columns));
+        let subset = match scan {
+            Some(FirstReadColumns::Linear(scan))
+                if columns.shared == 0 || scan.analysed.has_member_columns =>
+            {
+                scan.analysed.clone()
+            }
+            _ => Subset::new(
+                members.clone(),
+                chosen,
+                (columns.shared > 0).then_some(&members.columns),
+            ),
+        };
         Self { subset, indicator: Columns::indicator(chosen), columns, regression }
     }
 

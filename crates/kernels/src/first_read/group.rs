@@ -2,8 +2,6 @@
 //!
 //! Grouping changes only the cost. A variant's sums for a scan are the same in any group.
 
-use std::cmp::Reverse;
-
 use cofit_core::{CHUNK_VARIANTS, Digest, VariantIndex};
 use cofit_genotypes::Chunk;
 use cofit_regression::linalg::lanes::LANES;
@@ -164,13 +162,11 @@ impl<'a> Group<'a> {
 
     /// Splits the group into parts of nearly equal size, of which all but the last fill whole registers.
     ///
-    /// The records that lack calls come last, and the rarest are next to each other. Few registers then need any
+    /// The records that lack calls come first, and the rarest are next to each other. Few registers then need any
     /// work for missing calls, or a long search for carriers.
     fn split(&self) -> Vec<Self> {
         let mut order = Vec::from_iter(0..self.records.len());
-        order.sort_by_key(|&lane| {
-            (self.records[lane].has_missing, Reverse(self.records[lane].carriers))
-        });
+        order.sort_by_key(|&lane| (!self.records[lane].has_missing, self.records[lane].carriers));
         let (mut rest, mut parts) = (&order[..], Vec::new());
         for left in (1..=order.len().div_ceil(MAX_GROUP_VARIANTS)).rev() {
             let size = rest.len().div_ceil(left).next_multiple_of(MAX_REGISTER_LANES);

@@ -81,6 +81,8 @@ pub(super) struct Subset {
     pub subtracts: bool,
     /// The other members if it `subtracts`, and otherwise its own.
     pub list: SampleList,
+    /// Whether the list's first columns are the members'.
+    pub has_member_columns: bool,
 }
 
 impl Subset {
@@ -89,12 +91,15 @@ impl Subset {
         members: Arc<Members>,
         chosen: &[bool],
         columns: impl IntoIterator<Item = &'a Columns>,
-    ) -> Self {
+    ) -> Arc<Self> {
+        let mut columns = columns.into_iter().peekable();
+        let has_member_columns =
+            columns.peek().is_some_and(|&it| std::ptr::eq(it, &members.columns));
         let count = chosen.iter().filter(|&&is_chosen| is_chosen).count();
         let subtracts = 2 * count >= members.count;
         let is_listed = |sample: usize| members.flags[sample] && chosen[sample] != subtracts;
         let list = SampleList::new(chosen.len(), is_listed, columns);
-        Self { members, count, subtracts, list }
+        Arc::new(Self { members, count, subtracts, list, has_member_columns })
     }
 
     /// Returns a sum over the subset, given that over its list and a way to get that over all members.
@@ -103,8 +108,8 @@ impl Subset {
         if self.subtracts { all() - listed } else { listed }
     }
 
-    /// Returns the memory that it takes, with its share of the members'.
-    pub(super) fn memory_bytes(&self) -> usize {
-        self.list.memory_bytes() + self.members.memory_bytes()
+    /// Returns one holder's share of its memory, and of the members'.
+    pub(super) fn memory_bytes(self: &Arc<Self>) -> usize {
+        (self.list.memory_bytes() + self.members.memory_bytes()) / Arc::strong_count(self)
     }
 }

@@ -5,7 +5,6 @@
 //! products are added in the order of the samples, and blocks are added in order. So a sum does not
 //! depend on the other columns or variants.
 
-use std::marker::PhantomData;
 use std::ops::Range;
 
 use bytemuck::{cast_slice, cast_slice_mut, pod_read_unaligned};
@@ -16,8 +15,8 @@ use super::panel::{
     Bytes, Doubles, MAX_PANEL_COLUMNS, MAX_STRIP_REGISTERS, Operand, PREFETCH_STREAMS, Panel,
     Singles, Strip, Words, halves_product,
 };
-use super::records::{DenseRecord, SPAN};
-use crate::simd::register::{Aligned, Register, prefetch_line};
+use super::records::SPAN;
+use crate::simd::register::{Aligned, MAX_REGISTER_LANES, Register, prefetch_line};
 
 /// A panel prefetches the columns and the sums of the one that comes this many later.
 const PREFETCH_PANELS: usize = 2;
@@ -60,14 +59,6 @@ pub(super) struct Planes<'a, V> {
 }
 
 impl<V: Register> Planes<'_, V> {
-    /// Returns the registers from the first in which one of the planes' `records` lacks a call. A group has
-    /// such records last.
-    pub(super) fn with_missing(&self, records: &[DenseRecord]) -> Self {
-        let first = records.iter().position(|record| record.has_missing);
-        let skipped = first.map_or(self.registers.len(), |lane| lane / V::LANES);
-        self.only(self.registers.start + skipped..self.registers.end)
-    }
-
     /// Returns some of the registers.
     pub(super) fn only(&self, registers: Range<usize>) -> Self {
         let skipped = registers.start - self.registers.start;
@@ -75,23 +66,40 @@ impl<V: Register> Planes<'_, V> {
     }
 }
 
-/// The length of a [`PlaneWindow`]. A buffer needs so many bytes beyond its planes.
-pub(super) const WINDOW_BYTES: usize = (1 << u16::BITS) + 64;
-
-/// A plane with what follows it. That is so long that a load at a 16-bit offset needs no check.
+/// The number of a plane's register. It is stored as the distance in bytes of the widest registers, which spares
+/// their loads an instruction.
 #[derive(Clone, Copy)]
-pub(super) struct PlaneWindow<'a, V>(&'a [u8; WINDOW_BYTES], PhantomData<V>);
+pub(super) struct PlaneIndex(u16);
+
+impl PlaneIndex {
+    const SCALE: usize = MAX_REGISTER_LANES * size_of::<u32>();
+
+    pub(super) const fn new(register: usize) -> Self {
+        Self((register * Self::SCALE) as u16)
+    }
+
+    pub(super) fn get(self) -> usize {
+        usize::from(self.0) / Self::SCALE
+    }
+}
+
+/// The number of registers in a [`PlaneWindow`]. A buffer needs so many beyond its planes.
+pub(super) const WINDOW_REGISTERS: usize = (1 << u16::BITS) / PlaneIndex::SCALE + 1;
+
+/// A plane with what follows it. That is so long that no [`PlaneIndex`] needs a check.
+#[derive(Clone, Copy)]
+pub(super) struct PlaneWindow<'a, V>(&'a [V; WINDOW_REGISTERS]);
 
 impl<'a, V: Register> PlaneWindow<'a, V> {
     #[inline(always)]
     pub(super) fn new(plane: &'a [V]) -> Self {
-        Self(cast_slice(plane).first_chunk().expect("the buffer has room"), PhantomData)
+        Self(plane.first_chunk().expect("the buffer has room"))
     }
 
-    /// Returns the register that starts after so many bytes.
     #[inline(always)]
-    pub(super) fn at(self, offset: u16) -> V {
-        pod_read_unaligned(&self.0[usize::from(offset)..][..size_of::<V>()])
+    pub(super) fn at(self, index: PlaneIndex) -> V {
+        let start = usize::from(index.0) / (PlaneIndex::SCALE / size_of::<V>());
+        pod_read_unaligned(&cast_slice(self.0)[start..][..size_of::<V>()])
     }
 }
 

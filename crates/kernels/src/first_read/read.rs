@@ -11,7 +11,7 @@ use super::cutter::PlaneCutter;
 use super::expansion::{RecordLanes, RowSums, VariantSizes};
 use super::group::{Group, Row, RowBlocks};
 use super::planes::{PLANE_REGISTERS, Plane};
-use super::product::{Planes, WINDOW_BYTES};
+use super::product::{Planes, WINDOW_REGISTERS};
 use super::records::{DenseRecord, SPAN};
 use super::scan::ScanColumns;
 use super::sums::GroupSums;
@@ -75,7 +75,7 @@ fn read<V: Register>(
     );
     let mut sums = GroupSums::new::<V>(&scans, records.len(), spare);
     let mut aside = AsideSums::new(tasks, group, fits);
-    buffer.grow::<V>(cutters.len() * PLANE_REGISTERS + WINDOW_BYTES / size_of::<V>());
+    buffer.grow::<V>(cutters.len() * PLANE_REGISTERS + WINDOW_REGISTERS);
 
     for start in (0..ancestry.samples).step_by(SPAN) {
         let end = ancestry.samples.min(start + SPAN);

@@ -10,7 +10,7 @@ use std::ops::Range;
 use cofit_regression::linalg::lanes::Lanes;
 
 use super::columns::{BLOCK, Columns};
-use super::product::{PlaneSlot, Planes, load_lanes};
+use super::product::{PlaneIndex, PlaneSlot, PlaneWindow, Planes, load_lanes};
 use super::records::{MAX_DENOMINATOR, SPAN};
 use crate::simd::register::{Aligned, Register, prefetch_line};
 
@@ -28,7 +28,7 @@ const MAX_SEGMENT_SIZE: i32 = i32::MAX / MAX_DENOMINATOR as i32;
 /// Some of the store's samples, with their values in some columns of words.
 pub(super) struct SampleList {
     /// For each step, the places in its span's plane of its even and its odd sample.
-    places: Vec<[u16; 2]>,
+    places: Vec<[PlaneIndex; 2]>,
     /// Where each block's steps start, and where the last one's end. A segment's last block has all its steps.
     starts: Vec<usize>,
     panels: Vec<ListedColumns>,
@@ -80,8 +80,8 @@ impl SampleList {
             }
             for sample in &listed {
                 let step = starts[block] + counts[sample % 2];
-                places.extend((step == places.len()).then_some([NOBODY as u16; 2]));
-                places[step][sample % 2] = (sample % SPAN / 2) as u16;
+                places.extend((step == places.len()).then_some([PlaneIndex::new(NOBODY); 2]));
+                places[step][sample % 2] = PlaneIndex::new(sample % SPAN / 2);
                 counts[sample % 2] += 1;
             }
             starts.push(places.len());
@@ -110,7 +110,7 @@ impl SampleList {
                 });
                 for step in self.steps(block) {
                     let word = |odd: usize| {
-                        let sample = 2 * usize::from(self.places[step][odd]) + odd;
+                        let sample = 2 * self.places[step][odd].get() + odd;
                         in_span.get(sample / BLOCK).map_or(0, |words| words[sample % BLOCK])
                     };
                     words[step][column] = from_fn(word);
@@ -148,15 +148,16 @@ pub(super) struct ListSums<'a> {
 }
 
 impl<'a> ListSums<'a> {
-    /// Returns zeros for this many `registers` of variants. The list's columns may be left out.
+    /// Returns zeros for this many `registers` of variants. It takes the list's panels only as far as so many
+    /// `columns` need.
     pub(super) fn new<V: Register>(
-        (list, has_columns): (&'a SampleList, bool),
+        (list, columns): (&'a SampleList, usize),
         plane: PlaneSlot,
         registers: usize,
         spare: &mut Vec<Aligned>,
     ) -> Self {
-        let (panels, sums) =
-            (if has_columns { &list.panels[..] } else { &[] }, spare.pop().unwrap_or_default());
+        let panels = &list.panels[..list.panels.len().min(columns.div_ceil(LIST_COLUMNS))];
+        let sums = spare.pop().unwrap_or_default();
         let mut new = Self { list, panels, plane, lanes: registers * V::LANES, sums };
         new.sums.clear();
         new.sums.grow::<f64>(new.count() * new.lanes);
@@ -221,11 +222,8 @@ impl<'a> ListSums<'a> {
                 (&[[[0; 2]; LIST_COLUMNS]; MAX_SEGMENT_STEPS][..places.len()], &[0.0; LIST_COLUMNS])
             }
         };
-        // With room for ten bits, the places need no check.
-        let strip: [&[V; SPAN]; K] = from_fn(|k| {
-            let plane = &planes.buffers[k * planes.stride + self.plane.offset..];
-            plane.first_chunk().expect("other planes follow")
-        });
+        let strip: [_; K] =
+            from_fn(|k| PlaneWindow::new(&planes.buffers[k * planes.stride + self.plane.offset..]));
         let sums = self.sums.view_mut::<V>().as_chunks_mut().0;
         let sums = &mut sums[planes.registers.start..];
         V::enabled(
@@ -239,8 +237,7 @@ impl<'a> ListSums<'a> {
                 for (&[even, odd], values) in places.iter().zip(words) {
                     let mut pairs = [V::zeroed(); K];
                     for k in 0..K {
-                        let pair = strip[k][usize::from(even) % SPAN]
-                            .blend_words(strip[k][usize::from(odd) % SPAN]);
+                        let pair = strip[k].at(even).blend_words(strip[k].at(odd));
                         if M > 0 {
                             // A block's squares would overflow, so one factor is split into bytes.
                             moments[k][0] = moments[k][0].dot_words(pair, ones);

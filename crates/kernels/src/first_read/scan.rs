@@ -134,12 +134,7 @@ impl ScanColumns {
         }
         let ([plain, sampled, compact], planes) = (columns, compact_planes.into_iter());
         Self {
-            compact: CompactColumns::new::<V>(
-                &compact,
-                &design.analysed,
-                planes,
-                V::MULTIPLIES_BYTES,
-            ),
+            compact: CompactColumns::new(&compact, &design.analysed, planes, V::MULTIPLIES_BYTES),
             rows,
             ancestry,
             terms: terms.into_iter().map(TermBuilder::finish).collect(),

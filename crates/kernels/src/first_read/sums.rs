@@ -88,7 +88,12 @@ impl<'a> GroupSums<'a> {
             (scans[0].ancestry.samples.div_ceil(BLOCK), spare.pop().unwrap_or_default());
         energies.grow::<f32>(lanes * ENERGIES * blocks);
         let sweeps = sweeps::<V>(records, scans.len()).map(|sweep| sweep.0);
-        let compact = CompactProduct::new::<V>(scans.iter().map(|it| &it.compact), sweeps, spare);
+        let compact = CompactProduct::new::<V>(
+            scans.iter().map(|it| &it.compact),
+            lanes / V::LANES,
+            sweeps,
+            spare,
+        );
         let noises = Aligned::zeros::<f64>(TERMS * lanes);
         Self {
             scans,

@@ -4,6 +4,7 @@
 //! All of these are products of columns with a few planes of words, so the scans share the decoding.
 
 use std::ops::Range;
+use std::ptr;
 
 use cofit_regression::DosageCounts;
 use cofit_regression::linalg::lanes::{LANES, Lanes, from_fn, inlined};
@@ -13,7 +14,7 @@ use super::columns::{BLOCK, Columns};
 use super::counted_samples::{CountedSamples, SetSums};
 use super::linear::{LinearColumns, LinearSums};
 use super::members::{Members, Subset};
-use super::product::{PlaneSlot, Planes, Product};
+use super::product::{PlaneSlot, Planes, Product, WINDOW_REGISTERS};
 use super::records::{DenseRecord, SPAN};
 use super::sample_list::{LaneSums, ListSums};
 use super::words::{CARRIES, CENTRED, FRACTIONS, PLANE_REGISTERS, UNCALLED, Wanted, WordCutter};
@@ -39,8 +40,8 @@ pub(super) struct Survey<'a> {
     pub records: &'a [DenseRecord<'a>],
     /// The sums over all members, if anything needs them.
     everybody: Option<[ListSums<'a>; 2]>,
-    /// The sums over each set's list.
-    listed: Vec<[ListSums<'a>; 2]>,
+    /// The sums over each set's list, unless a linear scan has the same list.
+    listed: Vec<Option<[ListSums<'a>; 2]>>,
     /// The products with all sets' own columns, and the number of each set's first.
     own: [Product<'a>; 2],
     first_own: Vec<usize>,
@@ -58,10 +59,10 @@ impl<'a> Survey<'a> {
         Buffers { span, planes: buffer, spare, .. }: &mut Buffers,
     ) -> Option<Self> {
         let mut survey = Self::zeros::<V>(records, purpose, spare);
-        let mut records = records.to_vec();
+        let (mut records, with_missing) = (records.to_vec(), registers_with_missing::<V>(records));
         let cutters = Vec::from_iter(records.chunks(V::LANES).map(WordCutter::<V>::new));
         let mut lacking = Vec::from_iter(0..records.len());
-        buffer.grow::<V>(cutters.len() * PLANE_REGISTERS);
+        buffer.grow::<V>(cutters.len() * PLANE_REGISTERS + WINDOW_REGISTERS);
         for start in (0..samples).step_by(SPAN) {
             let end = samples.min(start + SPAN);
             for (sweep, lanes) in sweeps::<V>(records.len(), purpose.linear.len()) {
@@ -86,7 +87,7 @@ impl<'a> Survey<'a> {
                     }
                     let (buffers, registers) = (buffer.view(), sweep.clone());
                     let all = Planes::<V> { buffers, stride: PLANE_REGISTERS, block, registers };
-                    survey.add([&all, &all.with_missing(records)]);
+                    survey.add([&all, &all.only(before(&sweep, with_missing))]);
                     survey.carries.add(&all.only(searched.clone()));
                     if fractions {
                         survey.fractions.add(&all);
@@ -94,6 +95,7 @@ impl<'a> Survey<'a> {
                 }
             }
         }
+        survey.linear.iter_mut().for_each(LinearSums::collect::<V>);
         Some(survey)
     }
 
@@ -106,14 +108,22 @@ impl<'a> Survey<'a> {
             (purpose, records.len().div_ceil(V::LANES));
         let (slots, lanes) = ([CENTRED, UNCALLED], registers * V::LANES);
         let subsets =
-            sets.iter().map(|set| &set.subset).chain(linear.iter().map(|it| &it.analysed));
+            sets.iter().map(|set| &*set.subset).chain(linear.iter().map(|it| &*it.analysed));
         let mut subtracted = subsets.filter(|subset| subset.subtracts).map(|it| &*it.members);
         let members: Option<&Members> = ancestry.map(|it| &*it.members).or(subtracted.next());
         let has_columns = ancestry.is_some()
             || sets.iter().any(|set| set.subset.subtracts && set.columns.shared > 0);
         let mut over = |list| slots.map(|slot| ListSums::new::<V>(list, slot, registers, spare));
-        let everybody = members.map(|it| over((&it.list, has_columns)));
-        let listed = sets.iter().map(|set| over((&set.subset.list, true))).collect();
+        let everybody =
+            members.map(|it| over((&it.list, if has_columns { usize::MAX } else { 0 })));
+        let listed = sets.iter().map(|set| {
+            let is_own = !linear.iter().any(|it| ptr::eq(&*it.analysed, &*set.subset));
+            is_own.then(|| over((&set.subset.list, set.columns.shared)))
+        });
+        let listed = listed.collect();
+        let sweeps = [registers, registers_with_missing::<V>(records)].map(|end| {
+            Vec::from_iter(sweeps::<V>(records.len(), linear.len()).map(|it| before(&it.0, end)))
+        });
 
         let mut product = |planes: &[PlaneSlot], columns: fn(&CountedSamples) -> &Columns| {
             let (mut product, mut firsts) = (Product::new(lanes), Vec::new());
@@ -133,14 +143,15 @@ impl<'a> Survey<'a> {
             first_own,
             carries: product(&CARRIES, |set| &set.indicator).0,
             fractions: product(&FRACTIONS, |set| &set.indicator).0,
-            linear: (!linear.is_empty()).then(|| LinearSums::new::<V>(linear, registers, spare)),
+            linear: (!linear.is_empty())
+                .then(|| LinearSums::new::<V>(linear, registers, sweeps, spare)),
         }
     }
 
     /// Adds one block, given all its registers and those that lack calls.
     fn add<V: Register>(&mut self, planes: [&Planes<V>; 2]) {
         for (number, planes) in planes.into_iter().enumerate() {
-            for sums in self.everybody.iter_mut().chain(&mut self.listed) {
+            for sums in self.everybody.iter_mut().chain(self.listed.iter_mut().flatten()) {
                 sums[number].add(planes);
             }
             self.own[number].add(planes);
@@ -160,7 +171,7 @@ impl<'a> Survey<'a> {
         self.linear.into_iter().for_each(|linear| linear.finish(spare));
         let products = self.own.into_iter().chain([self.carries, self.fractions]);
         products.rev().for_each(|product| product.finish(spare));
-        let lists = self.everybody.into_iter().chain(self.listed).flatten();
+        let lists = self.everybody.into_iter().chain(self.listed.into_iter().flatten()).flatten();
         lists.rev().for_each(|sums| sums.finish(spare));
     }
 
@@ -175,9 +186,13 @@ impl<'a> Survey<'a> {
     ) -> [DosageCounts; LANES] {
         let (set, sets) = (self.purpose.sets[number], self.purpose.sets.len());
         let (digits, first_own) = (set.columns.digits, self.first_own[number]);
+        let listed = match &self.listed[number] {
+            Some(own) => own.each_ref(),
+            None => self.linear.as_ref().expect("a scan has the list").over(&set.subset),
+        };
         let over_set = inlined(
             #[inline(always)]
-            |plane: usize| self.over(&set.subset, (plane, &self.listed[number][plane]), first),
+            |plane: usize| self.over(&set.subset, (plane, listed[plane]), first),
         );
         for (plane, sign, to) in [(0, 1.0, &mut sums.products), (1, -1.0, &mut sums.of_missing)] {
             to.clear();
@@ -248,6 +263,16 @@ impl<'a> Survey<'a> {
         };
         self.records.iter().enumerate().filter_map(fit)
     }
+}
+
+/// Returns the number of registers with a record that lacks calls. A group has such records first.
+fn registers_with_missing<V: Register>(records: &[DenseRecord]) -> usize {
+    records.partition_point(|record| record.has_missing).div_ceil(V::LANES)
+}
+
+/// Returns those of some `registers` that come before the `end`.
+fn before(registers: &Range<usize>, end: usize) -> Range<usize> {
+    registers.start..end.clamp(registers.start, registers.end)
 }
 
 /// Returns the shortest range of registers that holds all of the ascending `chosen` lanes among `lanes`.

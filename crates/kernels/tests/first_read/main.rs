@@ -215,6 +215,23 @@ fn that_holds_too_where_a_rare_variants_large_dosages_are_set_aside() {
 }
 
 #[test]
+fn that_holds_too_for_scans_whose_columns_are_compact() {
+    let rng = &mut Rng::with_seed(12);
+    let (site, mut designs) = (hard_site(0.08, rng).0, Vec::new());
+    for (log_odds, share) in [(None, 0.6), (Some(-1.0), 0.7), (Some(-1.0), 0.3), (Some(-4.5), 0.5)]
+    {
+        // One stretch of the store has nobody.
+        let is_analysed = |it| site.members[it] && !(700..1100).contains(&it) && rng.f64() < share;
+        let analysed = (0..PEOPLE).map(is_analysed).collect();
+        let kind =
+            ScanKind { log_odds, components: 3, has_other_covariates: true, halves_males: false };
+        designs.push(site.design_among(kind, analysed, rng));
+    }
+    (designs[1].pooled.unit_se, designs[1].site_covariate_count) = (0.0, 3);
+    assert!(check_site(&site, &designs).0 > 5000);
+}
+
+#[test]
 fn that_holds_too_for_linear_scans_that_leave_many_out() {
     let rng = &mut Rng::with_seed(10);
     let (site, mut designs) = (hard_site(0.08, rng).0, Vec::new());

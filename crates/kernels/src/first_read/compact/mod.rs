@@ -16,7 +16,6 @@ pub(super) use self::product::CompactProduct;
 use super::columns::{BLOCK, Columns, Precision};
 use super::panel::MAX_PANEL_COLUMNS;
 use super::product::PlaneSlot;
-use crate::simd::register::Register;
 
 /// The greatest share of analysed samples with which the spared products outweigh the blending. Tuned, as is the next.
 const MAX_ANALYSED_SHARE: f64 = 0.75;
@@ -56,7 +55,8 @@ struct CompactPanel {
 
 impl CompactColumns {
     /// Takes columns that are zero outside the `analysed` samples, and the plane that each range of them multiplies.
-    pub(super) fn new<V: Register>(
+    /// Bytes become words, unless the processor `multiplies_bytes`.
+    pub(super) fn new(
         all: &Columns,
         analysed: &[bool],
         planes: impl Iterator<Item = (PlaneSlot, Range<usize>)>,
@@ -68,7 +68,7 @@ impl CompactColumns {
             let kind = usize::from(!plane.precision.is_byte());
             let picks = new.picks[kind].get_or_insert_with(|| {
                 let picks;
-                (picks, samples[kind]) = Picks::new(analysed, [4, 2][kind], size_of::<V>());
+                (picks, samples[kind]) = Picks::new(analysed, [4, 2][kind]);
                 picks
             });
             for left in (1..=rest.len().div_ceil(MAX_PANEL_COLUMNS)).rev() {
@@ -102,9 +102,11 @@ impl CompactPanel {
         let values = vec![0; width * (picks.picks.len() + 2 * blocks)];
         let mut new = Self { plane, columns: columns.clone(), values };
         for block in 0..blocks {
-            let (place, mut words) = (new.place(picks, block), [0i16; BLOCK + 1]);
-            let (steps, lanes) = new.values[place].split_at_mut(2 * width);
-            let samples = &samples[picks.starts[block]..picks.starts[block + 1]];
+            let (of_block, mut words) =
+                (picks.starts[block]..picks.starts[block + 1], [0i16; BLOCK + 1]);
+            let samples = &samples[of_block.clone()];
+            let (steps, lanes) =
+                new.values[place_of_block(width, block, of_block)].split_at_mut(2 * width);
             for (number, column) in columns.clone().enumerate() {
                 let step = all.copy_integers((block, column), &mut words[..BLOCK]);
                 steps[2 * number..][..2].copy_from_slice(cast_slice(&[step]));
@@ -119,11 +121,10 @@ impl CompactPanel {
         }
         new
     }
+}
 
-    /// Returns where one block lies in the values.
-    #[inline(always)]
-    fn place(&self, picks: &Picks, block: usize) -> Range<usize> {
-        let start = |block: usize| self.columns.len() * (picks.starts[block] + 2 * block);
-        start(block)..start(block + 1)
-    }
+/// Returns where a block with these `steps` lies in the values of a panel of this `width`.
+#[inline(always)]
+fn place_of_block(width: usize, block: usize, steps: Range<usize>) -> Range<usize> {
+    width * (steps.start + 2 * block)..width * (steps.end + 2 * (block + 1))
 }

@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 
 use crate::first_read::columns::BLOCK;
+use crate::first_read::product::PlaneIndex;
 
 /// The most places in a lane.
 const MAX_PLACES: usize = 4;
@@ -13,8 +14,8 @@ const MAX_PLACES: usize = 4;
 /// The two registers of a plane that one step blends.
 #[derive(Clone, Copy)]
 pub(super) struct Pick {
-    /// Their distances from the block's start, in bytes.
-    pub offsets: [u16; 2],
+    /// Their numbers in the block.
+    pub registers: [PlaneIndex; 2],
     /// The bits of a lane that come from the first. With two places, those are the first place's.
     pub mask: u32,
 }
@@ -31,11 +32,7 @@ pub(super) type StepSamples = [u16; MAX_PLACES];
 
 impl Picks {
     /// Packs the `analysed` samples into lanes with so many `places`. Also returns each step's samples.
-    pub(super) fn new(
-        analysed: &[bool],
-        places: usize,
-        register_bytes: usize,
-    ) -> (Self, Vec<StepSamples>) {
+    pub(super) fn new(analysed: &[bool], places: usize) -> (Self, Vec<StepSamples>) {
         let (mut picks, mut starts, mut samples) = (Vec::new(), vec![0], Vec::new());
         // A register's pattern has a bit for each of its analysed samples that no step has taken yet.
         let mut fullest_first = Vec::from_iter(1..1usize << places);
@@ -58,8 +55,7 @@ impl Picks {
                     let bits = 32 / places;
                     let mask = (0..places).filter(|&place| source(place) == first);
                     let mask = mask.map(|place| u32::MAX >> (32 - bits) << (bits * place)).sum();
-                    let offsets = [first, second].map(|it| (it * register_bytes) as u16);
-                    picks.push(Pick { offsets, mask });
+                    picks.push(Pick { registers: [first, second].map(PlaneIndex::new), mask });
                     samples.push(std::array::from_fn(|place| {
                         let is_taken = (pattern | others) >> place & 1 == 1;
                         (if is_taken { source(place) * places + place } else { BLOCK }) as u16
@@ -71,11 +67,6 @@ impl Picks {
         }
         picks.shrink_to_fit();
         (Self { picks, starts }, samples)
-    }
-
-    #[inline(always)]
-    pub(super) fn of(&self, block: usize) -> &[Pick] {
-        &self.picks[self.starts[block]..self.starts[block + 1]]
     }
 }
 
@@ -101,7 +92,7 @@ mod tests {
                 (0..places).map(at).max().unwrap()
             };
             let least: usize = analysed.chunks(BLOCK).map(fullest).sum();
-            let steps = Picks::new(&analysed, places, 64).0.picks.len();
+            let steps = Picks::new(&analysed, places).0.picks.len();
             assert!((least..least + least / 50).contains(&steps), "{steps} for {least}");
         }
     }

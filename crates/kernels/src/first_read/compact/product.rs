@@ -8,16 +8,18 @@ use std::ops::Range;
 use bytemuck::cast;
 
 use super::picks::{Pick, Picks};
-use super::{CompactColumns, CompactPanel};
+use super::{CompactColumns, CompactPanel, place_of_block};
 use crate::first_read::columns::Precision;
 use crate::first_read::panel::{
     Bytes, MAX_PANEL_COLUMNS, MAX_STRIP_REGISTERS, Operand, Words, add_block_sums, unrolled,
 };
-use crate::first_read::product::{PlaneWindow, Planes};
+use crate::first_read::product::{PlaneSlot, PlaneWindow, Planes};
 use crate::simd::register::{Aligned, Register, prefetch_line, prefetch_near};
 
 /// The number of panels in a batch. The next batch's columns are prefetched meanwhile. Tuned.
 const BATCH_PANELS: usize = 8;
+/// A step prefetches more than it reads, because the later panel may have more steps.
+const PREFETCH_STEP_BYTES: usize = 32;
 
 /// The running sums of some scans' compact columns.
 pub(in crate::first_read) struct CompactProduct<'a> {
@@ -25,35 +27,54 @@ pub(in crate::first_read) struct CompactProduct<'a> {
     panels: Vec<PanelSums<'a>>,
     /// The number of all columns.
     columns: usize,
-    /// The registers of variants in each strip.
+    /// The number of registers of variants, and those in each strip.
+    registers: usize,
     strips: Vec<Range<usize>>,
     /// The sums in float64, by strip, column and variant.
     sums: Aligned,
+    /// The current block of each panel, and then the next batch.
+    blocks: Vec<PanelBlock<'a>>,
 }
 
+/// A [`CompactPanel`] and its [`Picks`]. Their fields are copied, since each further pointer would miss the cache.
 struct PanelSums<'a> {
     scan: usize,
-    panel: &'a CompactPanel,
-    picks: &'a Picks,
+    plane: PlaneSlot,
+    columns: Range<usize>,
+    values: &'a [u32],
+    picks: &'a [Pick],
+    starts: &'a [usize],
     /// The number of columns in earlier panels.
     first: usize,
 }
 
 impl<'a> CompactProduct<'a> {
-    /// Returns zeros for the registers of variants in these `sweeps`, in a `spare` buffer if there is one.
+    /// Returns zeros for so many `registers` of variants, of which those in the `sweeps` will be added to. It takes a
+    /// `spare` buffer if there is one.
     pub(in crate::first_read) fn new<V: Register>(
         scans: impl Iterator<Item = &'a CompactColumns>,
+        registers: usize,
         sweeps: impl Iterator<Item = Range<usize>>,
         spare: &mut Vec<Aligned>,
     ) -> Self {
         let mut panels = Vec::from_iter(scans.enumerate().flat_map(|(scan, all)| {
-            let sums = move |panel| PanelSums { scan, panel, picks: all.picks(panel), first: 0 };
-            all.panels.iter().map(sums)
+            all.panels.iter().map(move |panel @ CompactPanel { plane, columns, values }| {
+                let Picks { picks, starts } = all.picks(panel);
+                PanelSums {
+                    scan,
+                    plane: *plane,
+                    columns: columns.clone(),
+                    values,
+                    picks,
+                    starts,
+                    first: 0,
+                }
+            })
         }));
-        panels.sort_by_key(|it| it.panel.plane.offset);
+        panels.sort_by_key(|it| it.plane.offset);
         let (mut columns, mut strips) = (0, Vec::new());
         for sums in &mut panels {
-            (sums.first, columns) = (columns, columns + sums.panel.columns.len());
+            (sums.first, columns) = (columns, columns + sums.columns.len());
         }
         for mut rest in sweeps {
             for left in (1..=rest.len().div_ceil(widest_strip::<V>())).rev() {
@@ -64,7 +85,7 @@ impl<'a> CompactProduct<'a> {
         let mut sums = spare.pop().unwrap_or_default();
         sums.clear();
         sums.grow::<[V; 2]>(columns * strips.last().map_or(0, |strip| strip.end));
-        Self { panels, columns, strips, sums }
+        Self { panels, columns, registers, strips, sums, blocks: Vec::new() }
     }
 
     /// Gives the buffer back.
@@ -74,13 +95,13 @@ impl<'a> CompactProduct<'a> {
 
     /// Writes one scan's sums, by column and variant.
     pub(in crate::first_read) fn write<V: Register>(&self, scan: usize, to: &mut Aligned) {
-        let registers = self.strips.last().map_or(0, |strip| strip.end);
-        for PanelSums { panel, first, .. } in self.panels.iter().filter(|it| it.scan == scan) {
-            to.grow::<[V; 2]>(panel.columns.end * registers);
+        let registers = self.registers;
+        for PanelSums { columns, first, .. } in self.panels.iter().filter(|it| it.scan == scan) {
+            to.grow::<[V; 2]>(columns.end * registers);
             for strip in &self.strips {
                 let from = &self.sums.view::<[V; 2]>()[strip.start * self.columns..];
                 let from = from[first * strip.len()..].chunks_exact(strip.len());
-                for (column, from) in panel.columns.clone().zip(from) {
+                for (column, from) in columns.clone().zip(from) {
                     to.view_mut()[column * registers..][strip.clone()].copy_from_slice(from);
                 }
             }
@@ -89,20 +110,27 @@ impl<'a> CompactProduct<'a> {
 
     /// Adds one block's products, for one sweep.
     pub(in crate::first_read) fn add<V: Register>(&mut self, planes: &Planes<V>) {
-        let Self { panels, columns, strips, sums } = self;
+        let Self { panels, columns, strips, sums, blocks, .. } = self;
+        if panels.is_empty() || planes.registers.is_empty() {
+            return;
+        }
+        blocks.clear();
+        let all = (planes.block..).flat_map(|block| panels.iter().map(move |it| it.block(block)));
+        blocks.extend(all.take(panels.len() + BATCH_PANELS));
         let [first, end] = [planes.registers.start, planes.registers.end]
             .map(|register| strips.partition_point(|strip| strip.start < register));
-        let alike = panels.chunk_by(|a, b| a.panel.plane.offset == b.panel.plane.offset);
-        let mut done = 0;
+        let alike = panels.chunk_by(|a, b| a.plane.offset == b.plane.offset);
+        let mut rest = &mut blocks[..];
         for batch in alike.flat_map(|alike| alike.chunks(BATCH_PANELS)) {
-            let (slot, mut blocks) = (batch[0].panel.plane, [PanelBlock::default(); BATCH_PANELS]);
-            blocks.iter_mut().zip(batch).for_each(|(to, it)| *to = it.block(planes.block));
-            let blocks = &blocks[..batch.len()];
+            let (slot, blocks);
+            (slot, (blocks, rest)) = (batch[0].plane, rest.split_at_mut(batch.len()));
+            let upcoming = &rest[BATCH_PANELS - batch.len()..][..batch.len()];
             for (turn, strip) in strips[first..end].iter().enumerate() {
                 // The strips take turns, which spreads the prefetches evenly.
+                blocks.iter_mut().for_each(|block| block.upcoming = block.steps);
                 for number in (turn..batch.len()).step_by(end - first) {
-                    let number = done + number + BATCH_PANELS;
-                    panels[number % panels.len()].prefetch(planes.block + number / panels.len());
+                    blocks[number].upcoming = upcoming[number].steps;
+                    prefetch_all(upcoming[number].picks);
                 }
                 let start = (strip.start - planes.registers.start) * planes.stride;
                 let plane = (&planes.buffers[start + slot.start(planes.block)..], planes.stride);
@@ -115,25 +143,24 @@ impl<'a> CompactProduct<'a> {
                     _ => add_strip::<V, Words>(strip.len(), blocks, plane, sums),
                 }
             }
-            done += batch.len();
         }
     }
 }
 
 impl<'a> PanelSums<'a> {
+    /// Returns one block, which is empty beyond the last.
     #[inline(always)]
     fn block(&self, block: usize) -> PanelBlock<'a> {
-        let values = &self.panel.values[self.panel.place(self.picks, block)];
-        let (steps, values) = values.split_at(2 * self.panel.columns.len());
-        PanelBlock { picks: self.picks.of(block), values, steps: steps.as_chunks().0 }
-    }
-
-    /// Prefetches a block, if there is such.
-    #[inline(always)]
-    fn prefetch(&self, block: usize) {
-        if block + 1 < self.picks.starts.len() {
-            prefetch_all(&self.panel.values[self.panel.place(self.picks, block)]);
-            prefetch_all(self.picks.of(block));
+        let Some(&[start, end]) = self.starts.get(block..).and_then(<[_]>::first_chunk) else {
+            return PanelBlock::default();
+        };
+        let values = &self.values[place_of_block(self.columns.len(), block, start..end)];
+        let (steps, values) = values.split_at(2 * self.columns.len());
+        PanelBlock {
+            picks: &self.picks[start..end],
+            values,
+            steps: steps.as_chunks().0,
+            upcoming: &[],
         }
     }
 }
@@ -198,6 +225,8 @@ struct PanelBlock<'a> {
     values: &'a [u32],
     /// The bits of each column's step.
     steps: &'a [[u32; 2]],
+    /// The values that are prefetched meanwhile.
+    upcoming: &'a [[u32; 2]],
 }
 
 impl PanelBlock<'_> {
@@ -212,13 +241,14 @@ impl PanelBlock<'_> {
         for (step, (pick, values)) in
             self.picks.iter().zip(self.values.as_chunks::<C>().0).enumerate()
         {
+            prefetch_line(self.upcoming.as_ptr(), step * PREFETCH_STEP_BYTES);
             if V::MULTIPLIES_BYTES {
                 prefetch_near(sums.as_ptr(), step * size_of::<V>());
             }
             let mut loaded = [[V::zeroed(); 2]; K];
             unrolled!(k < K, {
                 let (first, second) =
-                    (planes[k].at(pick.offsets[0]), planes[k].at(pick.offsets[1]));
+                    (planes[k].at(pick.registers[0]), planes[k].at(pick.registers[1]));
                 // With AVX-512, only a mask that the compiler cannot foresee lets it join the load and the blend.
                 loaded[k][0] = match O::PRECISION.is_byte() || V::MULTIPLIES_BYTES {
                     true => first.blend_bits(second, V::splat(pick.mask)),
@@ -243,7 +273,7 @@ mod tests {
 
     use super::*;
     use crate::first_read::columns::{BLOCK, Columns, Dither};
-    use crate::first_read::product::{PlaneSlot, WINDOW_BYTES};
+    use crate::first_read::product::WINDOW_REGISTERS;
     use crate::simd::register::{OnRegisters, with_registers};
 
     const REGISTERS: usize = 7;
@@ -267,14 +297,14 @@ mod tests {
             let slot =
                 PlaneSlot { offset: 0, precision, has_short_words: false, holds_span: false };
             let planes = [(slot, 0..count)].into_iter();
-            let compact = CompactColumns::new::<V>(&columns, &analysed, planes, true);
+            let compact = CompactColumns::new(&columns, &analysed, planes, true);
             let sweeps = [0..REGISTERS - 1, REGISTERS - 1..REGISTERS];
             let scans = [&compact; 2].into_iter();
-            let mut product = CompactProduct::new::<V>(scans, sweeps.iter().cloned(), &mut vec![]);
+            let mut product =
+                CompactProduct::new::<V>(scans, REGISTERS, sweeps.iter().cloned(), &mut vec![]);
 
             let (lanes, stride) = (REGISTERS * V::LANES, BLOCK / 2);
-            let mut plane =
-                Aligned::zeros::<u8>(REGISTERS * stride * size_of::<V>() + WINDOW_BYTES);
+            let mut plane = Aligned::zeros::<V>(REGISTERS * stride + WINDOW_REGISTERS);
             let (mut expected, mut integers) = (vec![0.0; count * lanes], [0; BLOCK]);
             for block in 0..4 {
                 rng.fill(plane.view_mut());

@@ -8,10 +8,12 @@ use cofit_regression::{BasisSummary, Design, SiteBasis};
 
 use super::shared::SharedColumns;
 use crate::first_read::columns::{BLOCK, Columns, Dither, Precision, block_dot, sizes};
+use crate::first_read::compact::{CompactColumns, choose_compact, is_worth_compacting};
 use crate::first_read::members::{Members, Subset};
 use crate::first_read::places::Places;
 use crate::first_read::records::MAX_DENOMINATOR;
 use crate::first_read::sample_list::SampleList;
+use crate::first_read::words::CENTRED;
 use crate::simd::register::Register;
 use crate::tiled::DesignRows;
 
@@ -31,10 +33,12 @@ pub(crate) struct LinearColumns {
     /// The key of the ancestry, which the scans of one read have in common.
     pub(super) key: Digest,
     /// The analysed samples, with the `shared` digits.
-    pub(in crate::first_read) analysed: Subset,
+    pub(in crate::first_read) analysed: Arc<Subset>,
     /// Those of them whose dosages are halved.
     pub(super) males: Option<Box<SampleList>>,
+    /// The digits of the `rounded` columns are in just one of these.
     pub(super) columns: Columns,
+    pub(super) compact: CompactColumns,
     /// The residuals, and then the sources of `rows` that are neither constant nor `shared`. Each is
     /// multiplied by the factors.
     pub(super) rounded: Vec<RoundedColumn>,
@@ -89,7 +93,8 @@ impl LinearColumns {
         rows: Arc<DesignRows>,
     ) -> Self {
         let [score_digits, source_digits] = digits(design);
-        let shares = rows.shared_sources() > 0 && design.males.is_none();
+        let halves = design.males.is_some() || design.ancestry.halved.is_some();
+        let shares = rows.shared_sources() > 0 && !halves;
         let (shared, analysed) =
             shares.then(|| SharedColumns::new::<V>(design, source_digits)).unzip();
         let analysed = analysed.unwrap_or_else(|| {
@@ -160,7 +165,14 @@ impl LinearColumns {
             sources.zip(weights).fold([0.0f64; 2], |[sd, slack], (column, weight)| {
                 [sd.max(weight * column.sd), slack + weight * column.slack]
             });
+        let mut compact = CompactColumns::default();
+        if is_worth_compacting(&design.analysed) && choose_compact(&[end])[0] {
+            let planes = [(CENTRED, 0..end)].into_iter();
+            compact = CompactColumns::new(&columns, &design.analysed, planes, false);
+            columns = Columns::zeros([].into_iter(), 0);
+        }
         Self {
+            compact,
             key: design.ancestry.key,
             basis_errors,
             columns,
@@ -180,6 +192,7 @@ impl LinearColumns {
             + self.males.as_deref().map_or(0, SampleList::memory_bytes);
         lists
             + self.columns.blocks.len()
+            + self.compact.memory_bytes()
             + self.shared.as_ref().map_or(0, SharedColumns::memory_bytes)
     }
 }

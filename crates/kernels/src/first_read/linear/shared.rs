@@ -15,11 +15,12 @@ use crate::first_read::records::{MAX_DENOMINATOR, SPAN};
 use crate::first_read::sample_list::LIST_COLUMNS;
 use crate::simd::register::Register;
 
-/// An ancestry's columns, rounded to the most digits that any scan needs.
+/// An ancestry's columns, rounded to the most digits that any scan needs. It must halve no dosage.
 pub(super) struct AncestryDigits {
     pub key: Digest,
-    /// Each digit of all the columns.
-    pub digits: [Columns; MAX_DIGITS],
+    /// Their columns are the first digit, so that a scan's counts can take their sums from its read.
+    members: Arc<Members>,
+    later_digits: [Columns; MAX_DIGITS - 1],
     /// What each column is with one digit, with two, and so on.
     rounded: Vec<[RoundedColumn; MAX_DIGITS]>,
 }
@@ -31,9 +32,15 @@ impl AncestryDigits {
         crate::find_or_add(&IN_USE, |one| one.key == ancestry.key, || Self::new::<V>(ancestry))
     }
 
-    fn new<V: Register>(Ancestry { key, members, columns, .. }: &Ancestry) -> Self {
+    /// Yields the first so many digits of all the columns.
+    pub(super) fn digits(&self, count: usize) -> impl Iterator<Item = &Columns> {
+        [&self.members.columns].into_iter().chain(&self.later_digits).take(count)
+    }
+
+    fn new<V: Register>(ancestry @ Ancestry { key, columns, .. }: &Ancestry) -> Self {
+        let members = Members::shared(ancestry);
         let precisions = || columns.iter().map(|_| Precision::Word);
-        let mut digits = from_fn(|_| Columns::zeros(precisions(), members.len()));
+        let mut later_digits = from_fn(|_| Columns::zeros(precisions(), members.flags.len()));
         let mut rounded = vec![<[RoundedColumn; MAX_DIGITS]>::default(); columns.len()];
         let (dither, top) = (&mut Dither::new(key, "digits"), MAX_DENOMINATOR.into());
         for (number, (exact, rounded)) in columns.iter().zip(&mut rounded).enumerate() {
@@ -43,7 +50,14 @@ impl AncestryDigits {
                 V::enabled(
                     #[inline(always)]
                     || {
-                        for (digit, rounded) in digits.iter_mut().zip(&mut *rounded) {
+                        for (block, done) in (first..).zip(&mut done[..blocks]) {
+                            let (words, step) = members.columns.words((block, number));
+                            done.iter_mut()
+                                .zip(words)
+                                .for_each(|(to, &it)| *to = f64::from(it) * step);
+                            rounded[0].add_block(done, step);
+                        }
+                        for (digit, rounded) in later_digits.iter_mut().zip(&mut rounded[1..]) {
                             let parts = exact.iter().zip(done.as_flattened());
                             for (rest, (exact, done)) in
                                 rest.as_flattened_mut().iter_mut().zip(parts)
@@ -61,7 +75,7 @@ impl AncestryDigits {
                 );
             }
         }
-        Self { key: *key, digits, rounded }
+        Self { key: *key, members, later_digits, rounded }
     }
 }
 
@@ -76,10 +90,9 @@ pub(super) struct SharedColumns {
 
 impl SharedColumns {
     /// Returns the columns of a scan that halves no dosage, and its analysed samples with their digits.
-    pub(super) fn new<V: Register>(design: &Design, digits: usize) -> (Self, Subset) {
+    pub(super) fn new<V: Register>(design: &Design, digits: usize) -> (Self, Arc<Subset>) {
         let all = AncestryDigits::shared::<V>(&design.ancestry);
-        let analysed =
-            Subset::new(Members::shared(&design.ancestry), &design.analysed, &all.digits[..digits]);
+        let analysed = Subset::new(all.members.clone(), &design.analysed, all.digits(digits));
         let of_column = |(column, of_members): (usize, &[RoundedColumn; MAX_DIGITS])| {
             let (of_members, mut listed) = (&of_members[digits - 1], RoundedColumn::default());
             let width = all.rounded.len().next_multiple_of(LIST_COLUMNS);
@@ -101,6 +114,6 @@ impl SharedColumns {
 
     /// Returns the scan's share of the digits' memory.
     pub(super) fn memory_bytes(&self) -> usize {
-        MAX_DIGITS * self.all.digits[0].blocks.len() / Arc::strong_count(&self.all)
+        (MAX_DIGITS - 1) * self.all.later_digits[0].blocks.len() / Arc::strong_count(&self.all)
     }
 }

@@ -53,6 +53,8 @@ pub(super) struct CarrierColumns<V> {
     products: Vec<f64>,
     /// A linear scan's g, for each carrier.
     genotypes: Vec<f64>,
+    /// The carriers whom a linear scan analyses, if it leaves many out.
+    analysed: Vec<u32>,
 }
 
 /// The rows that the next tile will gather. They are prefetched a few at a time.
@@ -80,7 +82,7 @@ impl<'a> RowsAhead<'a> {
 impl<V: SimdVector<Real = f32>> Default for CarrierColumns<V> {
     fn default() -> Self {
         let spare = Box::new([[V::zeroed(); TILE_VECTORS]; 2]);
-        let (shared, own, values, products, genotypes) = Default::default();
+        let (shared, own, values, products, genotypes, analysed) = Default::default();
         Self {
             shared,
             own,
@@ -90,6 +92,7 @@ impl<V: SimdVector<Real = f32>> Default for CarrierColumns<V> {
             sums: Accumulators::new(0),
             products,
             genotypes,
+            analysed,
         }
     }
 }
@@ -144,20 +147,31 @@ impl<V: SimdVector<Real = f32>> CarrierColumns<V> {
         self.refill(genotype, list);
         let (rows, (own, shared)) = (genotype.rows, genotype.rows.matrices::<f64>());
         let (end, mut squares, mut sum) = (rows.end_of_sources(), 0.0, 0.0);
-        let (values, products) = (&self.values[..list.indices.len()], &mut self.products);
-        self.genotypes.resize(values.len(), 0.0);
-        let genotypes = &mut self.genotypes[..values.len()];
+        let (mut carriers, products) = (&list.indices[..], &mut self.products);
+        self.genotypes.clear();
+        self.genotypes.extend_from_slice(&self.values[..carriers.len()]);
+        if let Some(analysed) = &rows.analysed {
+            self.analysed.resize(carriers.len(), 0);
+            let mut kept = 0;
+            for (&sample, &value) in carriers.iter().zip(&self.values) {
+                (self.analysed[kept], self.genotypes[kept]) = (sample, value);
+                kept += usize::from(analysed.contains(sample));
+            }
+            carriers = &self.analysed[..kept];
+        }
+        let genotypes = &mut self.genotypes[..carriers.len()];
         products.clear();
         V::enabled(
             #[inline(always)]
             || {
                 products.extend(own.weighted_sum::<V::Wide>(
-                    &list.indices,
+                    carriers,
                     0,
                     #[inline(always)]
                     |carrier, row| {
                         let is_analysed = f64::from(row[LEVERAGE] != 0.0);
-                        let g = values[carrier] * rows.male_share.map_or(is_analysed, |_| row[end]);
+                        let g =
+                            genotypes[carrier] * rows.male_share.map_or(is_analysed, |_| row[end]);
                         (genotypes[carrier], squares, sum) = (g, squares + g * g, sum + g);
                         g
                     },
@@ -166,11 +180,7 @@ impl<V: SimdVector<Real = f32>> CarrierColumns<V> {
                     #[inline(always)]
                     |matrix: &RowMatrix, first: usize, products: &mut Vec<f64>| {
                         let genotype = |carrier, _: &[f64]| genotypes[carrier];
-                        products.extend(matrix.weighted_sum::<V::Wide>(
-                            &list.indices,
-                            first,
-                            genotype,
-                        ));
+                        products.extend(matrix.weighted_sum::<V::Wide>(carriers, first, genotype));
                     },
                 );
                 (HALF..end).step_by(HALF).for_each(
