@@ -1,6 +1,10 @@
 """Results that a check has found wrong are used only by name, and the page says what a scan has."""
 
 import json
+import os
+import subprocess
+import sys
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -10,7 +14,7 @@ from known_issues.sequenced import Sequenced
 from known_issues.study import Study, snps, variant_id
 
 from .browser import Browser, login_link
-from .cluster import NO_ADMISSION, Cluster, cofit, synth, until
+from .cluster import COFIT, NO_ADMISSION, Cluster, cofit, synth, until
 from .cohorts import read_phenotypes, write_phenotypes
 
 VARIANTS = snps(20) + snps(20, "2")
@@ -64,6 +68,22 @@ def test_no_command_uses_a_doubted_scan_unless_it_is_named(cluster, tmp_path):
         cluster.run(*words, "--out", tmp_path / name, "--accept-doubted", "paper/bad")
     for options in [], ["--online"]:
         cluster.run("verify", tmp_path / "rows.tsv", *options)
+
+
+def test_python_exports_a_doubted_scan_once_it_is_accepted(cluster, tmp_path):
+    script = f"""import cofit
+consortium = cofit.connect({str(cluster.profile)!r})
+scan = consortium.scan("bad")
+try:
+    scan.export("refused.tsv")
+except cofit.CofitError:
+    consortium.accept_doubted(scan)
+scan.export("accepted.tsv")
+"""
+    package = Path(__file__).parents[2] / "python/src"
+    env = {**os.environ, "PYTHONPATH": str(package), "COFIT_BIN": str(COFIT)}
+    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, env=env, check=True)
+    assert [it.name for it in tmp_path.glob("*.tsv")] == ["accepted.tsv"]
 
 
 def test_commands_of_many_scans_leave_out_only_the_doubted_one(cluster, tmp_path):

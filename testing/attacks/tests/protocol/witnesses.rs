@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use cofit_client::{CoordinatorApi, Error};
+use cofit_client::{Analyst, CoordinatorApi, Error};
 use cofit_core::LogEntry;
 use cofit_ledger::{Entry, Ledger, MemoryLedger};
 use cofit_protocol::analyst::{Reply, Request};
@@ -41,6 +41,17 @@ fn remembering(signer: &str) -> ScriptedFollower {
     scripted_follower::remembering(signer, &Testbed::without_admission().charter)
 }
 
+/// Gives an empty ledger its first entries as soon as it is served, since a coordinator adds none by itself.
+async fn begin_ledger(mut analyst: Analyst, ledger: MemoryLedger) {
+    analyst.retry_timeout = Duration::ZERO;
+    while analyst.known_scans(&cofit_protocol::ScanFilter::All).await.is_err() {
+        sleep(Duration::from_millis(200)).await;
+    }
+    if ledger.head().await.is_ok_and(|head| head.sequence == 0) {
+        ledger.append(None, vec![Entry::Document { key: "first".into(), body: vec![] }]).await.ok();
+    }
+}
+
 impl Witnessing {
     fn start(testbed: Testbed, skipped: &[&str]) -> Self {
         let (stalling, key) = (Arc::new(StallingLedger::default()), identity("coordinator"));
@@ -50,7 +61,12 @@ impl Witnessing {
             cofit_coordinator::Coordinator::new(charter.clone(), key.clone(), stalling.clone())
                 .unwrap();
         coordinator.skip_witnesses(site_set(skipped));
-        Self { testbed, ledger, stalling, charter, tasks: vec![spawn(coordinator.run(arrivals))] }
+        let beginning = spawn(begin_ledger(testbed.analyst("analyst"), ledger.clone()));
+        let running = spawn(async move {
+            let _beginning = beginning;
+            coordinator.run(arrivals).await
+        });
+        Self { testbed, ledger, stalling, charter, tasks: vec![running] }
     }
 
     fn new() -> Self {
