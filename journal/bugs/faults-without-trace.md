@@ -32,18 +32,18 @@ The last pair differs if the sound file ends its last line, as pandas's does. So
 **Fix.** No reader can tell the two apart without a checksum from the file's source. Comparing people or sites finds many of them: [reversed variants](../learning-the-vote.md), [faults of one batch](../slices-of-people.md), and [reversed columns that have a trend](../comparing-columns.md#trends).
 
 Evidence from outside the faulty bytes could show more, and none of it has been tried. An import could stop if many recorded sexes contradict X, or if one set of people is homozygous REF at many common variants.
-A phenotype file could be required to end its last line. Frequencies and linkage of the site's ancestry in the variant list would show most false declarations, and tell an indel from its mirror image.
+Frequencies and linkage of the site's ancestry in the variant list would show most false declarations, and tell an indel from its mirror image.
 [People who are at two sites](people-at-two-sites.md) have a page of their own.
 
 **Cost.** None so far, since nothing has changed.
 
 ## Known issue: Wrong answers, rank 55
 
-**Some faulty files are read as sound, and give wrong rows with the status `OK`, although they could be found.** They are a `.fam` in another order whose sexes contradict X, calls that a tool made up for scattered people or a small batch, and a new phenotype file that is cut within its last value.
+**Some faulty files are read as sound, and give wrong rows with the status `OK`, although they could be found.** They are a `.fam` in another order whose sexes contradict X, and calls that a tool made up for scattered people or a small batch.
 
 **Meanwhile.** Compare checksums after each copy, and use the files from before any step that fills in calls.
 
-**Shown by.** `test_people_in_another_order_than_their_genotypes_are_not_scanned`, `test_calls_that_were_filled_in_for_scattered_people_are_not_used`, `test_a_value_that_is_cut_to_a_plausible_one_is_not_used`
+**Shown by.** `test_people_in_another_order_than_their_genotypes_are_not_scanned`, `test_calls_that_were_filled_in_for_scattered_people_are_not_used`
 
 ## Known issue: Wrong answers, rank 70
 

@@ -10,8 +10,11 @@ in a file that never ends its last line.
 **Cause.** [The check](file-cut-in-last-value.md) only compared a file with the one before it.
 
 **Fix.** A new, open last line is now compared with its own column too. A scan waits if the last cell, apart from its
-sign and the values of its digits, is the beginning of 20 others and equals none. A cut that leaves a form which the
-column has elsewhere is byte for byte an ordinary file, and is among [the faults without a
+sign and the values of its digits, is the beginning of 20 others and equals none. It also waits if that cell is a whole
+number that begins another, and all others are at least a quarter larger, as 11 is beside 30 to 120.
+
+Requiring a last line break would stop sound files from editors and scripts, and dropping the last value would change
+their rows. A cut that leaves a form and a size which the column has elsewhere is byte for byte an ordinary file, and is among [the faults without a
 trace](faults-without-trace.md).
 
 **Cost.** A sound file waits if it does not end its last line and its last cell is the only one of so short a form. If a

@@ -1,6 +1,6 @@
 # PLINK's -9 is read as a value where it could be one
 
-**Status.** Open for a -9 beside `NA`, and for an unusual code in one or two people. Otherwise fixed.
+**Status.** Fixed, where the code leaves a trace.
 
 **Found by.** An outside test of the sites' files.
 
@@ -10,18 +10,12 @@
 
 **Fix.** PLINK writes no other missing value, so -9 needs a declaration in any column without a missing cell, whatever its bounds. The error now names the covariate file if the value is there.
 
-A -9 among true values still passes if a later step has added `NA` to its column. Asking about every -9 would stop most columns of whole-number changes.
+A later step may add `NA` to the column. Asking about every -9 then would stop most columns of whole-number changes. So it is asked about if it is 3.5 standard errors commoner than its four neighbours, where it used to need five times their number.
 
-A wider rule was tried and undone. It asked about any value that five people have at three standard deviations beyond the rest. That refused a sound dose, which is 0 for most people and from 1 to 2 for the others. Ten existing tests failed under it, so an unusual code in one or two people still passes. Requiring a range in the dictionary for such a column is untried.
+A far least or greatest value now needs only two people, or one if it is zero. A wider rule was tried and undone: it asked about any value that five people have at three standard deviations beyond the rest, and refused a sound dose, which is 0 for most people and from 1 to 2 for the others.
 
-**Cost.** A complete column with a true -9 needs one line in `recode.txt`.
+What remains has the bytes of a sound column, and is a [stated limit](../../docs/limits.md): fewer -9s than chance adds to the true ones, and another number in one person, which is an outlier.
 
-**Test.** `minus_nine_needs_a_declaration_where_nothing_else_is_missing` in `crates/phenotypes/tests/readings.rs`.
+**Cost.** A complete column with a true -9 needs one line in `recode.txt`. So does a true zero, or two people's equal value, far beyond all others.
 
-## Known issue: Wrong answers, rank 60
-
-**Some codes for missing values are read as values, which makes every row wrong.** They are PLINK's -9 among true values in a column that also has `NA`, and an unusual number that only one or two people have, such as a height of 0.
-
-**Meanwhile.** Declare the codes in `recode.txt`, and give each column a range in [the dictionary](../../docs/preparing-data.md#the-dictionary). Spell its name exactly, since a line for `PC01` is ignored beside one for `PC*`.
-
-**Shown by.** `test_plinks_missing_code_is_doubted_beside_na`, `test_an_unusual_code_in_two_people_is_not_used`
+**Test.** `minus_nine_needs_a_declaration_where_nothing_else_is_missing` in `crates/phenotypes/tests/readings.rs`, and `test_a_code_among_true_values_or_in_two_people_is_not_used`.

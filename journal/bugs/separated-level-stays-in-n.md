@@ -1,6 +1,6 @@
 # A separated level stays in N at a site without cases
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the fit.
 
@@ -8,13 +8,13 @@
 
 **Cause.** The people without weight are set aside, and their covariates cleared, before the shared separation is found. `Separation::leave_out` keeps their list as it is.
 
-**Fix.** None has been tried in the program. The separating direction is known only up to each site's intercept, which a site without cases does not have. A rule by the names of emptied levels would mend `--cat-covar`, but not a 0/1 covariate such as sex.
-A general one needs the sites to agree on the direction's value among the people who remain, and the oracle needs the same definition.
+**Fix.** The sites now count, for each shared column, whether the separation leaves it constant at 0, 1 or 2. People without weight who have another value there are taken out of `N`.
+That covers levels, reference levels, sex in either coding, and a dose that only controls have. The oracle has the same definition.
 
-## Known issue: Wrong answers, rank 92
+Applying the separating direction to those people was rejected, since it is known only up to each site's intercept and depends on the search. People without weight whom only a threshold of a measurement or a conditioning variant would separate therefore still count, as the manual says.
 
-**`N`, `N_CALLED` and `ALT_FREQ` include a separated level's people at a site or in a batch without cases,** although the other sites' people of that level are left out. `BETA`, `SE` and the tests are right.
+The constants follow the direction in the stored separation, so its layout is unchanged. Earlier scans' recipes have none, and keep the people whom they had.
 
-**Meanwhile.** Leave the level out with `--keep-if`.
+**Cost.** A site with such people computes its columns once more. The round that explains a separation has six counts for each column in place of two.
 
-**Shown by.** `test_a_level_without_cases_is_out_of_n_at_a_site_without_cases`
+**Test.** `tests/e2e/test_separated_levels.py`.

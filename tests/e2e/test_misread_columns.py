@@ -15,6 +15,9 @@ def add_codes(study):
     table["smoker"] = np.where(answer == 2, np.where(at_a, 2, np.nan), answer)
     table["drinker"] = np.where(at_a & (table.index % 120 == 0), 2, table.index % 3 == 0)
     table["pain"] = random.integers(1, 6 + at_a)
+    change = np.where(at_a & (answer == 2), -9, (10 * study.normal()).round())
+    table["change"] = np.where(table.index % 50 == 0, np.nan, change)
+    table["height"] = np.where(table.index.isin([5, 6]), 0, (170 + 9 * study.normal()).round(1))
     table["children"] = random.poisson(np.where(at_a, 1.1, 0.7))
 
 
@@ -124,6 +127,13 @@ def test_a_misread_column_stops_the_scan_until_it_is_confirmed(cluster, words, n
 def test_a_difference_that_changes_no_row_stops_nothing(cluster, words):
     status = outcome(cluster, words)
     assert status["state"] == "complete", status
+
+
+@pytest.mark.parametrize("column", ["change", "height"])
+def test_a_code_among_true_values_or_in_two_people_is_not_used(cluster, column):
+    status = outcome(cluster, f"y --site-covar {column}")
+    assert status["state"] == "failed" and "site a" in status["reason"], status
+    assert f"`{column} CODE=NA`" in status["reason"]
 
 
 def test_offsets_of_the_wrong_sign_are_not_used(cluster):

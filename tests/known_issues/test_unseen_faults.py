@@ -4,7 +4,7 @@ import numpy as np
 from e2e.cohorts import declare, write_sexes
 
 from .marker import known_issue, require
-from .study import MODEL, Study, snps, write_records
+from .study import Study, snps, write_records
 
 
 @known_issue("made-up calls are found only in a header, or in many neighbouring people")
@@ -33,28 +33,6 @@ def test_people_in_another_order_than_their_genotypes_are_not_scanned(start, tmp
         declare(study.file("", site), sex="sexes.tsv")
     write_records(study.file("genotypes.vcf.gz"), study.ids()[::-1], study.calls())
     study.start_and_check(start)
-
-
-@known_issue("a file need not end its last line")
-def test_a_value_that_is_cut_to_a_plausible_one_is_not_used(start, tmp_path):
-    study = Study(tmp_path, sites=3)
-    study.table["age"] = study.table.pop("age") * 3 - 90
-    study.table.loc[299, "age"] = 115
-    study.write()
-    (path := study.file("phenotypes.tsv")).write_text(path.read_text().removesuffix("5\n"))
-    cluster = start(study.data)
-    status = cluster.outcome(cluster.submit(*MODEL.arguments(), "--site-timeout", "1h"))
-    require(status["state"] != "complete", "115 is read as 11")
-
-
-@known_issue("a number that only one or two people have is taken for an outlier")
-def test_an_unusual_code_in_two_people_is_not_used(start, tmp_path):
-    study = Study(tmp_path, sites=3)
-    study.table["height"] = (170 + 9 * study.normal()).round(1)
-    study.table.loc[[5, 6], "height"] = 0
-    cluster = start(study.write())
-    status = cluster.outcome(cluster.submit("--pheno", "y", "--covar", "height"))
-    require(status["state"] != "complete", "a height of 0 counts as a value")
 
 
 @known_issue("a separator of thousands is doubted only beside smaller numbers")

@@ -101,6 +101,7 @@ class Design:
                 for site in chosen
             }
         weightless = {site: self.counted[site] & ~chosen[site] for site in chosen}
+        with_weight = dict(chosen)
         while True:
             self.analysed = {site: people for site, people in chosen.items() if people.any()}
             if not self.analysed:
@@ -111,6 +112,9 @@ class Design:
             for site, part in self.by_site(left_out).items():
                 chosen[site] = chosen[site].copy()
                 chosen[site][np.flatnonzero(chosen[site])[part]] = False
+        if any(people.any() for people in weightless.values()):
+            stays = _outside_emptied_levels(tables, scan.covar, with_weight, chosen)
+            weightless = {site: weightless[site] & stays[site] for site in chosen}
         counted = {site: chosen[site] | weightless[site] for site in chosen}
         self.counted = {site: people for site, people in counted.items() if people.any()}
         self.counted_y = self.of_counted({site: tables[site][scan.pheno] for site in self.counted})
@@ -194,6 +198,19 @@ class Design:
     @property
     def degrees_of_freedom(self):
         return len(self.y) - len(self.x) - 1
+
+
+def _outside_emptied_levels(tables, covariates, before, after):
+    """Whether each person has the value of every column that a separation left constant at 0, 1 or 2."""
+    pooled = pd.concat([tables[site] for site in before])
+    was, remains = (np.concatenate([it[site] for site in before]) for it in (before, after))
+    stays = np.ones(len(pooled), bool)
+    for column in (column for name in covariates for column in _numeric(pooled[name])):
+        for code in 0, 1, 2:
+            if (column[remains] == code).all() and (column[was] != code).any():
+                stays &= column == code
+    ends = np.cumsum([len(people) for people in before.values()])
+    return dict(zip(before, np.split(stays, ends[:-1])))
 
 
 def _numeric(column: pd.Series):

@@ -40,6 +40,13 @@ impl ResolvedModel {
         model
     }
 
+    /// Returns the model with one intercept, whose columns keep the people of a site without cases.
+    pub fn with_shared_intercept(&self) -> Self {
+        let mut model = self.clone();
+        model.analysis.site_intercepts = false;
+        model
+    }
+
     /// Returns whether the regression is linear or logistic.
     pub fn family(&self) -> Family {
         self.family

@@ -163,13 +163,18 @@ fn a_word_that_is_written_like_an_id_and_names_nobody_is_in_doubt() {
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the site goes on")]
 fn an_id_with_two_wrong_letters_is_in_doubt_beside_another() {
-    let site = Site::new();
-    fs::write(site.path("data/withdrawn.txt"), "NN123456 BB654321\n").unwrap();
-    assert_eq!(site.read(&["BB123456", "BB654321"], &[]), None, "the site goes on");
+    for (text, is_clear) in [
+        ("NN123456 BB654321", false),
+        ("# also NN123456\nBB654321", false),
+        ("FA654321 BB654321", true),
+        ("FA000007 BB654321", true),
+    ] {
+        let site = Site::new();
+        fs::write(site.path("data/withdrawn.txt"), format!("{text}\n")).unwrap();
+        assert_eq!(site.read(&["BB123456", "BB654321"], &[]).is_some(), is_clear, "{text}");
+    }
 }
 
 #[test]

@@ -169,7 +169,9 @@ impl<'a> SampleIndex<'a> {
                     let word = text[..end].rsplit(is_between_words).next().unwrap_or_default();
                     let shapes = self.shapes();
                     has_unknown_id |= !shapes.is_only_date(word)
-                        && (shapes.is_near(word) || endings.any(|ending| shapes.has(ending)));
+                        && (shapes.is_near(word)
+                            || shapes.has_digits_of_id(word, "")
+                            || endings.any(|ending| shapes.has(ending)));
                 }
             }
         }
@@ -221,7 +223,7 @@ impl<'a> SampleIndex<'a> {
         let is_own = self.by_id.contains_key(&*format!("{family}_{id}"))
             || without_zeros(family) == without_zeros(id)
             || id.starts_with(family);
-        !is_own && self.shapes().is_near(family)
+        !is_own && (self.shapes().is_near(family) || self.shapes().has_digits_of_id(family, id))
     }
 
     /// Returns the samples whose id is another spelling of this one's, as a number or as `FID_IID`. Two

@@ -20,6 +20,8 @@ const CONFIRMATION_FILE: &str = "confirmed";
 const MAX_DOUBTS: usize = 5;
 /// The fewest cells that show how a column is written.
 const MIN_LONGER_CELLS: usize = 20;
+/// A number may be cut if all others are this many times as large. A column's true least value seldom stands so far apart.
+const MIN_RATIO_TO_CUT_NUMBER: f64 = 1.25;
 
 /// What a site's files were like when they were last used. Of the participants it holds only ids, and
 /// the length and a short checksum of each file's end.
@@ -312,9 +314,31 @@ fn is_open_end_cut(file: &TableFile, change: Option<EndChange>) -> bool {
         }
 }
 
+fn last_cell_looks_cut(file: &TableFile) -> bool {
+    last_cell_is_short(file) || last_number_lacks_digits(file)
+}
+
+/// Returns whether the last cell is a whole number that is far smaller than all others of its column, as 11 is beside
+/// 30 to 120, and that further digits would bring among them.
+fn last_number_lacks_digits(file: &TableFile) -> bool {
+    let (Ok(last), Some((_, lines))) = (last_cell(file).parse::<u32>(), file.lines.split_last())
+    else {
+        return false;
+    };
+    let cells = lines.iter().map(|line| file.cell(line, file.names.len() - 1));
+    let others =
+        Vec::from_iter(cells.filter_map(|it| it.parse::<f64>().ok()).filter(|it| it.is_finite()));
+    let begins =
+        |other: f64| (1..10).any(|digits| (other / 10f64.powi(digits)).floor() == last.into());
+    last > 0
+        && others.len() >= MIN_LONGER_CELLS
+        && others.iter().all(|&other| other >= MIN_RATIO_TO_CUT_NUMBER * f64::from(last))
+        && others.into_iter().any(begins)
+}
+
 /// Returns whether the last cell is written like the beginning of many in its column, and like no
 /// whole one. Cells are written alike if they differ only in a sign and in the values of digits.
-fn last_cell_looks_cut(file: &TableFile) -> bool {
+fn last_cell_is_short(file: &TableFile) -> bool {
     let form =
         |cell: &str| cell.trim_start_matches(['-', '+']).replace(|c: char| c.is_ascii_digit(), "0");
     let Some((_, others)) = file.lines.split_last() else { return false };

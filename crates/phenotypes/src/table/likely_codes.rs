@@ -25,8 +25,14 @@ const MIN_GAP: f64 = 3.0;
 const MIN_SPIKE_COUNT: usize = 10;
 /// A spike must also be this many times as frequent as each of the nearest values.
 const MIN_SPIKE_RATIO: usize = 5;
-/// Any other number may be a code if it is the column's least or greatest, and occurs this often.
-const MIN_END_COUNT: usize = 3;
+/// PLINK's code is also a spike if it is this many standard errors commoner than its neighbours, which a true -9 is
+/// in under one column of 4,000.
+const MIN_EXCESS_Z: f64 = 3.5;
+/// The middle of five neighbouring values can be this much commoner than the others, if they have under half of all
+/// people.
+const MAX_CURVATURE: f64 = 1.1;
+/// Any other number may be a code if it is the column's least or greatest, and is zero or occurs this often.
+const MIN_END_COUNT: usize = 2;
 /// At most one value in this many has it. The comparison between sites sees commoner ones, which are often true.
 const MIN_VALUES_PER_END: usize = 50;
 /// It must lie beyond the others by the span of the nearest this many distinct ones, so that a long tail has none.
@@ -41,13 +47,16 @@ pub(super) fn likely_codes(values: &[f64]) -> Vec<f64> {
     codes
 }
 
-/// Returns the greatest of the `values`, or the least if `sign` is negative, if several people have it and it lies far
-/// beyond the rest, as a height of 0 does.
+/// Returns the greatest of the `values`, or the least if `sign` is negative, if it is zero or several people have it,
+/// and it lies far beyond the rest, as a height of 0 does.
 fn detached_end(values: &[f64], sign: f64) -> Option<f64> {
     let signed = values.iter().filter(|value| !value.is_nan()).map(|value| sign * value);
     let end = signed.clone().fold(f64::NEG_INFINITY, f64::max);
     let count = signed.clone().filter(|&value| value == end).count();
-    if count < MIN_END_COUNT || count * MIN_VALUES_PER_END > signed.clone().count() {
+    if count < MIN_END_COUNT && end != 0.0
+        || count == 0
+        || count * MIN_VALUES_PER_END > signed.clone().count()
+    {
         return None;
     }
     let mut others = Vec::from_iter(signed.filter(|&value| value < end));
@@ -118,7 +127,17 @@ fn is_spike(run: &[f64], others: &[f64]) -> bool {
     let nearest = below.chunk_by(equal).rev().take(2).chain(above.chunk_by(equal).take(2));
     let whole =
         [code - 1.0, code + 1.0].map(|near| others.iter().filter(|&&it| it == near).count());
-    let most = nearest.map(<[f64]>::len).chain(whole).max().unwrap_or(0);
+    let most = nearest.clone().map(<[f64]>::len).chain(whole).max().unwrap_or(0);
+    if code == PLINK_CODE && nearest.clone().count() == 4 {
+        let is_whole_neighbour = |it: &&f64| it.fract() == 0.0 && (*it - code).abs() <= 2.0;
+        let around = nearest.map(<[f64]>::len).sum::<usize>();
+        let around = around.max(others.iter().filter(is_whole_neighbour).count());
+        // The square root of a count has a variance of a quarter, and that of a mean of four has a sixteenth.
+        let excess = (run.len() as f64).sqrt() - (MAX_CURVATURE * around as f64 / 4.0).sqrt();
+        if 5 * around < 2 * others.len() && excess >= MIN_EXCESS_Z * (5.0_f64 / 16.0).sqrt() {
+            return true;
+        }
+    }
     // Small numbers are often batches or the points of a scale, whose sizes differ.
     !(-8.0..=9.0).contains(&code)
         && !others.is_empty()
@@ -143,6 +162,7 @@ mod tests {
             (0.0, 1.0, 1e-4, -9.0, 1),
             (170.0, 30.0, 1.0, -9.0, 1),
             (0.0, 10.0, 1e-4, -9.0, 40),
+            (0.0, 10.0, 1.0, -9.0, 500),
             (55.0, 8.0, 1.0, -999.0, 1),
             (27.0, 4.0, 0.1, 999.9, 1),
             (0.0, 900.0, 0.1, -999.0, 30),
@@ -159,9 +179,10 @@ mod tests {
     fn any_repeated_number_is_reported_if_it_lies_far_beyond_the_others() {
         for (mean, deviation, step, code, count) in [
             (170.0, 9.0, 1.0, 0.0, 3),
+            (170.0, 9.0, 0.1, 0.0, 1),
             (1.7, 0.09, 0.01, 0.0, 400),
             (27.0, 4.0, 0.1, 0.0, 200),
-            (55.0, 8.0, 1.0, 555.0, 10),
+            (55.0, 8.0, 1.0, 555.0, 2),
             (0.0, 1.0, 1e-4, -100.0, 5),
         ] {
             assert_eq!(likely_codes(&column(mean, deviation, step, code, count)), [code]);

@@ -34,6 +34,9 @@ const MIN_NEEDED_RATIO: f64 = 100.0;
 /// In a separation that release 0.2.0 found, a separated person's residual is also below this.
 const MAX_SEPARATED_RESIDUAL: f64 = 1e-6;
 
+/// The values by which a covariate can mark a level: those of an indicator, and PLINK's 2 for women.
+const LEVEL_CODES: [f64; 3] = [0.0, 1.0, 2.0];
+
 /// A site with this many people first seeks separation in a sample. Tuned for speed.
 const MIN_PEOPLE_TO_SAMPLE: usize = 16_000;
 /// The most cases, and the most controls, of that sample. Tuned so that it has each of a hundred batches.
@@ -50,6 +53,9 @@ pub struct Separation {
     coefficients: Vec<f64>,
     /// The separating direction: the intercept's coefficient, and then each covariate's on its own
     /// scale. Release 0.2.0 took the fit's next Newton-Raphson step.
+    ///
+    /// From 0.6.0, a pair follows for each column that the separation has left constant: its index among the covariates
+    /// and their reference levels, and its value. Earlier records have none, and so keep their people.
     step: Vec<f64>,
     /// The covariates or levels that separate.
     pub(super) covariates: Vec<String>,
@@ -64,6 +70,40 @@ impl Separation {
         remove(columns, &self.moves(columns));
         leave_out_separated(columns);
         columns.weightless = weightless;
+    }
+
+    /// Takes out of `N` the people without weight who are in a level that this separation has emptied.
+    ///
+    /// `columns` no longer have those people's covariates. `everybody` gives the columns of all who count in `N`, with
+    /// weight and without conditioning variants, and is called only if they are needed.
+    ///
+    /// # Errors
+    ///
+    /// Fails if `everybody` does.
+    pub fn leave_out_weightless<E>(
+        &self,
+        columns: &mut Columns,
+        everybody: impl FnOnce() -> Result<Columns, E>,
+    ) -> Result<(), E> {
+        let (constants, _) = self.split_step(columns).1.as_chunks();
+        if constants.is_empty() || columns.weightless.is_empty() {
+            return Ok(());
+        }
+        let everybody = everybody()?;
+        let (named, known) = (with_reference_levels(columns), with_reference_levels(&everybody));
+        let constants = Vec::from_iter(constants.iter().filter_map(|&[index, value]| {
+            let name = &named.get(index as usize)?.name;
+            Some((&known.iter().find(|column| column.name == *name)?.values, value))
+        }));
+        let stays =
+            |sample: usize| constants.iter().all(|(values, value)| values[sample] == *value);
+        columns.weightless.retain(|sample| stays(sample.index as usize));
+        Ok(())
+    }
+
+    /// Returns the direction, and the pairs that follow it.
+    fn split_step(&self, columns: &Columns) -> (&[f64], &[f64]) {
+        self.step.split_at(self.step.len().min(1 + columns.covariates.len()))
     }
 
     /// Returns how far the direction moves each analysed sample towards their outcome.
@@ -116,7 +156,7 @@ impl Separation {
             data.own.unweighted().residualise(&mut values);
             values
         };
-        let mut change = combine(&self.step);
+        let mut change = combine(self.split_step(columns).0);
         if self.coefficients.is_empty() {
             return moves_along(&data, change);
         }
@@ -154,18 +194,25 @@ pub(super) async fn explain(
     let along = basis.covariates_along(&shared).into_iter();
     let along: Vec<String> = along.map(|place| columns.covariates[place].name.clone()).collect();
     let step = basis.on_raw_scales(&shared, columns.covariates.len());
-    let separation = Separation { coefficients: Vec::new(), step, covariates: Vec::new() };
+    let mut separation = Separation { coefficients: Vec::new(), step, covariates: Vec::new() };
     let (moves, mut rest) = (separation.moves(columns), columns.clone());
     let is_sound = moves.iter().all(|&moved| moved >= -MAX_ADVERSE_MOVE);
     remove(&mut rest, &moves);
     leave_out_separated(&mut rest);
 
     let (before, after) = (with_reference_levels(columns), with_reference_levels(&rest));
-    let is_used = |column: &Covariate| f64::from(column.values.iter().any(|&value| value != 0.0));
+    let has_other = |column: &Covariate, of: &Columns, code: f64| {
+        f64::from(
+            column.values.iter().zip(&of.analysed).any(|(&value, &is_in)| is_in && value != code),
+        )
+    };
     let remaining = rest.analysed_count();
     let loses_people = remaining < columns.analysed_count();
     let mut mine = [loses_people, remaining > 0, !is_sound].map(f64::from).to_vec();
-    mine.extend(before.iter().zip(&after).flat_map(|(was, is)| [is_used(was), is_used(is)]));
+    for (was, is) in before.iter().zip(&after) {
+        let votes = |code| [has_other(was, columns, code), has_other(is, &rest, code)];
+        mine.extend(LEVEL_CODES.into_iter().flat_map(votes));
+    }
     let totals = add(sum, mine).await;
     if totals[0] == 0.0 || totals[2] != 0.0 {
         return NullFitError::Inaccurate;
@@ -173,9 +220,15 @@ pub(super) async fn explain(
     if totals[1] == 0.0 {
         return NullFitError::Separation { covariates: along };
     }
-    let levels = before.into_iter().zip(totals[3..].chunks(2));
-    let emptied = levels.filter(|(_, sites)| sites[0] > 0.0 && sites[1] == 0.0);
-    let mut covariates: Vec<String> = emptied.map(|(level, _)| level.name.clone()).collect();
+    let mut covariates = Vec::new();
+    let by_column = before.iter().zip(totals[3..].chunks(2 * LEVEL_CODES.len()));
+    for (index, (column, totals)) in by_column.enumerate() {
+        let mut codes = LEVEL_CODES.into_iter().zip(totals.chunks(2));
+        if let Some((code, _)) = codes.find(|(_, sites)| sites[0] > 0.0 && sites[1] == 0.0) {
+            separation.step.extend([index as f64, code]);
+            covariates.extend((code == 0.0).then(|| column.name.clone()));
+        }
+    }
     for name in along.iter().map(|name| covariate_of(name)) {
         if covariates.iter().all(|named| covariate_of(named) != name) {
             covariates.push(name.into());

@@ -228,9 +228,18 @@ impl SiteData {
     ) -> Result<Columns, String> {
         leave_out_separated(&mut columns);
         let covariates = columns.covariates.len();
+        let uncounted = match recipe.separations.is_empty() {
+            true => Vec::new(),
+            false => Vec::from_iter(columns.counted().into_iter().map(|is_counted| !is_counted)),
+        };
+        let everybody = || {
+            let model = recipe.model.with_shared_intercept();
+            self.complete_cases(&Recipe { model, ..recipe.clone() }, &uncounted)
+        };
         for SeparatedFit { conditioning_means, separation } in &recipe.separations {
             self.add_conditioning(recipe.model.analysis(), conditioning_means, &mut columns)?;
             separation.leave_out(&mut columns);
+            separation.leave_out_weightless(&mut columns, everybody)?;
             columns.covariates.truncate(covariates);
         }
         Ok(columns)
