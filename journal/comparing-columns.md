@@ -95,8 +95,13 @@ The first weights, in steps of five, missed five people in 600 beside four sites
 A ratio of the earliest to the latest time alone was rejected for the last class, since a cohort of 85-year-olds has 0.98. Far from zero needs 50 events, or a trial with few late events would count.
 
 **Trends outside the scan.** Trying every shared column would read thousands, and cases go with batches, arrays and years of recruitment in either direction.
-So the anchors are age, sex and up to fourteen positive measurements, which the sites choose by the hashes of their allowed columns' names. Gathering the names would have cost a round.
+So the anchors are age, sex, ten usual measurements and up to twelve other positive ones, which the sites choose by the hashes of their allowed columns' names. Gathering the names would have cost a round.
+With hashes alone, two more columns in a test's file displaced its BMI.
 Half of all sites must oppose a trend, and more anchors must be against the site than for it, since an anchor can be wrong too. A case-control cohort with chosen old controls and no other anchor has to confirm once.
 A trait that is mostly cases at one site now counts as reversible, since it passed beside sites that were all balanced.
 
-These limits are judgements, and were tried only on simulated cohorts.
+A ranked trait has no profile, and is always polled.
+
+Polls read only plain columns, since an analyst could vary an expression until an answer turned on one person's value.
+
+These limits are judgements, and were tried only on simulated cohorts. None of 126 dry runs was outvoted, of every trait of `cofit synth --preset borealis` and `diverse` at 30,000 people, with and without age and sex.

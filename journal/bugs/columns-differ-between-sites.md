@@ -11,6 +11,6 @@
 **Fix.** They [compare the columns](../comparing-columns.md) before the admission. A column that would look the same if it were reversed is judged by [its trends](../comparing-columns.md#trends), with the scan's columns or else [with others](../comparing-columns.md#polls).
 One that goes with nothing is byte for byte a sound column of other data, and is a [stated limit](../../docs/limits.md).
 
-**Cost.** An unusual cohort confirms its columns once. A scan with such a column takes one more round, and reads up to sixteen more columns.
+**Cost.** An unusual cohort confirms its columns once. A scan with such a column takes one more round, and reads up to 24 more columns.
 
 **Test.** `tests/e2e/test_differing_columns.py` and `tests/e2e/test_misread_columns.py`.

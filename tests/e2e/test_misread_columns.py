@@ -18,7 +18,7 @@ def add_codes(study):
     change = np.where(at_a & (answer == 2), -9, (10 * study.normal()).round())
     table["change"] = np.where(table.index % 50 == 0, np.nan, change)
     table["height"] = np.where(table.index.isin([5, 6]), 0, (170 + 9 * study.normal()).round(1))
-    table["children"] = random.poisson(np.where(at_a, 1.1, 0.7))
+    table["children"] = random.poisson(np.where(at_a, 1.1, 0.7)).clip(0, 6)
 
 
 def add_times(study):
@@ -103,6 +103,7 @@ def confirm(cluster, column):
         ("event --model cox --time in_ages", "the origin of in_ages"),
         ("ill", "the trend of ill with age"),
         ("fat", "the trend of fat with bmi"),
+        ("rint(fat)", "the trend of fat with bmi"),
         ("y --keep-if aspirin=0", "the trend of aspirin with sex=1"),
     ],
 )

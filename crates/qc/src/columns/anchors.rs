@@ -1,7 +1,7 @@
 //! Seeks a reversed column's trends outside its scan, with columns whose own direction is beyond doubt.
 //!
 //! Those *anchors* are age, sex and some measurements, such as height. The sites' files have different columns, so
-//! each site sorts its names into a few slots by their hashes. A slot is used if all sites that fill it have the same
+//! each site sorts its names into a few slots by their words or hashes. A slot is used if all sites that fill it have the same
 //! name there, which the sum of the hashes shows.
 
 use cofit_core::{Analysis, Digest};
@@ -18,9 +18,24 @@ use super::{OwnColumns, SiteBallots};
 use crate::is_sex_column;
 use crate::sex::words;
 
-/// The most anchors. Each costs a pass over a column.
-const SLOTS: usize = 16;
-/// Age and sex have slots of their own.
+/// The words in the names of the usual anchors, each of which has a slot of its own.
+const WORDS: [&str; 12] = [
+    "age",
+    "sex",
+    "height",
+    "weight",
+    "bmi",
+    "waist",
+    "sbp",
+    "ldl",
+    "hdl",
+    "glucose",
+    "hba",
+    "creatinine",
+];
+/// The number of slots for all other columns. Each costs a pass over one.
+const HASHED_SLOTS: usize = 12;
+const SLOTS: usize = WORDS.len() + HASHED_SLOTS;
 const AGE_SLOT: usize = 0;
 const SEX_SLOT: usize = 1;
 /// The low bits of a slot's total count the sites that fill it.
@@ -40,11 +55,13 @@ impl Candidates {
                 && !(is_principal_component(name) || names_origins(name));
             let [a, b, c, d, slot, ..] = Digest::of("cofit anchor of trends", name).0;
             let vote = 1 + (i64::from(u32::from_le_bytes([a, b, c, d])) << COUNT_BITS);
-            let (slot, rank) = match words(name).any(|it| it == "age") {
-                true => (AGE_SLOT, name.len()),
-                false if is_sex_column(name) => (SEX_SLOT, name.len()),
-                false => (SEX_SLOT + 1 + usize::from(slot) % (SLOTS - SEX_SLOT - 1), 0),
+            let has_word = |slot: &usize| match *slot {
+                SEX_SLOT => is_sex_column(name),
+                _ => words(name).any(|it| it == WORDS[*slot]),
             };
+            // The shortest name with a word is the likeliest to mean just that.
+            let named = (0..WORDS.len()).find(has_word).map(|slot| (slot, name.len()));
+            let (slot, rank) = named.unwrap_or((WORDS.len() + usize::from(slot) % HASHED_SLOTS, 0));
             is_usable.then_some((slot, rank, vote, name))
         }));
         ranked.sort_unstable();
@@ -137,7 +154,8 @@ impl AnchoredTrends {
         sites: usize,
     ) -> Self {
         let trend = |(slot, anchor): (usize, &Option<(String, Profile)>)| {
-            let anchor = anchor.clone().filter(|it| it.0 != column)?;
+            let anchor =
+                anchor.clone().filter(|it| it.0 != column && own.table.score(column).is_none())?;
             // Whether men or women are older depends on a cohort's design.
             if is_sex_column(column) && [AGE_SLOT, SEX_SLOT].contains(&slot) {
                 return None;

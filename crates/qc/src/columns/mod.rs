@@ -197,16 +197,17 @@ pub async fn compare_columns(
             let profile = columns.get(name).map(|it| &it.0);
             polls.push(Box::new(extra_codes::ExtraCodes::new(&own, name, profile, &usual)));
         }
-        if ballots.iter().any(|it| anchors::is_unsettled(name, it, &ballots, analysis)) {
-            reversible.push((name, profiles.len()));
+        let unsettled =
+            ballots.iter().filter(|it| anchors::is_unsettled(name, it, &ballots, analysis));
+        if let Some(is_judged) = unsettled.map(|it| it.0 == *own.site).max() {
+            reversible.push((name.as_str(), profiles.len(), is_judged));
         }
     }
+    reversible.extend(role::ranked_trait(analysis).map(|name| (name, ballots.len(), true)));
     outvote_trends(&ballots, &analysis.phenotype, &mut outvoted);
     let shared =
         if reversible.is_empty() { Vec::new() } else { candidates.shared(&own, of_anchors) };
-    for (name, sites) in reversible {
-        let mine = ballots.iter().find(|it| it.0 == *own.site);
-        let is_judged = mine.is_some_and(|it| anchors::is_unsettled(name, it, &ballots, analysis));
+    for (name, sites, is_judged) in reversible {
         let poll = anchors::AnchoredTrends::new(&own, name, &shared, sites);
         polls.push(Box::new(if is_judged { poll.judged(&confirmed) } else { poll }));
     }

@@ -91,3 +91,17 @@ fn unranked_columns<'a>(expression: &Expression<'a>) -> Vec<&'a str> {
         }
     }
 }
+
+/// Returns the column of an expression that reads only one. A poll asks about that, since an analyst could vary the
+/// expression until an answer turned on one person's value.
+pub(super) fn only_column(text: &str) -> Option<&str> {
+    let columns = Expression::parse(text).ok()?.columns();
+    columns.first().copied().filter(|first| columns.iter().all(|it| it == first))
+}
+
+/// Returns the column of a trait that is ranked. It has no profile, and looks the same if it is reversed.
+pub(super) fn ranked_trait(analysis: &Analysis) -> Option<&str> {
+    let is_ranked = analysis.options.rint_residuals
+        || Expression::parse(&analysis.phenotype).is_ok_and(|it| it.has_rint());
+    only_column(&analysis.phenotype).filter(|it| is_ranked && !is_principal_component(it))
+}

@@ -10,6 +10,7 @@ use cofit_core::Analysis;
 use super::OwnColumns;
 use super::poll::{Loss, Poll};
 use super::profile::{MIN_PEOPLE_OF_VALUE, Profile};
+use super::role::only_column;
 use super::vote::Difference;
 
 /// The years that times may be, and the factors by which they are written alone, as 202012 or as 20201231.
@@ -77,10 +78,14 @@ pub(super) struct TimeOrigin {
 }
 
 impl TimeOrigin {
+    /// Classifies this site's column `time`.
     pub(super) fn new(own: &OwnColumns, time: &str, analysis: &Analysis) -> Self {
-        let values =
-            |text| cofit_phenotypes::values(own.table, own.samples, text).unwrap_or_default();
-        let both = values(time).into_iter().zip(values(&analysis.phenotype));
+        let values = |name: Option<&str>| {
+            let columns = own.table.numbers(&[name?], own.samples).ok();
+            columns.and_then(|mut all| all.pop())
+        };
+        let [times, events] = [Some(time), only_column(&analysis.phenotype)].map(values);
+        let both = times.into_iter().flatten().zip(events.into_iter().flatten());
         let known = both.filter(|it| !(it.0 + it.1).is_nan());
         let events = known.clone().filter(|it| it.1 == 1.0).map(|it| it.0).collect();
         let own = Origin::of(known.map(|it| it.0).collect(), events);
