@@ -73,7 +73,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
 - [People who are at two sites count twice](people-at-two-sites.md)
-- [PLINK's -9 is read as a value where it could be one](plink-code-among-true-values.md)
 - [A power cut breaks the audit log for good](power-cut-breaks-audit-log.md)
 - [A primary that was away during a rebuild kept a withdrawn person's values](primary-keeps-withdrawn-values.md)
 - [A queued scan gave up over hung work that it did not need](queued-scan-gives-up-untried.md)
@@ -91,7 +90,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [`--same-people` misses zeros under a logarithm](same-people-misses-zeros.md)
 - [A score shows a withheld variant, or one genotype of a variant](score-shows-withheld-variant.md)
 - [A study can need a second approval](second-approval.md)
-- [A separated level stays in N at a site without cases](separated-level-stays-in-n.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
 - [Some scans cost more CPU with the shared pass](shared-pass-costs-more.md)
 - [A slow disk slows everybody](slow-disks.md)
@@ -111,7 +109,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A separator of thousands is a decimal mark if the file has no fractions](thousands-without-other-evidence.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
 - [Two conditioned rows can show one person's genotype at the conditioning variant](two-conditioned-rows.md)
-- [An id with two wrong letters passes in a note or as an FID](two-wrong-letters-pass.md)
 - [A coordinator that withholds the last freeze can obtain a site's sums at its reversed variants](withheld-freeze-shows-reversed-part.md)
 
 ## Limits
@@ -709,6 +706,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A pid file begins with spaces](pid-file-begins-with-spaces.md)
 - [A plan published a total of the secure sum as it was](plan-shows-a-total.md)
 - [A scan that 0.5.0 had begun went on without the new checks](plans-of-last-release-go-on.md)
+- [PLINK's -9 is read as a value where it could be one](plink-code-among-true-values.md)
 - [PLINK forces REF without a trace, and flipped A/T and C/G SNPs are used](plink-forces-ref-without-trace.md)
 - [plink2's missing category becomes a level](plink-none-is-a-level.md)
 - [A polygenic scan made no progress while sites kept restarting](polygenic-plan-starts-over.md)
@@ -900,6 +898,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A second probe on the other strand is subtracted as a third allele](second-probe-spoils-snp.md)
 - [A second record in one file does not fill the first one's missing calls](second-record-calls-lost.md)
 - [A region of a panel can be released twice](second-release-of-region.md)
+- [A separated level stays in N at a site without cases](separated-level-stays-in-n.md)
 - [The null fit missed separation](separation-missed.md)
 - [A scan fails if its separation needs a site covariate's code](separation-needs-coded-covariate.md)
 - [A set of people that was approved in a score's fit counted as having no variants](set-approved-for-score.md)
@@ -1038,6 +1037,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Two sites may supply nearly all of a covariate](two-sites-share-covariate.md)
 - [The outlier check skips columns with two values](two-valued-outlier.md)
 - [A sound site said that its disk was full when a coordinator died](two-writes-share-temporary-file.md)
+- [An id with two wrong letters passes in a note or as an FID](two-wrong-letters-pass.md)
 - [Under a list that is not anchored, an insertion can be read as the listed deletion](unanchored-list-takes-mirror.md)
 - [Under a T2T list that is not anchored, the second pseudoautosomal region counts as X](unanchored-t2t-second-region.md)
 - [A worker's replies had no bound, and could block its site](unbounded-worker-replies.md)

@@ -33,6 +33,9 @@ const MIN_EXCESS_Z: f64 = 3.5;
 const MAX_CURVATURE: f64 = 1.1;
 /// Any other number may be a code if it is the column's least or greatest, and is zero or occurs this often.
 const MIN_END_COUNT: usize = 2;
+/// If only so many people have it, it needs this wider gap, since an assay's true zero can lie two deviations out.
+const FEW_AT_END: usize = 2;
+const MIN_GAP_DEVIATIONS_OF_FEW: f64 = 3.0;
 /// At most one value in this many has it. The comparison between sites sees commoner ones, which are often true.
 const MIN_VALUES_PER_END: usize = 50;
 /// It must lie beyond the others by the span of the nearest this many distinct ones, so that a long tail has none.
@@ -64,7 +67,9 @@ fn detached_end(values: &[f64], sign: f64) -> Option<f64> {
     others.sort_unstable_by(|a, b| b.total_cmp(a));
     others.dedup();
     let (gap, span) = (end - others[0], others[0] - others.get(TAIL_VALUES)?);
-    (gap >= (MIN_GAP_DEVIATIONS * deviation).max(span)).then_some(sign * end)
+    let deviations =
+        if count > FEW_AT_END { MIN_GAP_DEVIATIONS } else { MIN_GAP_DEVIATIONS_OF_FEW };
+    (gap >= (deviations * deviation).max(span)).then_some(sign * end)
 }
 
 fn standard_deviation(values: &[f64]) -> f64 {

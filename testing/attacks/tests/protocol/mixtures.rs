@@ -74,8 +74,8 @@ fn a_rerun_keeps_a_linear_model_where_the_trait_is_only_zero_or_one() {
     run(None, async {
         let (mut attacker, _, freeze) = MaliciousCoordinator::frozen().await;
         for site in &SITES[3..] {
-            // Some keep their 1, or the comparison of columns would stop the scan.
-            attacker.testbed.write_phenotypes(site, |text| text.replacen("\t1\n", "\t2.5\n", 6));
+            // With five such people, the comparison of columns would stop the scan for an extra code.
+            attacker.testbed.write_phenotypes(site, |text| text.replacen("\t1\n", "\t2.5\n", 4));
         }
         // Only during the first plan does a dictionary make the trait a quantity at the other sites.
         let dictionaries = SITES.map(|site| attacker.testbed.path(site, "dictionary.tsv"));
