@@ -1,5 +1,8 @@
 //! The innermost loop of the product: a few columns times a few registers of variants, over one block.
 
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::compiler_fence;
+
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 
 use super::columns::{BLOCK, Precision};
@@ -9,8 +12,11 @@ use crate::simd::register::{Register, prefetch_line, prefetch_near};
 pub(super) const MAX_PANEL_COLUMNS: usize = 6;
 /// The most registers of variants that a panel is multiplied by at once.
 pub(super) const MAX_STRIP_REGISTERS: usize = 4;
-/// The number of addresses from which a panel prefetches, one in each step.
+/// The number of addresses from which a panel prefetches, two in each turn.
 pub(super) const PREFETCH_STREAMS: usize = 8;
+/// The number of steps in one *turn* of a loop. Beside a busy hyperthread, every instruction takes time from the
+/// products, so these share their prefetches and their counting.
+const TURN_STEPS: usize = 4;
 
 /// Repeats `$body` with the constant `$index` from 0 to below `$count`, which is at most 6. The compiler
 /// does not always unroll a loop early enough to keep the sums in registers.
@@ -60,27 +66,38 @@ impl<O: Operand, const C: usize> Panel<'_, O, C> {
                 unrolled!(c < C, values[c] = &values[c][..O::STEPS]);
                 for part in 0..O::STEPS / O::STEPS_PER_SUM {
                     let mut partial = [[[V::zeroed(); 2]; K]; C];
-                    for step in (0..O::STEPS_PER_SUM).map(|step| part * O::STEPS_PER_SUM + step) {
-                        let stream = self.upcoming[step % PREFETCH_STREAMS];
-                        prefetch_line(stream, step * size_of::<O::Item>());
-                        // With narrower registers the loop has no room for another instruction.
-                        if V::MULTIPLIES_BYTES {
-                            prefetch_near(later_sums, step * size_of::<V>() * 64 / O::STEPS);
-                        }
-                        let mut loaded = [[V::zeroed(); 2]; K];
-                        unrolled!(k < K, loaded[k] = O::load(&planes[k][step]));
-                        unrolled!(c < C, {
-                            let value = O::splat(values[c][step]);
-                            unrolled!(
-                                k < K,
-                                partial[c][k] = O::add(partial[c][k], loaded[k], value)
-                            );
+                    let turns = O::STEPS_PER_SUM / TURN_STEPS;
+                    for turn in (0..turns).map(|turn| part * turns + turn) {
+                        self.prefetch(turn, later_sums);
+                        unrolled!(step < TURN_STEPS, {
+                            // The compiler would otherwise load later steps early, and run out of registers.
+                            compiler_fence(SeqCst);
+                            let (step, mut loaded) =
+                                (turn * TURN_STEPS + step, [[V::zeroed(); 2]; K]);
+                            unrolled!(k < K, loaded[k] = O::load(&planes[k][step]));
+                            unrolled!(c < C, {
+                                let value = O::splat(values[c][step]);
+                                unrolled!(
+                                    k < K,
+                                    partial[c][k] = O::add(partial[c][k], loaded[k], value)
+                                );
+                            });
                         });
                     }
                     add_block_sums::<V, O, C, K>(partial, self.steps, (sums, column_stride));
                 }
             },
         );
+    }
+
+    /// Prefetches one turn's share of a later panel's columns, and of 64 registers of sums.
+    #[inline(always)]
+    fn prefetch<V: Register>(&self, turn: usize, later_sums: *const V) {
+        for stream in self.upcoming.as_chunks::<2>().0[turn % (PREFETCH_STREAMS / 2)] {
+            prefetch_line(stream, turn * TURN_STEPS * size_of::<O::Item>());
+        }
+        let bytes = TURN_STEPS * size_of::<V>() * 64 / O::STEPS;
+        unrolled!(line < bytes.div_ceil(64), prefetch_near(later_sums, turn * bytes + 64 * line));
     }
 
     /// Returns each column's product of its block's two halves. They must be words.
@@ -123,21 +140,22 @@ impl<O: Operand, const C: usize> Panel<'_, O, C> {
                     let of_column = V::splat(of_columns[c] as u32);
                     unrolled!(k < K, partial[c][k][0] = of_planes[k].add_i32(of_column));
                 });
-                for step in 0..O::STEPS / 2 {
-                    let (stream, later) =
-                        (self.upcoming[step % PREFETCH_STREAMS], step + O::STEPS / 2);
-                    prefetch_line(stream, 2 * step * size_of::<O::Item>());
-                    prefetch_near(later_sums, step * size_of::<V>());
-                    let mut loaded = [[V::zeroed(); 2]; K];
-                    unrolled!(k < K, loaded[k] = [planes[k][step], planes[k][later]]);
-                    unrolled!(c < C, {
-                        let b: [V; 2] = [O::splat(values[c][step]), O::splat(values[c][later])];
-                        unrolled!(k < K, {
-                            let (sum, a) = (&mut partial[c][k][0], loaded[k]);
-                            *sum = match c < winograd_columns(C) {
-                                true => sum.dot_words(a[0].sub_i16(b[1]), b[0].sub_i16(a[1])),
-                                false => sum.dot_words(a[0], b[0]).dot_words(a[1], b[1]),
-                            };
+                for turn in 0..O::STEPS / TURN_STEPS {
+                    self.prefetch(turn, later_sums);
+                    unrolled!(step < TURN_STEPS / 2, {
+                        let (step, mut loaded) =
+                            (turn * TURN_STEPS / 2 + step, [[V::zeroed(); 2]; K]);
+                        let later = step + O::STEPS / 2;
+                        unrolled!(k < K, loaded[k] = [planes[k][step], planes[k][later]]);
+                        unrolled!(c < C, {
+                            let b: [V; 2] = [O::splat(values[c][step]), O::splat(values[c][later])];
+                            unrolled!(k < K, {
+                                let (sum, a) = (&mut partial[c][k][0], loaded[k]);
+                                *sum = match c < winograd_columns(C) {
+                                    true => sum.dot_words(a[0].sub_i16(b[1]), b[0].sub_i16(a[1])),
+                                    false => sum.dot_words(a[0], b[0]).dot_words(a[1], b[1]),
+                                };
+                            });
                         });
                     });
                 }
