@@ -37,6 +37,10 @@ def cpu_s(pid: int) -> float:
     return time.clock_gettime(~pid << 3 | 2)  # Linux's clock of a process's processor time.
 
 
+def peak_mb(pid: int) -> int:
+    return int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) // 1000
+
+
 class Quota(threading.Thread):
     """Stops a process for two turns in three, and in the third once it has computed for `share` of
     a turn. So other load on the machine hardly slows it further."""
@@ -98,6 +102,8 @@ def measure(bundle: Bundle, pids: list[int], options: argparse.Namespace) -> Non
     print(
         f"the last row after {history[-1][0]:.1f} s; {len(pids)} slow workers took {used_s:.1f} s"
     )
+    gateways = [node for node in bundle.nodes if node["role"] == "gateway"]
+    print("the gateways peaked at", *(peak_mb(bundle.pid(node)) for node in gateways), "MB")
     print_jobs(bundle.state / "site01-gateway/audit.open")
     checks.sample(bundle.folder, "week-own", "disease", options.folder, REFITTED_ROWS)
 
@@ -116,9 +122,11 @@ def main() -> None:
         "--restart-at", type=float, default=0.3, help="the share of the rows that is published then"
     )
     add("--away-s", type=float, default=3, help="how long that node is down")
+    add("--round-trip-s", default="0.08")
     options = parser.parse_args()
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    links = subprocess.Popen([sys.executable, Path(__file__).with_name("wide_area.py"), str(PORT)])
+    words = [str(PORT), f"--round-trip-s={options.round_trip_s}"]
+    links = subprocess.Popen([sys.executable, Path(__file__).with_name("wide_area.py"), *words])
     bundle, quotas = lay_out(options), []
     try:
         for address in (FAR_ADDRESS, ADDRESS):

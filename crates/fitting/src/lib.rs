@@ -9,6 +9,7 @@
 //! only as a [`JobLink`](rounds::JobLink).
 
 mod boxed_sum;
+pub mod first_read_turns;
 pub mod job_stage;
 pub mod rounds;
 pub mod row_memory;

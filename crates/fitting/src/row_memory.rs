@@ -5,16 +5,18 @@
 //! So a job reserves the memory when it asks the workers for the sums.
 //!
 //! A job that finds no room says so, and the coordinator starts it again later or in smaller parts. It must
-//! not wait for room, since two jobs could then wait for each other at different sites.
+//! not wait for room, since two jobs could then wait for each other at different sites. It waits only for
+//! [its turn](crate::first_read_turns).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use cofit_protocol::room::RowRoom;
 use cofit_protocol::site::Reply;
-use cofit_regression::{GroupWorkers, Partials, Task};
+use cofit_regression::{GroupWorkers, Partials, Task, Work};
 use cofit_transport::{Reservation, Sender};
 
+use crate::first_read_turns::{FirstReadTurn, FirstReadTurns};
 use crate::rounds::JobLink;
 use crate::worker_pool::SharedModel;
 
@@ -36,12 +38,15 @@ const FINISHED_ROW_BYTES: usize = 96;
 pub struct RowBudget {
     max_bytes: usize,
     used_bytes: AtomicUsize,
+    /// The order in which the jobs of a first pass take that memory.
+    pub turns: FirstReadTurns,
 }
 
 impl RowBudget {
     /// Gives rows half of `peer_memory_bytes`. Models, messages and cached sums take the rest.
     pub fn new(peer_memory_bytes: usize) -> Self {
-        Self { max_bytes: MIN_BUDGET_BYTES.max(peer_memory_bytes / 2), used_bytes: 0.into() }
+        let (used_bytes, turns) = Default::default();
+        Self { max_bytes: MIN_BUDGET_BYTES.max(peer_memory_bytes / 2), used_bytes, turns }
     }
 
     /// Raises a job's reservation from `held` to `needed` bytes, and returns whether there was room.
@@ -74,6 +79,7 @@ pub struct BatchMemory {
     reserved_bytes: usize,
     on_link: Option<Reservation>,
     has_few_rows_left: bool,
+    turn: Option<FirstReadTurn>,
 }
 
 struct MemberMemory {
@@ -83,16 +89,27 @@ struct MemberMemory {
 }
 
 impl BatchMemory {
-    /// Starts the reservations of a job whose members have these numbers of `rows`.
+    /// Starts the reservations of a job whose members have these numbers of `rows`. Its first reads wait
+    /// for its `turn`, if it has one.
     pub fn new(
         budget: Arc<RowBudget>,
         job: Arc<dyn JobLink>,
         rows: impl Iterator<Item = u64>,
+        turn: Option<FirstReadTurn>,
     ) -> Self {
         let members = Vec::from_iter(rows.map(|rows| MemberMemory { rows, bytes: 0 }));
         let all: u64 = members.iter().map(|member| member.rows).sum();
         let on_link = Some(job.reserve(ROW_STATE_BYTES * all as usize));
-        Self { budget, job, members, reserved_bytes: 0, on_link, has_few_rows_left: false }
+        Self { budget, job, members, reserved_bytes: 0, on_link, has_few_rows_left: false, turn }
+    }
+
+    /// Waits until the job may take its first reads. The site is not to blame for that time.
+    async fn wait_for_turn(&self) {
+        if let Some(turn) = self.turn.as_ref().filter(|turn| !turn.is_due()) {
+            self.job.reply(Reply::AwaitsOthers(true));
+            turn.until_due().await;
+            self.job.reply(Reply::AwaitsOthers(false));
+        }
     }
 
     /// Reserves what some members need for their next round, by their index in the job. If there is no
@@ -124,7 +141,7 @@ impl BatchMemory {
         let kept = self.members.iter().map(|member| member.bytes).sum();
         self.budget.used_bytes.fetch_sub(self.reserved_bytes - kept, Relaxed);
         (self.reserved_bytes, self.has_few_rows_left) = (kept, true);
-        drop(self.on_link.take());
+        drop((self.on_link.take(), self.turn.take()));
         self.on_link = Some(self.job.reserve(FINISHED_ROW_BYTES * all as usize));
         self.job.reply(Reply::FewRowsLeft);
     }
@@ -155,7 +172,12 @@ impl<W: GroupWorkers> GroupWorkers for WorkersWithinMemory<'_, W> {
             bytes[*member] += task.fit_bytes(self.models[*member].model.shape());
         }
         match self.memory {
-            RowMemory::Batch(job) => job.reserve(self.indices.iter().copied().zip(bytes)).await,
+            RowMemory::Batch(job) => {
+                if tasks.iter().any(|(_, task)| matches!(task.work(), Work::Expand(_))) {
+                    job.wait_for_turn().await;
+                }
+                job.reserve(self.indices.iter().copied().zip(bytes)).await
+            }
             RowMemory::Link(link, reservation) => {
                 drop(reservation.take());
                 *reservation = Some(link.reserve(bytes.iter().sum()));

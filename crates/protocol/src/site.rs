@@ -344,7 +344,7 @@ pub enum Reply {
     /// them.
     DeclinedMembers(Vec<(usize, DeclineReason)>),
     /// Whether the job now waits for the site's history, while the job that holds it waits for other
-    /// sites. That time does not count towards the site's timeout.
+    /// sites, or whether a batch job waits for older ones. That time does not count towards the site's timeout.
     AwaitsOthers(bool),
     /// The job was getting no totals, and the site has let another use its history. The job should
     /// start again, and the site is not at fault.

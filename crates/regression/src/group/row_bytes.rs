@@ -4,9 +4,9 @@ use cofit_core::Firth;
 
 use crate::{IterationBudget, NullModel};
 
-/// A shorter row counts as this long, since the coordinator's window also bounds the memory of a row's sums
-/// over the site's own columns.
-const MIN_ROW_BYTES: usize = 60;
+/// A shorter row counts as this long, since the coordinator's window also bounds the number of rows that a gateway
+/// holds.
+const MIN_ROW_BYTES: usize = 40;
 
 impl NullModel {
     /// Returns roughly how many bytes a site uploads for one row: in all of the short rounds together,

@@ -22,8 +22,9 @@ const RESTART_RECOVERY_TIME: Duration = Duration::from_secs(60);
 /// The restarts of jobs within this time have one cause. They all follow the closing of one link.
 const FAULT_DURATION: Duration = Duration::from_millis(500);
 
-/// No job starts while each site is expected to upload this much for those in flight. That is about a
-/// hundred batches of thirty scans, or 1.7 million rows, for which a gateway needs about 1.7 GB.
+/// No job starts while each site is expected to upload this much for those in flight. That is at most 2.5
+/// million rows, or 160 batches of thirty scans. Finishing jobs count for less, so more rows than that are open.
+/// A gateway lets only the oldest 1.4 million take the memory of a first read.
 pub(super) const MAX_BYTES_IN_FLIGHT: usize = 96 << 20;
 /// The factor by which uploads are taken to exceed their estimate, until some have been seen. A small
 /// cohort's rows need more rounds: thirty scans of 20,000 people sent 4.5 times the estimate.

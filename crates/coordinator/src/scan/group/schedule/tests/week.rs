@@ -20,6 +20,10 @@ const VISITS: [(f64, u32, f64); 4] =
 const HARD_STEP: (f64, u32, f64) = (0.002, 3, 0.0);
 const HARD_STEPS: usize = 10;
 const ROUND_S: f64 = 0.085;
+/// A round took this long at full size, at the highest rates.
+const BUSY_ROUND_S: f64 = 0.39;
+/// A gateway lets a job take its first reads once the older ones have fewer unfinished rows than this.
+const MAX_OLDER_ROWS: f64 = 1.4e6;
 /// What a byte of each site takes on that site's link and, there and back, on the coordinator's.
 const BYTE_S: f64 = 8.0 / 100e6 + 2.0 * 14.0 * 8.0 / 1e9;
 /// One variant in this many is deferred, in one scan in five.
@@ -55,7 +59,10 @@ struct Week {
     events: BinaryHeap<Reverse<(Duration, Event)>>,
     jobs: BTreeMap<JobSerial, RunningJob>,
     workers: BTreeMap<u32, Worker>,
+    /// The jobs that wait for their turn at the first reads.
+    waiting_to_read: BTreeSet<JobSerial>,
     reports_few_rows_left: bool,
+    round_s: f64,
     /// The time and the number of rows of each commit.
     commits: Vec<(Duration, u64)>,
     open_scans: u64,
@@ -79,7 +86,7 @@ impl Week {
             schedule.reserve(id, pass_key("analyst"));
             schedule.join(
                 id,
-                ScanWork { row_bytes: Box::new(|_| 60), ..whole_batches(0..batches) },
+                ScanWork { row_bytes: Box::new(|_| 40), ..whole_batches(0..batches) },
                 start,
             );
         }
@@ -90,7 +97,9 @@ impl Week {
             events: [Reverse((Duration::ZERO, Event::Tick))].into(),
             jobs: BTreeMap::new(),
             workers: BTreeMap::new(),
+            waiting_to_read: BTreeSet::new(),
             reports_few_rows_left: true,
+            round_s: ROUND_S,
             commits: Vec::new(),
             open_scans: scans,
         }
@@ -109,6 +118,10 @@ impl Week {
                 Event::Step(job) => self.step(job),
                 Event::Answer(worker) => self.answer(worker),
                 Event::Tick => self.after(0.5, Event::Tick),
+            }
+            while let Some(&job) = self.waiting_to_read.first().filter(|&&job| self.may_read(job)) {
+                self.waiting_to_read.remove(&job);
+                self.step(job);
             }
             while let Some(action) = self.schedule.poll(self.start + now) {
                 self.act(action);
@@ -137,7 +150,18 @@ impl Week {
         }
     }
 
+    fn may_read(&self, serial: JobSerial) -> bool {
+        let older = self.jobs.range(..serial).map(|(_, job)| job);
+        let unfinished = older.filter(|job| job.is_first_pass && job.visits < VISITS.len());
+        unfinished.flat_map(|job| job.rows_by_chunk.values()).sum::<f64>() < MAX_OLDER_ROWS
+    }
+
     fn step(&mut self, serial: JobSerial) {
+        let job = &self.jobs[&serial];
+        if job.is_first_pass && job.visits == 1 && !self.may_read(serial) {
+            self.waiting_to_read.insert(serial);
+            return;
+        }
         let job = self.jobs.get_mut(&serial).unwrap();
         if job.visits == VISITS.len() + HARD_STEPS {
             return self.commit(serial);
@@ -181,7 +205,7 @@ impl Week {
                 (job.visit(), job.rows_by_chunk.values().sum::<f64>());
             job.visits += 1;
             self.after(
-                f64::from(rounds) * ROUND_S + rows * row_bytes * BYTE_S,
+                f64::from(rounds) * self.round_s + rows * row_bytes * BYTE_S,
                 Event::Step(serial),
             );
         }
@@ -209,14 +233,23 @@ const BATCHES: u32 = 4000;
 const ROWS: u64 = SCANS * (BATCHES * BATCH_VARIANTS) as u64;
 
 #[test]
-fn the_window_carries_200_000_rows_a_second_only_if_finishing_jobs_give_back_their_share() {
+fn the_window_carries_215_000_rows_a_second_only_if_finishing_jobs_give_back_their_share() {
     let [with, without] = [true, false].map(|reports_few_rows_left| {
         let mut week = Week { reports_few_rows_left, ..Week::new(BATCHES) };
         week.run_until(200);
         week.rows_within(50..200) / 150
     });
     println!("{with} rows a second, and {without} without giving back");
-    assert!(with > 200_000 && without < 200_000, "{with}, {without}");
+    assert!(with > 215_000 && without < 215_000, "{with}, {without}");
+}
+
+#[test]
+fn the_window_carries_180_000_rows_a_second_over_busy_links() {
+    let mut week = Week { round_s: BUSY_ROUND_S, ..Week::new(BATCHES) };
+    week.run_until(200);
+    let rate = week.rows_within(80..200) / 120;
+    println!("{rate} rows a second");
+    assert!(rate > 180_000, "{rate}");
 }
 
 #[test]
