@@ -82,6 +82,7 @@ def test_a_second_plan_has_the_model_and_the_data_of_the_first(tmp_path, policy,
     with Cluster(data, tmp_path / "state", SMALL_GROUPS, policy=policy) as cluster:
         present, away = cluster.status()["groups"]
         add_columns(cluster, present)
+        cluster.confirm_columns(OTHERS["linear"].split())
         cluster.kill(f"{away[0]}-gateway")
         models = {**EDITED, **OTHERS}
         scans = {name: cluster.submit(*model.split(), *REDUCE) for name, model in models.items()}
