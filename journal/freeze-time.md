@@ -38,3 +38,33 @@ One machine has no delay between a gateway and its workers, so these runs do not
 
 A second model got the same stored patterns from both programs, also with uneven shards and with workers that were killed or paused. None of its freezes set a variant aside.
 It found that the gateway could now hold the patterns of 1,024 chunks, and estimated 2.8 GB for 212,000 people with a tenth of their calls missing. That is 256 chunks again, as it was before. The full-size freeze was timed with 1,024.
+
+## Overlapping the steps
+
+**The problem.** Nine million variants still took four minutes. At full size, 2.5 million took 7 s for the list, 17 for the census, 25 for the votes and 13 for the patterns, one after the other.
+The census and the votes waited for the smallest site's only worker, and the patterns for the largest gateway. A pass for checksums had been added since, at every site with an outvoted variant.
+
+| change | why it helps |
+|---|---|
+| The first pass starts at once, and the census follows it block by block. | Reading the list's file twice, the history and the census's rounds all happen while the workers read. |
+| The first pass brings the checksums. | It is one pass fewer, for 8 bytes a variant on the gateway's disk. |
+| The patterns follow the vote, 2,048 chunks at a time, and are saved as a step. | The largest gateway merges while the smallest worker measures. The records should still be in the page cache. |
+| A small store answers up to 16 queries in one run. | A query cost about 100 µs in waking threads and sending packets. |
+| All slices' linkage is measured at once in vectors, and the whole sample's counts are their sums. | It takes under half of the bit counts, and a sixth for variants without missing calls. |
+| The search for reversals works in place and in vectors. | It copied 6 KB for each variant and pass. |
+| The list's Merkle tree is hashed on all cores. | The analyst, the coordinator and the gateways each hashed it on one. |
+
+The earlier table rejects finding patterns during the votes, since they must leave out what is set aside. But that is known block by block: it is the outvoted variants at a site without rows, and otherwise
+follows from the checksums. The search is used only if its chunks prove to be exactly the final ones, so a wrong guess costs only time.
+
+These are CPU seconds for 300,000 variants at three sites, in turns on a very busy machine, with each worker held to one core. The patterns were the same in all runs.
+
+| | workers of 5,100, 2,400 and 1,500 people | their gateways |
+|---|---|---|
+| before | 3.14, 2.86, 2.58; 2.88, 2.62, 2.33 | 2.91, 2.69, 4.46; 2.62, 2.55, 4.25 |
+| all but the runs of queries | 2.83, 2.14, 1.86; 2.39, 2.09, 2.06; 2.40, 2.09, 1.97 | 2.28, 2.20, 2.93; 2.07, 2.05, 2.93; 2.10, 2.03, 2.93 |
+| **all** | 2.00, 1.52, 1.37; 1.93, 1.57, 1.32; 1.74, 1.45, 1.23 | 1.87, 1.76, 2.60; 1.75, 1.75, 2.59; 1.79, 1.78, 2.61 |
+
+The old and the new search gave the same bits on 300 random stretches. A test compares the linkage with a plain computation.
+
+**The gateway is sent no less.** Which of a chunk's patterns are chance depends on all the chunks before it, so leaving any out would change the greedy merge, and with it the rules for rows. Lists of people already take about a byte each.

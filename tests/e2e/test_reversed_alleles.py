@@ -15,7 +15,7 @@ from scipy.special import expit, logit
 from scipy.stats import norm
 
 from .browser import fetch, sign_in
-from .cluster import NO_ADMISSION, Cluster, Failed, cofit, until
+from .cluster import NO_ADMISSION, SMALL_GROUPS, Cluster, Failed, cofit, until
 from .cohorts import declare, plink2
 from .same_fit import assert_same_fit
 
@@ -94,6 +94,21 @@ def assert_missing_at_a(study, cluster):
     assert not study.first_wrong(rows)
     assert len(notices) == 1 and notices[0].startswith(NOTICE) and "qc --reversed" in notices[0]
     assert listed(cluster, "a") == list(map(variant_id, REVERSED))
+
+
+def test_patterns_that_are_found_during_the_vote_leave_out_the_reversed_variants(start, tmp_path):
+    study = linked_study(tmp_path)
+    for variant in [*REVERSED, *VARIANTS[::50]]:
+        study.dosages[variant][np.flatnonzero(study.at("a"))[:40]] = np.nan
+    cluster = start(write_reversed(study), SMALL_GROUPS)
+    assert listed(cluster, "a") == list(map(variant_id, REVERSED))
+    saved = cluster.state / "state/a-gateway/missing-calls"
+    during_the_vote = saved.read_bytes()
+    cluster.down()
+    saved.unlink()
+    cluster.up()
+    scanned(cluster)
+    assert saved.read_bytes() == during_the_vote
 
 
 def test_each_row_says_whose_dosages_it_ignores(start, tmp_path):

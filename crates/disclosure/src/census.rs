@@ -13,8 +13,6 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use crate::counts::{Counts, count_sites};
 use crate::{Consortium, MIN_SITES};
 
-/// How many variants are counted together, which bounds the memory.
-const BLOCK_VARIANTS: usize = 1 << 20;
 /// The largest census that is decoded, which has room for 150 million variants.
 const MAX_DECODED_BYTES: u64 = 450 << 20;
 
@@ -310,19 +308,44 @@ pub async fn take_census(
     variants: &[VariantCounts],
     sum: &mut impl SecureSum,
 ) -> Census {
-    let is_gated = consortium.rules.min_carriers > 0;
-    let min_sites = if is_gated { MIN_SITES } else { 1 };
-    let carries = |counts: &VariantCounts| counts.present && (counts.carriers > 0 || !is_gated);
-    let mut tables = Tables { sites: sum.site_count() as u32, ..Tables::default() };
-    let (mut numbers, mut spare_sites) = (BTreeMap::new(), Vec::new());
-    for block in variants.chunks(BLOCK_VARIANTS) {
+    let mut census = PartialCensus::default();
+    for block in variants.chunks(PartialCensus::BLOCK_VARIANTS) {
+        census.add(consortium, block, sum).await;
+    }
+    census.finish(sum.site_count())
+}
+
+/// The [census](take_census) of a list's first variants, so that a site can begin before it has counted them all.
+#[derive(Default)]
+pub struct PartialCensus {
+    tables: Tables,
+    numbers: BTreeMap<Vec<u8>, u16>,
+    spare_sites: Vec<[u8; 2]>,
+}
+
+impl PartialCensus {
+    /// The most variants of one block, which bounds the size of a round.
+    pub const BLOCK_VARIANTS: usize = 1 << 20;
+
+    /// Takes the census of the next `block` of variants. All sites must give the same blocks.
+    pub async fn add(
+        &mut self,
+        consortium: &Consortium<'_>,
+        block: &[VariantCounts],
+        sum: &mut impl SecureSum,
+    ) {
+        let is_gated = consortium.rules.min_carriers > 0;
+        let min_sites = if is_gated { MIN_SITES } else { 1 };
+        let carries = |counts: &VariantCounts| counts.present && (counts.carriers > 0 || !is_gated);
+        let Self { tables, numbers, spare_sites } = self;
+        tables.sites = sum.site_count() as u32;
         let mut codes = vec![CLOSED; block.len()];
         let carried_at = count_sites(block.iter().map(carries).collect(), sum).await;
         let mut open: Vec<usize> =
             (0..block.len()).filter(|&v| carried_at[v] >= min_sites).collect();
         let holders = find_holders(&open, block, sum).await;
         for (&variant, holders) in open.iter().zip(holders.chunks(sum.site_count().div_ceil(8))) {
-            codes[variant] = tables.code_of(holders, &mut numbers);
+            codes[variant] = tables.code_of(holders, numbers);
         }
         let above =
             |count: usize, least: usize| count.saturating_sub(least).min(u8::MAX.into()) as u8;
@@ -343,7 +366,12 @@ pub async fn take_census(
         tables.codes.extend(codes.iter().flat_map(|code| code.to_le_bytes()));
         spare_sites.extend(spare);
     }
-    Census { eligibility: VariantEligibility::pack(tables), spare_sites }
+
+    /// Ends the census of so many `sites`.
+    pub fn finish(self, sites: usize) -> Census {
+        let tables = Tables { sites: sites as u32, ..self.tables };
+        Census { eligibility: VariantEligibility::pack(tables), spare_sites: self.spare_sites }
+    }
 }
 
 /// Returns one bit for each site and `open` variant, which is set if the site holds the variant.

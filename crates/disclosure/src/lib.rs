@@ -29,7 +29,9 @@ mod counts;
 mod groups;
 mod missing_calls;
 
-pub use census::{Census, HolderSet, VariantCounts, VariantEligibility, take_census};
+pub use census::{
+    Census, HolderSet, PartialCensus, VariantCounts, VariantEligibility, take_census,
+};
 pub use groups::{
     PrivacyGroupError, check_groups, dominates, form_groups, is_union_of_groups, merge_smallest,
     most_groups,

@@ -2,6 +2,7 @@
 //! and repairs a chunk that cannot be read.
 
 mod idle_time;
+mod query_runs;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -52,6 +53,7 @@ pub(crate) struct WorkerContext {
     look_ups: Lane,
     /// So do the last few rows of the long scans' jobs.
     few_rows: Lane,
+    queries: query_runs::QueryQueue,
     chunk_cache: Mutex<ChunkCache>,
     /// Locks striped by chunk number, so that concurrent requests for one chunk wait for one read.
     read_locks: Vec<tokio::sync::Mutex<()>>,
@@ -105,6 +107,7 @@ impl WorkerContext {
             bulk: Lane::new(Rank::Bulk, threads),
             look_ups: Lane::new(Rank::LookUp, threads),
             few_rows: Lane::new(Rank::FewRows, threads),
+            queries: Default::default(),
             chunk_cache: ChunkCache::new(threads as usize, memory.limit_bytes).into(),
             read_locks: (0..READ_LOCK_STRIPES).map(|_| Default::default()).collect(),
             read_ahead,
@@ -232,6 +235,11 @@ impl WorkerContext {
         chunk: PinnedChunk,
         query: ChunkQuery,
     ) -> Result<Vec<TaskOutput>, BoxError> {
+        if let ChunkQuery::Summary { .. } | ChunkQuery::Linkage(_) | ChunkQuery::MissingCalls =
+            query
+        {
+            return Ok(vec![self.answer_in_run(chunk, query).await?]);
+        }
         let _permit = self.bulk.thread_permits.acquire_many(query.computes().into()).await?;
         let bytes = query.working_bytes(self.store_size, self.source.store.inventory().variants);
         let (context, reservation) =

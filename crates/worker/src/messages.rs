@@ -269,14 +269,24 @@ impl WorkerResponse {
     }
 }
 
+/// What a [`ChunkQuery::Summary`] finds of one variant.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct VariantDescription {
+    /// Its counts.
+    pub summary: VariantSummary,
+    /// Its frequency, unless it has too few calls.
+    pub frequency: Option<RoughFrequency>,
+    /// The checksum of its dosages, unless the site lacks it.
+    pub checksum: Option<[u8; 8]>,
+}
+
 /// The result of one task or query.
 #[derive(Serialize, Deserialize)]
 pub enum TaskOutput {
     /// The partial sums of a [`FitTask`].
     Partials(Partials),
-    /// The answer to [`ChunkQuery::Summary`], with one entry for each variant. One with too few calls has no
-    /// frequency.
-    Summary(Vec<(VariantSummary, Option<RoughFrequency>)>),
+    /// The answer to [`ChunkQuery::Summary`], with one entry for each variant.
+    Summary(Vec<VariantDescription>),
     /// The answer to [`ChunkQuery::Checksums`], with `None` for a variant that the site lacks.
     Checksums(Vec<Option<u64>>),
     /// The answer to [`ChunkQuery::Dosages`], with NaN for a missing call.

@@ -2,14 +2,14 @@
 
 use cofit_core::{CHUNK_VARIANTS, Genotype, VariantIndex};
 use cofit_disclosure::{MIN_PATTERN_PEOPLE, MissingCalls};
-use cofit_genotypes::{Carriers, Dosages, RoughFrequency, VariantSummary};
+use cofit_genotypes::{Carriers, Dosages};
 use cofit_kernels::limit_carriers;
 use cofit_qc::{MIN_VOTE_CALLS, MeasuredLinkage, Survey};
 use cofit_regression::CarrierLimit;
 
 use super::chunk_source::ChunkSource;
 use super::memory_needs::StoreSize;
-use super::messages::{ChunkQuery, PinnedChunk, TaskOutput};
+use super::messages::{ChunkQuery, PinnedChunk, TaskOutput, VariantDescription};
 use crate::BoxError;
 
 /// The vectors with a number for each sample that a query has at once.
@@ -115,7 +115,7 @@ fn summarise(
     chunk: PinnedChunk,
     enough: u32,
     genotype: Option<Genotype>,
-) -> Result<Vec<(VariantSummary, Option<RoughFrequency>)>, BoxError> {
+) -> Result<Vec<VariantDescription>, BoxError> {
     let (mut summaries, variants) = (source.read(chunk, &[])?.summary(), source.variants_of(chunk));
     let carried = variants.iter().zip(&summaries).filter(|(_, one)| one.carriers > 0);
     let records = source.read(chunk, &Vec::from_iter(carried.map(|(&variant, _)| variant)))?;
@@ -129,5 +129,11 @@ fn summarise(
         }
         summary.carriers = limit_carriers(&limit, &records, variant, summary.carriers.min(enough))?;
     }
-    Ok(summaries.into_iter().zip(records.rough_frequencies(MIN_VOTE_CALLS)).collect())
+    let all = summaries.into_iter().zip(records.rough_frequencies(MIN_VOTE_CALLS));
+    let describe = |((summary, frequency), checksum): (_, Option<u64>)| VariantDescription {
+        summary,
+        frequency,
+        checksum: checksum.map(u64::to_le_bytes),
+    };
+    Ok(all.zip(records.checksums()).map(describe).collect())
 }

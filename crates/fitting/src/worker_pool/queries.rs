@@ -2,10 +2,10 @@
 
 use cofit_core::{CHUNK_VARIANTS, ChromosomeLayout, Genotype, VariantIndex};
 use cofit_disclosure::PackedMissingCalls;
-use cofit_genotypes::{Carriers, RoughFrequency, VariantSummary};
+use cofit_genotypes::Carriers;
 use cofit_qc::{MeasuredLinkage, Survey, surveyed_chunks};
 use cofit_worker::list_query::ListQuery;
-use cofit_worker::messages::{ChunkQuery, PinnedChunk, TaskOutput};
+use cofit_worker::messages::{ChunkQuery, PinnedChunk, TaskOutput, VariantDescription};
 use futures::{Stream, StreamExt, stream};
 
 use super::task::TaskKind;
@@ -43,16 +43,16 @@ impl WorkerPool {
         submissions.buffered(max_open).flat_map(stream::iter)
     }
 
-    /// Returns the summary of every variant of these `chunks` in order, and its rough frequency if it has enough
-    /// calls. Carriers, or the people with one `genotype`, are counted up to `enough`.
+    /// Returns a description of every variant of these `chunks`, in order. Carriers, or the people with one
+    /// `genotype`, are counted up to `enough`.
     pub async fn summaries(
         &self,
         chunks: &[PinnedChunk],
         enough: u32,
         genotype: Option<Genotype>,
-    ) -> (Vec<VariantSummary>, Vec<Option<RoughFrequency>>) {
+    ) -> Vec<VariantDescription> {
         let mut outputs = self.ask_each(chunks, ChunkQuery::Summary { enough, genotype });
-        let mut all = (Vec::new(), Vec::new());
+        let mut all = Vec::new();
         while let Some(output) = outputs.next().await {
             let TaskOutput::Summary(part) = output else {
                 unreachable!("the scheduler checks every output against its task")
@@ -119,19 +119,19 @@ impl WorkerPool {
         })
     }
 
-    /// Asks one worker about the variant list: see [`TaskOutput::List`].
-    pub async fn ask_about_list(
+    /// Asks one worker about the variant list, once the future is polled: see [`TaskOutput::List`].
+    pub fn ask_about_list(
         &self,
         manifest: &SiteManifest,
         query: ListQuery,
-    ) -> Option<Vec<u8>> {
-        let task = (
-            *manifest.chunks().first()?,
-            TaskKind::Describe(ChunkQuery::List(manifest.list, query)),
-        );
-        match self.submit(self.next_serial(), vec![task]).await.pop() {
-            Some(TaskOutput::List(answer)) => answer,
-            _ => unreachable!("the scheduler checks every output against its task"),
+    ) -> impl Future<Output = Option<Vec<u8>>> + use<> {
+        let (pool, chunk) = (self.clone(), manifest.chunks().first().copied());
+        let kind = TaskKind::Describe(ChunkQuery::List(manifest.list, query));
+        async move {
+            match pool.submit(pool.next_serial(), vec![(chunk?, kind)]).await.pop() {
+                Some(TaskOutput::List(answer)) => answer,
+                _ => unreachable!("the scheduler checks every output against its task"),
+            }
         }
     }
 

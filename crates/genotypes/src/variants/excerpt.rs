@@ -60,7 +60,7 @@ pub struct ExcerptSource {
 impl ExcerptSource {
     /// Hashes the whole list.
     pub fn new(list: VariantList) -> Self {
-        let (hashes, identities) = SubtreeHashes::build(&list, |block| list.subtree(block));
+        let (hashes, identities) = SubtreeHashes::of(&list);
         Self { list, hashes, identities }
     }
 
@@ -76,7 +76,7 @@ impl ExcerptSource {
 
     /// Returns the hashes of the list's blocks of several hundred variants, one after the other.
     pub fn block_hashes(&self) -> Vec<u8> {
-        self.hashes.of_blocks().flat_map(|hash| hash.0).collect()
+        self.hashes.blocks().flat_map(|(_, hash)| hash.0).collect()
     }
 
     /// Returns the list's [`identities`](VariantList::identities), without hashing it again.

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cofit_core::{Digest, VariantIndex};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::{Variant, VariantList};
@@ -29,8 +30,22 @@ pub(super) struct SubtreeHashes(BTreeMap<(u32, u32), Digest>);
 /// The largest subtrees with fewer variants are the list's *blocks*. What lies within one is hashed again
 /// when it is needed, which takes under a millisecond. Stored hashes of blocks depend on this value.
 const BLOCK_LIMIT_VARIANTS: usize = 1024;
+/// A smaller tree is hashed on one thread, which takes under a tenth of a second.
+const MIN_PARALLEL_VARIANTS: usize = 1 << 16;
 
 impl SubtreeHashes {
+    /// Hashes all of `list`, and returns its tree with its identities.
+    pub(super) fn of(list: &VariantList) -> (Self, Digest) {
+        if (list.len() as usize) < MIN_PARALLEL_VARIANTS {
+            return Self::build(list, |block| list.subtree(block));
+        }
+        let (outline, _) = Self::build(list, |_| Digest::default());
+        let blocks = Vec::from_iter(outline.blocks().map(|(range, _)| range));
+        let hashes: Vec<_> = blocks.into_par_iter().map(|block| list.subtree(block)).collect();
+        let mut hashes = hashes.into_iter();
+        Self::build(list, |_| hashes.next().expect("the tree has the same blocks"))
+    }
+
     /// Builds the tree of `list` from the hash of each block, in order, and returns it with the list's
     /// identities.
     pub(super) fn build(
@@ -56,11 +71,10 @@ impl SubtreeHashes {
         *self.0.entry((range.start, range.end)).or_insert(hash)
     }
 
-    /// Iterates over the hashes of the blocks, in order.
-    pub(super) fn of_blocks(&self) -> impl Iterator<Item = Digest> {
-        let blocks =
-            self.0.iter().filter(|((start, end), _)| (*start..*end).len() < BLOCK_LIMIT_VARIANTS);
-        blocks.map(|(_, hash)| *hash)
+    /// Iterates over the blocks and their hashes, in order.
+    pub(super) fn blocks(&self) -> impl Iterator<Item = (Range<u32>, Digest)> {
+        let all = self.0.iter().map(|(&(start, end), &hash)| (start..end, hash));
+        all.filter(|(range, _)| range.len() < BLOCK_LIMIT_VARIANTS)
     }
 }
 
@@ -134,6 +148,11 @@ impl VariantList {
         match range.len() {
             0 => Digest::default(),
             1 => leaf(&self.get(range.start)),
+            MIN_PARALLEL_VARIANTS.. => {
+                let [left, right] = halves(&range);
+                let (left, right) = rayon::join(|| self.subtree(left), || self.subtree(right));
+                node(left, right)
+            }
             _ => {
                 let [left, right] = halves(&range).map(|half| self.subtree(half));
                 node(left, right)

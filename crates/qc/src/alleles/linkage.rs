@@ -19,22 +19,36 @@ const MAX_SLICES: usize = 8;
 /// that. So no vote tells of a few people's haplotype, and one more carrier changes it by little.
 const FEW_CARRIERS: f64 = 4.0;
 
-/// The correlation of two variants' rounded dosages, shrunk towards 0 if few people carry one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Linkage(i8);
+/// The correlations of some pairs of variants' rounded dosages, in a byte each.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Linkages(#[serde(with = "serde_bytes")] pub Vec<u8>);
 
-impl Linkage {
-    /// Returns the value, from -1 to 1.
-    pub(super) fn value(self) -> f64 {
-        f64::from(self.0) / f64::from(i8::MAX)
+impl Linkages {
+    #[inline(always)]
+    fn encode(value: f64) -> u8 {
+        ((value * f64::from(i8::MAX)).round() as i8).cast_unsigned()
+    }
+
+    fn decode(byte: u8) -> f64 {
+        f64::from(byte.cast_signed()) / f64::from(i8::MAX)
+    }
+
+    /// Returns the value of the pair with this `number`, from -1 to 1.
+    pub(super) fn value(&self, number: usize) -> f64 {
+        Self::decode(self.0[number])
+    }
+
+    /// Iterates over all values.
+    pub(super) fn values(&self) -> impl Iterator<Item = f64> {
+        self.0.iter().map(|&byte| Self::decode(byte))
     }
 }
 
 /// What a site has measured of some variants.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct MeasuredLinkage {
-    /// The linkage of each of their [`neighbour_pairs`].
-    pub(super) pairs: Vec<Linkage>,
+    /// The linkage of each of their [`neighbour_pairs`], shrunk towards 0 if few people carry one of the two.
+    pub(super) pairs: Linkages,
     pub(super) slices: Vec<Slice>,
 }
 
@@ -42,7 +56,7 @@ pub struct MeasuredLinkage {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Slice {
     /// These are not yet shrunk.
-    pub correlations: Vec<Linkage>,
+    pub correlations: Linkages,
     /// For each variant, the numbers of people who have a call, at least one ALT allele, and two.
     pub counts: Vec<[u16; 3]>,
 }
@@ -67,38 +81,36 @@ impl MeasuredLinkage {
 
     pub(super) fn of_calls(rows: &[PackedCalls], variants: &[VariantIndex]) -> Self {
         let words = rows.first().map_or(0, |it| it.0.len());
-        let measure = |words: Range<usize>, in_slice: Option<&[[u16; 3]]>| {
-            let (mut pairs, calls) = (Vec::new(), |at: usize| &rows[at].0[words.clone()]);
-            vectorised(
-                #[inline(always)]
-                || {
-                    for [a, b] in neighbour_pairs(variants) {
-                        let (correlation, joint) = correlation(calls(a), calls(b));
-                        let value = match in_slice {
-                            None => correlation * shrinkage(joint.carriers),
-                            Some(counts) if joint.stands_for([counts[a], counts[b]]) => correlation,
-                            Some(_) => 0.0,
-                        };
-                        pairs.push(Linkage((value * f64::from(i8::MAX)).round() as i8));
-                    }
-                },
-            );
-            pairs
+        let count = words.clamp(1, MAX_SLICES);
+        let ranges =
+            Vec::from_iter((0..count).map(|at| at * words / count..(at + 1) * words / count));
+        let mut sliced = Vec::with_capacity(rows.len());
+        let mut all = Vec::with_capacity(NEIGHBOURS * rows.len());
+        vectorised(
+            #[inline(always)]
+            || {
+                for row in rows {
+                    sliced.push(SlicedCalls::of(row, &ranges));
+                }
+                for [a, b] in neighbour_pairs(variants) {
+                    all.push(sliced[a].linkages_with(&sliced[b]));
+                }
+            },
+        );
+        let slice = |at: usize| Slice {
+            correlations: Linkages(all.iter().map(|it| it.1[at]).collect()),
+            counts: sliced.iter().map(|row| row.counts.map(|kind| kind[at] as u16)).collect(),
         };
-        let count = if words > 1 { words.min(MAX_SLICES) } else { 0 };
-        let slices = (0..count).map(|at| {
-            let words = at * words / count..(at + 1) * words / count;
-            let counts = Vec::from_iter(rows.iter().map(|row| counts(&row.0[words.clone()])));
-            Slice { correlations: measure(words, Some(&counts)), counts }
-        });
-        Self { slices: slices.collect(), pairs: measure(0..words, None) }
+        let slices = (0..count).filter(|_| count > 1).map(slice).collect();
+        Self { pairs: Linkages(all.iter().map(|it| it.0).collect()), slices }
     }
 
     /// Returns whether this has the size of a measurement of these `variants`.
     pub fn fits(&self, variants: &[VariantIndex]) -> bool {
         let pairs = neighbour_pairs(variants).count();
-        let fits = |it: &Slice| it.correlations.len() == pairs && it.counts.len() == variants.len();
-        self.pairs.len() == pairs && self.slices.iter().all(fits)
+        let fits =
+            |it: &Slice| it.correlations.0.len() == pairs && it.counts.len() == variants.len();
+        self.pairs.0.len() == pairs && self.slices.iter().all(fits)
     }
 }
 
@@ -106,10 +118,10 @@ impl MeasuredLinkage {
 impl FromIterator<Self> for MeasuredLinkage {
     fn from_iter<I: IntoIterator<Item = Self>>(chunks: I) -> Self {
         let join = |mut all: Self, next: Self| {
-            all.pairs.extend(next.pairs);
+            all.pairs.0.extend(next.pairs.0);
             all.slices.truncate(next.slices.len());
             for (slice, next) in all.slices.iter_mut().zip(next.slices) {
-                slice.correlations.extend(next.correlations);
+                slice.correlations.0.extend(next.correlations.0);
                 slice.counts.extend(next.counts);
             }
             all
@@ -130,10 +142,15 @@ pub(super) fn neighbour_pairs(
     })
 }
 
-/// Packs flags of 0 or 1, lowest first. The product moves eight bytes' flags into its top byte.
-fn word(flags: [u8; 64]) -> u64 {
-    let byte = |eight| u64::from_le_bytes(eight).wrapping_mul(0x0102_0408_1020_4080) >> 56;
-    flags.as_chunks().0.iter().rev().fold(0, |word, &eight| word << 8 | byte(eight))
+/// Packs one `bit` of each of 64 bytes, lowest first. The product moves eight bytes' bits into its top byte.
+#[inline(always)]
+fn word(flags: &[u8; 64], bit: usize) -> u64 {
+    let mut word = 0;
+    for (at, &eight) in flags.as_chunks().0.iter().enumerate() {
+        let bits = u64::from_le_bytes(eight) >> bit & 0x0101_0101_0101_0101;
+        word |= bits.wrapping_mul(0x0102_0408_1020_4080) >> 56 << (8 * at);
+    }
+    word
 }
 
 /// One variant's calls. Each triple of words has a bit for each of 64 people who has a call, at least one
@@ -159,62 +176,133 @@ impl PackedCalls {
         let Dosages::Dense { codes, denominator } = dosages else {
             return Self::new(sample.iter().map(|&person| dosages.get(person)));
         };
-        let least = [0, 1, 3].map(|halves| (halves * u32::from(*denominator)).div_ceil(2) as u16);
-        let words = |people: &[usize]| {
-            let mut block = [Dosages::MISSING; 64];
-            block.iter_mut().zip(people).for_each(|(code, &person)| *code = codes[person]);
-            least.map(|least| word(block.map(|it| u8::from(it >= least && it != Dosages::MISSING))))
-        };
-        Self(sample.chunks(64).map(words).collect())
+        let [one, two] = [1, 3].map(|halves| (halves * u32::from(*denominator)).div_ceil(2) as u16);
+        let (codes, mut words) = (&codes[..], Vec::with_capacity(sample.len().div_ceil(64)));
+        vectorised(
+            #[inline(always)]
+            || {
+                for people in sample.chunks(64) {
+                    let (mut block, mut flags) = ([Dosages::MISSING; 64], [0; 64]);
+                    match <&[usize; 64]>::try_from(people) {
+                        // A loop of known length is unrolled, which halves its time.
+                        Ok(people) => (0..64).for_each(|at| block[at] = codes[people[at]]),
+                        Err(_) => {
+                            block.iter_mut().zip(people).for_each(|(code, &it)| *code = codes[it])
+                        }
+                    }
+                    for (flags, &code) in flags.iter_mut().zip(&block) {
+                        let of_call = 1 | u8::from(code >= one) << 1 | u8::from(code >= two) << 2;
+                        *flags = if code == Dosages::MISSING { 0 } else { of_call };
+                    }
+                    words.push([word(&flags, 0), word(&flags, 1), word(&flags, 2)]);
+                }
+            },
+        );
+        Self(words)
     }
 }
 
-/// The people who have a call at both variants of a pair.
-struct JointCalls {
-    people: f64,
-    /// The fewest carriers of any allele among them.
-    carriers: f64,
+/// Has one entry for each slice, so that all slices are computed at once in vectors.
+type OfSlices<T> = [T; MAX_SLICES];
+
+/// One variant's [`PackedCalls`], by slice.
+struct SlicedCalls {
+    /// All slices' first words of each kind, then their second words, and so on. Those that a slice lacks are zero.
+    words: Vec<[OfSlices<u64>; 3]>,
+    /// The number of bits of each kind.
+    counts: [OfSlices<u32>; 3],
 }
 
-impl JointCalls {
-    /// Returns whether they are enough for a slice with these `counts` of the two variants. Its correlation is later
-    /// shrunk by those counts, which must not vouch for a few people's.
-    #[inline(always)]
-    fn stands_for(&self, counts: [[u16; 3]; 2]) -> bool {
-        let [a, b] = counts.map(|[called, one, two]| one.min(called - two));
-        self.people >= f64::from(MIN_VOTE_CALLS) && 2.0 * self.carriers >= f64::from(a.min(b))
-    }
-}
-
-/// Returns the correlation among the people who have both calls.
+/// Counts the bits of each kind in `words` that are also among the `called` ones.
 #[inline(always)]
-fn correlation(one: &[[u64; 3]], other: &[[u64; 3]]) -> (f64, JointCalls) {
-    let mut counts = [0; 6];
-    for (&[called_a, a1, a2], &[called_b, b1, b2]) in one.iter().zip(other) {
-        let margins =
-            [called_a & called_b, a1 & called_b, a2 & called_b, b1 & called_a, b2 & called_a];
-        for (count, word) in counts.iter_mut().zip(margins) {
-            *count += word.count_ones();
-        }
-        for word in [a1 & b1, a1 & b2, a2 & b1, a2 & b2] {
-            counts[5] += word.count_ones();
+fn count_among(words: &[[OfSlices<u64>; 3]], called: &[[OfSlices<u64>; 3]]) -> [OfSlices<u32>; 3] {
+    let mut counts = [[0; MAX_SLICES]; 3];
+    for (kinds, [called, ..]) in words.iter().zip(called) {
+        for (counts, words) in counts.iter_mut().zip(kinds) {
+            for slice in 0..MAX_SLICES {
+                counts[slice] += (words[slice] & called[slice]).count_ones();
+            }
         }
     }
-    let [people, a1, a2, b1, b2, products] = counts.map(f64::from);
+    counts
+}
+
+impl SlicedCalls {
+    /// Divides `calls` into slices with these `ranges` of words.
+    #[inline(always)]
+    fn of(calls: &PackedCalls, ranges: &[Range<usize>]) -> Self {
+        let mut words = vec![[[0; MAX_SLICES]; 3]; calls.0.len().div_ceil(ranges.len())];
+        for (slice, range) in ranges.iter().enumerate() {
+            for (words, kinds) in words.iter_mut().zip(&calls.0[range.clone()]) {
+                (0..3).for_each(|kind| words[kind][slice] = kinds[kind]);
+            }
+        }
+        Self { counts: count_among(&words, &words), words }
+    }
+
+    /// Counts the bits of each kind among the people who have a call at the `other` variant too.
+    #[inline(always)]
+    fn counts_beside(&self, other: &Self) -> [OfSlices<u32>; 3] {
+        let mut lost = 0;
+        for ([ours, ..], [theirs, ..]) in self.words.iter().zip(&other.words) {
+            (0..MAX_SLICES).for_each(|slice| lost |= ours[slice] & !theirs[slice]);
+        }
+        if lost == 0 { self.counts } else { count_among(&self.words, &other.words) }
+    }
+
+    /// Returns the encoded linkage with `other`, and each slice's correlation.
+    #[inline(always)]
+    fn linkages_with(&self, other: &Self) -> (u8, OfSlices<u8>) {
+        let ([people, a1, a2], [_, b1, b2]) =
+            (self.counts_beside(other), other.counts_beside(self));
+        let mut products = [0; MAX_SLICES];
+        for ([_, a1, a2], [_, b1, b2]) in self.words.iter().zip(&other.words) {
+            for at in 0..MAX_SLICES {
+                let mixed = a1[at] & b2[at] | a2[at] & b1[at];
+                products[at] += (a1[at] & b1[at]).count_ones()
+                    + mixed.count_ones()
+                    + 2 * (a2[at] & b2[at]).count_ones();
+            }
+        }
+        let (mut of_slices, mut sums) = ([0; MAX_SLICES], [0; 6]);
+        for (at, encoded) in of_slices.iter_mut().enumerate() {
+            let counts = [people[at], a1[at], a2[at], b1[at], b2[at], products[at]];
+            let (correlation, carriers) = correlation(counts);
+            // The correlation is later shrunk by the slice's own counts, which must not vouch for a few people's.
+            let vouched = self.carriers_in(at).min(other.carriers_in(at));
+            let stands = (people[at] >= MIN_VOTE_CALLS) & (2 * carriers >= vouched);
+            *encoded = Linkages::encode(if stands { correlation } else { 0.0 });
+        }
+        for (sum, counts) in sums.iter_mut().zip([people, a1, a2, b1, b2, products]) {
+            *sum = counts.iter().sum();
+        }
+        let (correlation, carriers) = correlation(sums);
+        (Linkages::encode(correlation * shrinkage(carriers.into())), of_slices)
+    }
+
+    /// Returns the fewer of the carriers of either allele in a `slice`.
+    #[inline(always)]
+    fn carriers_in(&self, slice: usize) -> u32 {
+        self.counts[1][slice].min(self.counts[0][slice] - self.counts[2][slice])
+    }
+}
+
+/// Returns the correlation among the people who have both calls, and the fewest carriers of any allele among them.
+///
+/// The counts are of those people, of those with one and with two ALT alleles at either variant, and the sum of products.
+#[inline(always)]
+fn correlation([people, a1, a2, b1, b2, products]: [u32; 6]) -> (f64, u32) {
     let carriers = a1.min(people - a2).min(b1).min(people - b2);
-    let variation = |one: f64, two: f64| people * (one + 3.0 * two) - (one + two) * (one + two);
-    let covariation = people * products - (a1 + a2) * (b1 + b2);
-    let correlation = covariation / (variation(a1, a2) * variation(b1, b2)).max(1.0).sqrt();
-    (correlation, JointCalls { people, carriers })
+    let variation =
+        |one: u32, two: u32| f64::from((people * (one + 3 * two) - (one + two).pow(2)) as i32);
+    let covariation = f64::from((people * products) as i32 - ((a1 + a2) * (b1 + b2)) as i32);
+    (covariation / (variation(a1, a2) * variation(b1, b2)).max(1.0).sqrt(), carriers)
 }
 
 /// Returns the factor by which a correlation is shrunk if so few `carriers` have one of its alleles.
+#[inline(always)]
 pub(super) fn shrinkage(carriers: f64) -> f64 {
     (carriers - FEW_CARRIERS).max(0.0) / (carriers + FEW_CARRIERS)
-}
-
-fn counts(calls: &[[u64; 3]]) -> [u16; 3] {
-    [0, 1, 2].map(|kind| calls.iter().map(|words| words[kind].count_ones() as u16).sum())
 }
 
 #[cfg(test)]
@@ -224,7 +312,59 @@ mod tests {
     /// Returns the last slice's correlation of two variants that `dosage` gives for each person.
     fn in_last_slice(people: usize, dosage: impl Fn(usize, usize) -> f64) -> f64 {
         let rows = [0, 1].map(|at| PackedCalls::new((0..people).map(|person| dosage(at, person))));
-        MeasuredLinkage::of_calls(&rows, &[0, 1]).slices.last().unwrap().correlations[0].value()
+        MeasuredLinkage::of_calls(&rows, &[0, 1]).slices.last().unwrap().correlations.value(0)
+    }
+
+    /// Returns the correlation of two rows of calls, the fewest carriers of any allele, and the people with both calls.
+    fn plain_correlation(rows: [&[f64]; 2]) -> (f64, f64, f64) {
+        let both = rows[0].iter().zip(rows[1]).map(|(&a, &b)| [a, b]);
+        let both = Vec::from_iter(both.filter(|it| !it[0].is_nan() && !it[1].is_nan()));
+        let sum = |term: &dyn Fn(&[f64; 2]) -> f64| both.iter().map(term).sum::<f64>();
+        let people = both.len() as f64;
+        let moment = |i, j| people * sum(&|it| it[i] * it[j]) - sum(&|it| it[i]) * sum(&|it| it[j]);
+        let carriers = [(0, 0.0), (0, 2.0), (1, 0.0), (1, 2.0)]
+            .map(|(at, homozygote)| sum(&|it| f64::from(it[at] != homozygote)));
+        let correlation = moment(0, 1) / (moment(0, 0) * moment(1, 1)).max(1.0).sqrt();
+        (correlation, carriers.into_iter().fold(people, f64::min), people)
+    }
+
+    #[test]
+    fn the_packed_measurement_equals_the_plain_one() {
+        let variants = Vec::from_iter(0..12);
+        for people in [30, 64, 200, 700, 1500, MAX_PEOPLE] {
+            let row = |&variant: &u32| {
+                let call = |person: usize| {
+                    let [own, linked] = [variant, variant / 3]
+                        .map(|it| cofit_core::Digest::of("test", &(it, person)).0);
+                    let source = if own[2] < 60 { own } else { linked };
+                    let allele = |at: usize| f64::from(u32::from(source[at]) < 5 + 22 * variant);
+                    if u32::from(own[3]) < variant % 4 / 2 * 90 {
+                        f64::NAN
+                    } else {
+                        allele(0) + allele(1)
+                    }
+                };
+                Vec::from_iter((0..people).map(call))
+            };
+            let rows = Vec::from_iter(variants.iter().map(row));
+            let packed = Vec::from_iter(rows.iter().map(|it| PackedCalls::new(it.iter().copied())));
+            let MeasuredLinkage { pairs, slices } = MeasuredLinkage::of_calls(&packed, &variants);
+            for (number, [a, b]) in neighbour_pairs(&variants).enumerate() {
+                let (correlation, carriers, _) = plain_correlation([&rows[a], &rows[b]]);
+                assert_eq!(pairs.0[number], Linkages::encode(correlation * shrinkage(carriers)));
+                for (at, slice) in slices.iter().enumerate() {
+                    let start = |at| people.min(64 * (at * people.div_ceil(64) / slices.len()));
+                    let [a, b] = [a, b].map(|it| &rows[it][start(at)..start(at + 1)]);
+                    let (correlation, carriers, called) = plain_correlation([a, b]);
+                    let vouched = plain_correlation([a, a]).1.min(plain_correlation([b, b]).1);
+                    let stands = called >= MIN_VOTE_CALLS.into() && 2.0 * carriers >= vouched;
+                    assert_eq!(
+                        slice.correlations.0[number],
+                        Linkages::encode(correlation * f64::from(stands))
+                    );
+                }
+            }
+        }
     }
 
     #[test]

@@ -99,6 +99,9 @@ pub trait LinkageSource: Sync {
         std::future::ready(search())
     }
 
+    /// Takes note of a block's `reversed` variants, which are the last before `end`. The blocks come in order.
+    fn note_judged(&self, _end: VariantIndex, _reversed: &BTreeSet<VariantIndex>) {}
+
     /// Returns whether enough sites hold both variants that a vote on them is not plainly one site's.
     /// All sites must give the same answer.
     fn is_held_widely(&self, pair: [VariantIndex; 2]) -> bool;
@@ -148,23 +151,29 @@ pub async fn compare_alleles(
             measuring.push_back((votes, measured));
         }
         if let Some(mut ballot) = ballot {
-            match ballot.reversed.take() {
-                Some(found) => reversed.extend(found),
-                None => {
-                    let block = ballot.block[0].variant.index;
-                    searching
-                        .push_back(source.search(block, move || ballot.search(margins, limits)));
-                }
-            }
+            let [first, last] =
+                [0, ballot.block.len() - 1].map(|at| ballot.block[at].variant.index);
+            let search = match ballot.reversed.take() {
+                Some(found) => Err(found),
+                None => Ok(source.search(first, move || ballot.search(margins, limits))),
+            };
+            searching.push_back(async move {
+                let found = match search {
+                    Ok(search) => search.await.reversed.unwrap_or_default(),
+                    Err(saved) => saved,
+                };
+                source.note_judged(last + 1, &found);
+                found
+            });
         }
         while searching.len() >= MAX_SEARCHES
             && let Some(search) = searching.pop_front()
         {
-            reversed.extend(search.await.reversed.into_iter().flatten());
+            reversed.extend(search.await);
         }
     }
     for search in searching {
-        reversed.extend(search.await.reversed.into_iter().flatten());
+        reversed.extend(search.await);
     }
     reversed.sort_unstable();
     (strands.verdict(sum).await, reversed)
@@ -199,7 +208,7 @@ impl LinkageBallot {
         pairs.retain(|(_, pair)| source.is_held_widely(pair.map(|at| variants[at])));
         let signs = Vec::from_iter(pairs.iter().map(|&(number, pair)| {
             let question = ("linkage", pair.map(|at| variants[at]));
-            let linkage = measured.pairs[number].value();
+            let linkage = measured.pairs.value(number);
             let abstains = limits.is_below(linkage.abs(), &question, LINKAGE_LIMITS);
             if abstains { 0 } else { linkage.signum() as i8 }
         }));
@@ -210,7 +219,7 @@ impl LinkageBallot {
     fn search(self, margins: Vec<i32>, limits: SecretLimits) -> BlockFindings {
         let (places, variants) = unsettled(&self.block);
         let whole = Group {
-            linkages: self.measured.pairs.iter().map(|it| it.value()).collect(),
+            linkages: self.measured.pairs.values().collect(),
             leans: places.iter().map(|&at| lean(self.block[at].variant.frequency)).collect(),
         };
         let limit = limits.draw(&("slices", variants.first()), slices::CONTRADICTION_LIMITS);

@@ -2,7 +2,7 @@
 //!
 //! A reversed variant has the opposite correlation with each neighbour, and the mirrored frequency. By expectation
 //! maximisation, the site learns from its own votes what each is worth ([`evidence`](super::evidence)) and how
-//! often it has reversals, and finds each variant's chance ([`chain`]). It sets nothing aside unless the votes
+//! often it has reversals, and finds each variant's chance ([`chain`](super::chain)). It sets nothing aside unless the votes
 //! clearly show that it has some. It then takes the likeliest, until it expects to have lost too many sound ones.
 //!
 //! The constants were tuned in `journal/learning-the-vote.md`.
@@ -10,7 +10,7 @@
 use cofit_core::{CHUNK_VARIANTS, VariantIndex};
 
 use super::ballot::SecretLimits;
-use super::chain::{self, Chances, Step};
+use super::chain::{Chain, Chances, Step};
 use super::evidence::{Candidate, Evidence, SiteWeights};
 
 /// The weights and rates are estimated several times, each from the outcome of the last.
@@ -113,6 +113,7 @@ fn weigh(evidence: &Evidence) -> (Vec<Chances>, f64) {
     let mut rates = Rates { after_sound: [share; 2], after_reversed: FIRST_RATE_AFTER_REVERSED };
     share = share.max(MIN_FIRST_WRONG_LABELS);
     let (mut chances, mut totals, mut log_ratio) = (Vec::new(), vec![0.0; candidates.len()], 0.0);
+    let mut chain = Chain::default();
     for pass in 1..=MAX_PASSES {
         weights.learn(evidence, share, &totals);
         let step = |candidate: &Candidate| {
@@ -122,7 +123,7 @@ fn weigh(evidence: &Evidence) -> (Vec<Chances>, f64) {
         let chunk = |it: &Candidate| it.variant.index / CHUNK_VARIANTS;
         chances.clear();
         log_ratio = (candidates.chunk_by(|a, b| chunk(a) == chunk(b)))
-            .map(|stretch| chain::weigh(stretch.iter().map(step), &mut chances))
+            .map(|stretch| chain.weigh(&Vec::from_iter(stretch.iter().map(step)), &mut chances))
             .sum();
         rates = Rates::estimate(candidates, &chances);
         totals = chances.iter().map(Chances::total).collect();

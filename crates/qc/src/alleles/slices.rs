@@ -23,27 +23,27 @@ pub(super) struct Group {
 }
 
 impl Group {
-    /// Joins some `slices`. Their mean correlation is shrunk by all their carriers together, since one slice alone
+    /// Joins some `slices`, which have measured these `pairs`. Their mean correlation is shrunk by all their carriers together, since one slice alone
     /// has too few to vouch for an uncommon allele.
-    fn of(slices: &[&Slice], variants: &[VariantIndex]) -> Self {
-        let counts = Vec::from_iter((0..variants.len()).map(|at| {
+    fn of(slices: &[&Slice], pairs: &[[usize; 2]]) -> Self {
+        let counts = Vec::from_iter((0..slices[0].counts.len()).map(|at| {
             [0, 1, 2]
                 .map(|kind| slices.iter().map(|it| f64::from(it.counts[at][kind])).sum::<f64>())
         }));
         let shrinkages = Vec::from_iter(
             counts.iter().map(|[called, one, two]| shrinkage(one.min(called - two))),
         );
-        let linkage = |(number, [a, b]): (usize, [usize; 2])| {
-            let sum: f64 = slices.iter().map(|it| it.correlations[number].value()).sum();
-            sum / slices.len() as f64 * shrinkages[a].min(shrinkages[b])
-        };
+        let mut linkages = Vec::from_iter(slices[0].correlations.values());
+        for slice in &slices[1..] {
+            linkages.iter_mut().zip(slice.correlations.values()).for_each(|(sum, it)| *sum += it);
+        }
+        for (linkage, &[a, b]) in linkages.iter_mut().zip(pairs) {
+            *linkage = *linkage / slices.len() as f64 * shrinkages[a].min(shrinkages[b]);
+        }
         let lean = |&[called, one, two]: &[f64; 3]| {
             if called < f64::from(MIN_VOTE_CALLS) { 0.0 } else { (one + two) / called - 1.0 }
         };
-        Self {
-            linkages: neighbour_pairs(variants).enumerate().map(linkage).collect(),
-            leans: counts.iter().map(lean).collect(),
-        }
+        Self { linkages, leans: counts.iter().map(lean).collect() }
     }
 }
 
@@ -55,11 +55,13 @@ pub(super) fn contradicting_groups(
     limit: f64,
 ) -> Vec<Group> {
     let side = |&value: &f64| i8::from(value > limit) - i8::from(value < -limit);
+    let pairs = Vec::from_iter(neighbour_pairs(variants));
     let mut groups = Vec::<(Vec<&Slice>, Vec<Vec<i8>>)>::new();
     for slice in slices {
-        let Group { linkages, leans } = Group::of(&[slice], variants);
+        let Group { linkages, leans } = Group::of(&[slice], &pairs);
         let sides = Vec::from_iter(linkages.iter().chain(&leans).map(side));
-        let agrees = |other: &Vec<i8>| sides.iter().zip(other).all(|(a, b)| a * b >= 0);
+        let agrees =
+            |other: &Vec<i8>| sides.iter().zip(other).fold(true, |all, (a, b)| all & (a * b >= 0));
         match groups.iter_mut().find(|group| group.1.iter().all(agrees)) {
             Some((members, their_sides)) => {
                 members.push(slice);
@@ -69,5 +71,5 @@ pub(super) fn contradicting_groups(
         }
     }
     let are_several = groups.len() > 1;
-    groups.iter().filter(|_| are_several).map(|group| Group::of(&group.0, variants)).collect()
+    groups.iter().filter(|_| are_several).map(|group| Group::of(&group.0, &pairs)).collect()
 }

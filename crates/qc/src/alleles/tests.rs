@@ -6,14 +6,14 @@ use futures::executor::block_on;
 use futures::future::join_all;
 
 use super::StrandVerdict::{Agreed, Divided, Outvoted, Reversed};
-use super::linkage::{Linkage, PackedCalls};
+use super::linkage::{Linkages, PackedCalls};
 use super::*;
 
 struct Unlinked;
 
 impl LinkageSource for Unlinked {
     async fn measure(&self, _: VariantIndex, variants: Vec<VariantIndex>) -> BlockFindings {
-        let pairs = neighbour_pairs(&variants).map(|_| Linkage::default()).collect();
+        let pairs = Linkages(vec![0; neighbour_pairs(&variants).count()]);
         MeasuredLinkage { pairs, slices: Vec::new() }.into()
     }
 
@@ -247,7 +247,7 @@ fn a_long_stretch_of_reversed_dosages_names_its_site() {
 
 fn linkage_of(calls: [&[f64]; 2]) -> f64 {
     let rows = calls.map(|it| PackedCalls::new(it.iter().copied()));
-    MeasuredLinkage::of_calls(&rows, &[0, 1]).pairs[0].value()
+    MeasuredLinkage::of_calls(&rows, &[0, 1]).pairs.value(0)
 }
 
 #[test]

@@ -106,11 +106,11 @@ async fn carried_here(
     let manifest = frozen_genotypes(site, &plan.scan.freeze).await?;
     let numbers = BTreeSet::from_iter(variants.iter().map(|variant| variant / CHUNK_VARIANTS));
     let chunks = numbers.iter().filter_map(|&number| manifest.chunks().get(number as usize));
-    let (summaries, _) =
-        site.pool.summaries(&Vec::from_iter(chunks.copied()), enough, genotype).await;
+    let described = site.pool.summaries(&Vec::from_iter(chunks.copied()), enough, genotype).await;
     let all = numbers.iter().flat_map(|n| n * CHUNK_VARIANTS..(n + 1) * CHUNK_VARIANTS);
-    let all =
-        all.zip(summaries).filter(|(_, summary)| summary.present && summary.carriers >= enough);
+    let all = all
+        .zip(described.into_iter().map(|it| it.summary))
+        .filter(|(_, summary)| summary.present && summary.carriers >= enough);
     Ok(all.map(|(variant, _)| variant).collect())
 }
 

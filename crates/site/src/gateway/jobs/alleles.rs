@@ -1,5 +1,7 @@
 //! The part of the freeze in which the sites vote on which allele each of them counts.
 
+use std::collections::BTreeSet;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use cofit_core::{Digest, SecureSum, SiteSet, VariantIndex};
@@ -8,13 +10,13 @@ use cofit_genotypes::RoughFrequency;
 use cofit_protocol::{EarlierFreezes, FreezeRequest, ReversedVariants};
 use cofit_qc::{BlockFindings, LinkageSource, StrandVerdict, VotedVariant, compare_alleles};
 use cofit_transport::spawn;
-use cofit_worker::list_query::ListQuery;
-use futures::StreamExt;
 use futures::future::Either;
 
+use super::freeze_patterns::EarlyPatterns;
 use super::freeze_steps::FreezeSteps;
+use super::freeze_summary::ChecksumKey;
 use super::set_aside::{self, Checksums, EarlierDecision};
-use super::{DeclineReason, GatewayState, variant_list};
+use super::{DeclineReason, GatewayState, missing_calls, variant_list};
 use crate::blocking::{run_blocking, start_blocking};
 use crate::gateway::ReversalNote;
 use crate::gateway::worker_pool::SiteManifest;
@@ -48,22 +50,31 @@ pub(super) struct AlleleVote<'a> {
     pub steps: &'a FreezeSteps,
 }
 
-impl AlleleVote<'_> {
-    /// Names the step in which a `block` is measured and searched. Both depend on every site's genotypes.
-    fn step_of(&self, block: VariantIndex) -> Digest {
-        Digest::of("cofit block of a vote", &(self.genotypes, block))
-    }
+/// What the vote has decided.
+#[derive(Default)]
+pub(super) struct VoteOutcome {
+    /// What each site sets aside.
+    pub reversed: Vec<ReversedVariants>,
+    /// Whether the list has genes.
+    pub has_genes: bool,
+    /// The search for this site's patterns of missing calls, if the vote has begun it.
+    pub patterns: Option<EarlyPatterns>,
+}
 
-    /// Returns what each site sets aside, and whether the list has genes. It declines if this site is outvoted over a whole stretch.
+impl AlleleVote<'_> {
+    /// Takes the vote, given this site's answer about the list's `palindromes` and the `checksums` of its dosages.
+    /// It declines if this site is outvoted over a whole stretch.
     pub(super) async fn take(
         &self,
+        palindromes: impl Future<Output = Option<Vec<u8>>>,
+        checksums: Vec<Option<NonZeroU64>>,
         sum: &mut impl SecureSum,
-    ) -> Result<(Vec<ReversedVariants>, bool), DeclineReason> {
+    ) -> Result<VoteOutcome, DeclineReason> {
         let Self { site, manifest, census, genotypes, .. } = *self;
         if manifest.variants == 0 {
             return Ok(Default::default());
         }
-        let palindromes = variant_list::ask(site, manifest, ListQuery::Palindromes, sum).await?;
+        let palindromes = variant_list::share(palindromes.await, false, sum).await?;
         let (palindromes, has_genes): (Vec<u8>, bool) = palindromes.ok_or(NO_LIST)?;
         let describe = |index| VotedVariant {
             index,
@@ -77,13 +88,27 @@ impl AlleleVote<'_> {
         let variants = (0..manifest.variants).filter(|&variant| census.carried_widely(variant));
         let all = Digest::of("cofit all sites' genotypes", genotypes);
         let secret = site.identity().keyed_digest("cofit votes on alleles", &all.0);
-        let (verdict, reversed) = compare_alleles(variants.map(describe), self, secret, sum).await;
+        let (key, earlier) = (ChecksumKey::of(site), self.earlier_decision());
+        let alleles = |variant: VariantIndex| {
+            let frequency = self.frequencies[variant as usize]?;
+            let of =
+                |is_alt: bool| key.hash(&[&variant.to_le_bytes()[..], &[is_alt.into()]].concat());
+            (frequency.minor() < MAX_TELLING_FREQUENCY)
+                .then(|| [of(frequency.is_alt_major), of(!frequency.is_alt_major)])
+        };
+        let samples = Digest::of("cofit samples in order", &manifest.samples);
+        let checksums =
+            Checksums { key: key.hash(&samples.0), of_variants: checksums, alleles: &alleles };
+        let source =
+            Measurements { vote: self, patterns: self.start_patterns(&earlier, &checksums) };
+        let (verdict, outvoted) =
+            compare_alleles(variants.map(describe), &source, secret, sum).await;
         self.obey(verdict, sum).await?;
-        let mine =
-            postcard::to_stdvec(&self.set_aside(reversed).await).expect("our own types serialise");
+        let mine = self.set_aside(outvoted, &earlier, &checksums);
+        let mine = postcard::to_stdvec(&mine).expect("our own types serialise");
         let all = sum.all_gather(mine).await;
         let all: Result<_, _> = all.iter().map(|bytes| postcard::from_bytes(bytes)).collect();
-        all.map(|all| (all, has_genes)).map_err(|_| {
+        all.map(|reversed| VoteOutcome { reversed, has_genes, patterns: source.patterns }).map_err(|_| {
             "the sites have too many reversed variants to list; each should check which allele its \
              files count, and import again"
                 .into()
@@ -146,31 +171,52 @@ impl AlleleVote<'_> {
     }
 
     /// Decides what becomes of this site's `outvoted` variants.
-    async fn set_aside(&self, outvoted: Vec<VariantIndex>) -> ReversedVariants {
-        let Self { site, manifest, .. } = *self;
-        let earlier = self.earlier_decision();
+    fn set_aside(
+        &self,
+        outvoted: Vec<VariantIndex>,
+        earlier: &EarlierDecision,
+        checksums: &Checksums,
+    ) -> ReversedVariants {
         let has_nothing = outvoted.is_empty() && earlier.variants == ReversedVariants::default();
-        if has_nothing || !site.charter().rules.policy.has_checks() {
+        if has_nothing || !self.site.charter().rules.policy.has_checks() {
             return ReversedVariants { missing: outvoted, ..ReversedVariants::default() };
         }
-        let key = Digest::of("cofit checksums of dosages", &site.history_secret()).0;
-        let keyed = |bytes: &[u8]| {
-            u64::from_le_bytes(blake3::keyed_hash(&key, bytes).as_bytes().as_chunks().0[0])
-        };
-        let all = site.pool.checksums(manifest.chunks());
-        let all = all.map(|it| keyed(&it?.to_le_bytes()).try_into().ok());
-        let of_variants = all.collect().await;
-        let alleles = |variant: VariantIndex| {
-            let frequency = self.frequencies[variant as usize]?;
-            let of = |is_alt: bool| keyed(&[&variant.to_le_bytes()[..], &[is_alt.into()]].concat());
-            (frequency.minor() < MAX_TELLING_FREQUENCY)
-                .then(|| [of(frequency.is_alt_major), of(!frequency.is_alt_major)])
-        };
-        let samples = Digest::of("cofit samples in order", &manifest.samples);
-        let checksums = Checksums { key: keyed(&samples.0), of_variants, alleles: &alleles };
-        // A scan can still be submitted on an earlier freeze of the same genotypes.
-        let may_have_rows = self.was_scanned || earlier.is_same_store;
-        set_aside::decide(&outvoted.into_iter().collect(), &earlier, may_have_rows, &checksums)
+        set_aside::decide(
+            &outvoted.into_iter().collect(),
+            earlier,
+            self.may_have_rows(earlier),
+            checksums,
+        )
+    }
+
+    /// A scan can still be submitted on an earlier freeze of the same genotypes.
+    fn may_have_rows(&self, earlier: &EarlierDecision) -> bool {
+        self.was_scanned || earlier.is_same_store
+    }
+
+    /// Starts the search for patterns, unless they are not needed or probably known. Beside the outvoted variants,
+    /// it leaves out those that will be missing whatever the vote finds.
+    fn start_patterns(
+        &self,
+        earlier: &EarlierDecision,
+        checksums: &Checksums,
+    ) -> Option<EarlyPatterns> {
+        let Self { site, manifest, steps, .. } = *self;
+        let certain = self.set_aside(Vec::new(), earlier, checksums).missing;
+        let manifest = manifest.hiding(&certain);
+        let may_be_missing = self.may_have_rows(earlier).then(|| match earlier.is_same_list {
+            true => earlier.variants.missing.iter().copied().collect(),
+            false => BTreeSet::new(),
+        });
+        (site.charter().rules.policy.has_checks() && missing_calls::are_unknown(site, &manifest))
+            .then(|| {
+                EarlyPatterns::start(
+                    manifest.chunks().into(),
+                    may_be_missing,
+                    steps,
+                    missing_calls::merger(site, &manifest),
+                )
+            })
     }
 
     /// Returns what this site last set aside. Its own note counts if that is of the present genotypes, or if the
@@ -206,17 +252,30 @@ fn save(steps: &FreezeSteps, step: Digest, findings: BlockFindings) -> BlockFind
     findings
 }
 
-impl LinkageSource for AlleleVote<'_> {
+/// What a site measures during a vote.
+struct Measurements<'a> {
+    vote: &'a AlleleVote<'a>,
+    patterns: Option<EarlyPatterns>,
+}
+
+impl Measurements<'_> {
+    /// Names the step in which a `block` is measured and searched. Both depend on every site's genotypes.
+    fn step_of(&self, block: VariantIndex) -> Digest {
+        Digest::of("cofit block of a vote", &(self.vote.genotypes, block))
+    }
+}
+
+impl LinkageSource for Measurements<'_> {
     fn measure(
         &self,
         block: VariantIndex,
         variants: Vec<VariantIndex>,
     ) -> impl Future<Output = BlockFindings> + Send {
-        let (steps, step) = (self.steps.clone(), self.step_of(block));
+        let (steps, step) = (self.vote.steps.clone(), self.step_of(block));
         if let Some(saved) = steps.read(&step) {
             return Either::Left(std::future::ready(saved));
         }
-        let measuring = self.site.pool.linkage(self.manifest, &variants);
+        let measuring = self.vote.site.pool.linkage(self.vote.manifest, &variants);
         // The block is saved as soon as it is measured, even if the vote has yet to need it.
         Either::Right(spawn(async move {
             let findings = BlockFindings::from(measuring.await);
@@ -229,11 +288,15 @@ impl LinkageSource for AlleleVote<'_> {
         block: VariantIndex,
         search: impl FnOnce() -> BlockFindings + Send + 'static,
     ) -> impl Future<Output = BlockFindings> + Send {
-        let (steps, step) = (self.steps.clone(), self.step_of(block));
+        let (steps, step) = (self.vote.steps.clone(), self.step_of(block));
         start_blocking(move || save(&steps, step, search()))
     }
 
+    fn note_judged(&self, end: VariantIndex, outvoted: &BTreeSet<VariantIndex>) {
+        self.patterns.iter().for_each(|it| it.note_judged(end, outvoted));
+    }
+
     fn is_held_widely(&self, pair: [VariantIndex; 2]) -> bool {
-        self.census.joint_holders(pair) >= MIN_SITES
+        self.vote.census.joint_holders(pair) >= MIN_SITES
     }
 }

@@ -3,29 +3,27 @@
 use cofit_core::defence::Defence;
 use cofit_core::{Digest, SecureSum, SiteSet, Tagged, VariantIndex};
 use cofit_disclosure::checks::{FreezeVerdict, GenotypeVersions, accept_freeze};
-use cofit_disclosure::{VariantCounts, dominates, take_census};
-use cofit_genotypes::{RoughFrequency, VariantSummary, usual_build_name};
+use cofit_disclosure::dominates;
+use cofit_genotypes::usual_build_name;
 use cofit_protocol::history::HistoryOutcome;
 use cofit_protocol::{
     AnnotatedList, EarlierFreezes, Freeze, FreezeDetails, FreezeRequest, ReversedVariants, Signed,
 };
-use futures::{StreamExt, stream};
+use cofit_worker::list_query::ListQuery;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::alleles::AlleleVote;
+use super::alleles::{AlleleVote, VoteOutcome};
 use super::changed_pools::{OpenPools, PoolChanges};
 use super::earlier_rows::EarlierRows;
 use super::freeze_steps::FreezeSteps;
+use super::freeze_summary::{StoreSummary, Summarising};
 use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
-use super::{DeclineReason, GatewayState, gather};
+use super::{DeclineReason, GatewayState, gather, variant_list};
 use crate::ConsentRequest;
 use crate::gateway::reversed_variants;
 use crate::gateway::rounds::JobHandle;
 use crate::gateway::worker_pool::SiteManifest;
-
-/// The chunks whose summaries are saved together. Two such steps keep as many tasks open as any pass over the store.
-const CHUNKS_PER_STEP: usize = 512;
 
 /// Enters the sites' present genotypes into the history, ahead of a freeze. If they have changed,
 /// that needs an approver and the consent of the sites that changed or joined.
@@ -160,11 +158,17 @@ async fn take(
     let build = annotated_list.build.as_deref().and_then(usual_build_name);
     let inputs = (request.digest(), manifest.digest_with_fids, site.charter().fingerprint());
     let steps = FreezeSteps::open(&site.settings.state_dir, Digest::of("cofit freeze", &inputs));
+    let _reservation =
+        job.sender.link.reserve(manifest.variants as usize * StoreSummary::VARIANT_BYTES);
+    // The workers read the store during the steps that follow. Nothing of that is summed before the census.
+    let summarising = Summarising::start(site, &manifest, &steps);
     let described = ("description", annotated_list.digest, build);
     if steps.read::<()>(&described).is_none() {
         check_description(site, &request.body, annotated_list.digest, build).await?;
         steps.write(&described, &());
     }
+    let palindromes =
+        cofit_transport::spawn(variant_list::own_answer(site, &manifest, ListQuery::Palindromes));
     let own =
         (manifest.fingerprints(site.identity()).current, manifest.origin.list.unwrap_or_default());
     let (genotypes, lists): (Vec<_>, Vec<_>) = gather(own, sum).await.into_iter().unzip();
@@ -187,28 +191,12 @@ async fn take(
         versions = Some(GenotypeVersions::find(&consortium, &history, manifest.digests()));
     }
     check_balance(&site.charter().groups, site, manifest.samples.len(), sum).await?;
-    let _reservation =
-        job.sender.link.reserve(manifest.variants as usize * size_of::<VariantCounts>());
-    let computation = site.computing.begin();
-    let enough = site.charter().rules.min_carriers;
-    let (summaries, frequencies) = summarise(site, &manifest, &steps).await;
-    drop(computation);
-    if summaries.len() != manifest.variants as usize {
-        return Err("its workers described too few or too many variants".into());
-    }
     if request.body.layout.autosomes.end > manifest.variants {
         return Err("the request misstates where the autosomes are in its list".into());
     }
-    let sample_count = manifest.samples.len() as u32;
-    let counts = |VariantSummary { present, carriers, missing }| VariantCounts {
-        // A site with no calls at a variant adds nothing to its sums, so it cannot hide another
-        // site's part. It counts as lacking the variant.
-        present: present && missing < sample_count,
-        carriers,
-    };
-    let counts: Vec<_> = summaries.into_iter().map(counts).collect();
-
-    let census = take_census(&site.consortium(&sites), &counts, sum).await;
+    let (census, StoreSummary { counts, frequencies, checksums }) =
+        summarising.take_census(site, &sites, sum).await?;
+    let (enough, sample_count) = (site.charter().rules.min_carriers, manifest.samples.len() as u32);
     let vote = AlleleVote {
         site,
         manifest: &manifest,
@@ -221,7 +209,8 @@ async fn take(
         earlier,
         steps: &steps,
     };
-    let (reversed, has_genes) = vote.take(sum).await?;
+    let VoteOutcome { reversed, has_genes, patterns } =
+        vote.take(palindromes, checksums, sum).await?;
     let changed_units = match versions.filter(|_| has_genes) {
         Some(versions) => {
             let latest =
@@ -250,22 +239,25 @@ async fn take(
     let (eligibility, unshared) = earlier_rows.restrict(eligibility, sum).await?;
     drop(counts);
     let manifest = reversed_variants::apply(site, &manifest, &own);
-    if site.charter().rules.policy.has_checks() {
-        super::missing_calls::find(
-            site,
-            &manifest,
-            &[&cofit_protocol::Selection::all(manifest.variants)],
-        )
-        .await?;
-    }
+    let finding_patterns = async {
+        if site.charter().rules.policy.has_checks() {
+            let all = cofit_protocol::Selection::all(manifest.variants);
+            super::missing_calls::find_with(site, &manifest, &[&all], patterns).await?;
+        }
+        Ok::<_, DeclineReason>(())
+    };
+    let sampling = async {
+        super::variant_sample::find(site, &manifest, &eligibility).await;
+        // The comparison of columns takes people's sexes from this survey, and no scan's checks should wait for it.
+        // Only one is kept, and scans on an earlier list with X still need that list's.
+        if !request.body.layout.x.is_empty() || !site.keeps_surveyed_sexes() {
+            site.update_findings(&manifest, &request.body.layout, |_| {}).await;
+        }
+        Ok(())
+    };
+    tokio::try_join!(biased; finding_patterns, sampling)?;
     let reversed =
         Some(reversed).filter(|all| all.iter().any(|it| *it != ReversedVariants::default()));
-    super::variant_sample::find(site, &manifest, &eligibility).await;
-    // The comparison of columns takes people's sexes from this survey, and no scan's checks should wait for it.
-    // Only one is kept, and scans on an earlier list with X still need that list's.
-    if !request.body.layout.x.is_empty() || !site.keeps_surveyed_sexes() {
-        site.update_findings(&manifest, &request.body.layout, |_| {}).await;
-    }
     let (terms, model) = (site.charter().terms(), site.charter().model().map(String::from));
     let models_in_use = models_in_use(site, &manifest, sum).await;
     steps.delete();
@@ -284,26 +276,6 @@ async fn take(
             changed_units: Some(changed_units).filter(|it| !it.is_empty()),
         }),
     })
-}
-
-/// Returns the summary and the rough frequency of every variant in the store.
-async fn summarise(
-    site: &GatewayState,
-    manifest: &SiteManifest,
-    steps: &FreezeSteps,
-) -> (Vec<VariantSummary>, Vec<Option<RoughFrequency>>) {
-    let (chunks, enough) = (manifest.chunks(), site.charter().rules.min_carriers);
-    let step = |first: usize| {
-        let chunks = &chunks[first..chunks.len().min(first + CHUNKS_PER_STEP)];
-        steps.get(("summaries", first), site.pool.summaries(chunks, enough, None))
-    };
-    let mut parts = stream::iter((0..chunks.len()).step_by(CHUNKS_PER_STEP)).map(step).buffered(2);
-    let (mut summaries, mut frequencies) = (Vec::new(), Vec::new());
-    while let Some(part) = parts.next().await {
-        summaries.extend(part.0);
-        frequencies.extend(part.1);
-    }
-    (summaries, frequencies)
 }
 
 /// Declines unless all `sites` have imported against the `wanted` anchor and frequencies, which decide

@@ -1,7 +1,7 @@
 //! Saves the results of a freeze's long steps, so that a gateway that restarts replays the freeze without reading its
 //! store again.
 //!
-//! The files hold counts and correlations of variants, and nobody's id. They are deleted when the freeze ends at this
+//! The files hold counts, checksums and correlations of variants, the patterns of missing calls, and nobody's id. They are deleted when the freeze ends at this
 //! site, or another begins.
 
 use std::fs;

@@ -30,7 +30,7 @@ pub(super) struct Checksums<'a> {
     pub key: u64,
     pub of_variants: Vec<Option<std::num::NonZeroU64>>,
     /// Returns checksums of a variant's place with its commoner allele and with the other, unless they are about even.
-    pub alleles: &'a dyn Fn(VariantIndex) -> Option<[u64; 2]>,
+    pub alleles: &'a (dyn Fn(VariantIndex) -> Option<[u64; 2]> + Sync),
 }
 
 impl Checksums<'_> {

@@ -19,13 +19,33 @@ pub(super) async fn ask<T: DeserializeOwned>(
 ) -> Result<Option<T>, DeclineReason> {
     // Whoever chose the genes could learn how many people carry any two variants.
     let must_agree = matches!(query, ListQuery::Genes);
+    share(own_answer(site, manifest, query).await, must_agree, sum).await
+}
+
+/// Answers `query` from the list's file at this site. The result is `None` if it has none.
+pub(super) fn own_answer(
+    site: &GatewayState,
+    manifest: &SiteManifest,
+    query: ListQuery,
+) -> impl Future<Output = Option<Vec<u8>>> + use<> {
     let (importer, list, asked) = (site.settings.importer.clone(), manifest.list, query.clone());
     let given = site.settings.variant_list.as_ref().and_then(|it| query.answer(it, list));
     let read = move || given.or_else(|| asked.answer(&importer?.list().ok()?, list));
-    let own = match run_blocking(read).await {
-        Some(own) => Some(own),
-        None => site.pool.ask_about_list(manifest, query).await,
-    };
+    let of_worker = site.pool.ask_about_list(manifest, query);
+    async move {
+        match run_blocking(read).await {
+            Some(own) => Some(own),
+            None => of_worker.await,
+        }
+    }
+}
+
+/// Returns the first site's answer, given this site's `own`. It declines if those differ but `must_agree`.
+pub(super) async fn share<T: DeserializeOwned>(
+    own: Option<Vec<u8>>,
+    must_agree: bool,
+    sum: &mut impl SecureSum,
+) -> Result<Option<T>, DeclineReason> {
     let Some(sender) = gather(own.is_some(), sum).await.iter().position(|&has| has) else {
         return Ok(None);
     };
