@@ -11,7 +11,8 @@ use crate::batch::calls::GenotypeColumn;
 const MAX_RARE_MEAN_DOSAGE: f64 = 0.05;
 /// The largest change of a linear predictor for which the approximate stage uses the series. Tuned.
 pub(super) const APPROXIMATE_SERIES_RADIUS: f64 = 0.25;
-/// The error in β or SE that the series may cause in the bounded stage. Tuned.
+/// The error in β or SE that the series may cause within the bounded stage's radius. Tuned. Beyond it,
+/// [`super::series_limits`] applies.
 const MAX_SERIES_ERROR: f64 = 2e-8;
 
 /// The limits on the use of the series for one fit.
@@ -68,6 +69,10 @@ impl ApproximationPolicy {
 
     pub(super) fn is_approximate(self) -> bool {
         self.stage == ApproximationStage::Approximate
+    }
+
+    pub(super) fn is_bounded(self) -> bool {
+        matches!(self.stage, ApproximationStage::Bounded { .. })
     }
 
     /// Returns the policy for a fit that starts again from the null fit.
