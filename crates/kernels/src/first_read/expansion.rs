@@ -10,6 +10,7 @@ use super::planes::{Plane, RANGED_PLANE, ROUNDED_PLANES};
 use super::product::load_lanes;
 use super::recipe::Sum;
 use super::scan::ScanColumns;
+use super::sketch::MIN_SKETCH_RATIO;
 use super::sums::{ENERGIES, ScanSums};
 
 /// The number of standard deviations that is added to a rounded sum to bound the true one.
@@ -132,7 +133,7 @@ pub(super) struct RowSums {
     phi_sd: [Lanes; PHI_TERMS],
     gamma_sd: [[Lanes; GAMMA_TERMS]; 2],
     bound_sd: [Lanes; 3],
-    /// If the recipe has [`Sum::Pairs`], a bound on their length, and the part of [`Sum::WeightedSquares`] that the same
+    /// If the recipe has [`Sum::Pairs`] or their sketch, a bound on their length, and the part of [`Sum::WeightedSquares`] that the same
     /// samples have.
     pairs: Option<[Lanes; 2]>,
 }
@@ -195,13 +196,14 @@ impl RowSums {
                 Sum::Phi(j) => (&mut phi[j..], &mut self.phi_sd[j]),
                 Sum::Intercept(j) => (&mut gamma[j - 1][..], &mut self.gamma_sd[0][j]),
                 Sum::Covariates(j) => (&mut gamma[j - 1][1..], &mut self.gamma_sd[1][j]),
-                Sum::Pairs => {
+                Sum::Pairs | Sum::SketchedPairs => {
                     let mut squares = Lanes::ZERO;
                     for entry in 0..term.totals.len() {
                         squares += value_of(entry).squared();
                     }
                     // Only the errors along the true matrix can make it seem smaller.
-                    pairs = Some(squares.sqrt() + SIGMAS * sd);
+                    let ratio = if term.term.sum == Sum::Pairs { 1.0 } else { MIN_SKETCH_RATIO };
+                    pairs = Some((squares.sqrt() + SIGMAS * sd) / ratio);
                     continue;
                 }
                 Sum::SixthMoment => (&mut bounds[..], &mut self.bound_sd[0]),

@@ -29,6 +29,7 @@ mod recipe;
 mod records;
 mod sample_list;
 mod scan;
+mod sketch;
 mod sparse_counts;
 mod sums;
 mod survey;

@@ -9,6 +9,7 @@ use cofit_regression::Design;
 
 use super::planes::Plane::{self, Codes, Rounded, Squares};
 use super::planes::{EXCESS_PLANE, RANGED_PLANE, SAMPLED_PLANES, WORDS_PLANE};
+use super::sketch::SKETCH_COLUMNS;
 
 // These name the entries of [`ROUNDED_PLANES`](super::planes::ROUNDED_PLANES).
 const H_WORDS: Plane = Rounded(WORDS_PLANE);
@@ -38,6 +39,8 @@ pub(super) enum Sum {
     /// Σ c₂ h z z', for each pair of columns but the first. A pair of different ones counts √2 times, so the length of
     /// these sums is the matrix's Frobenius norm.
     Pairs,
+    /// A few secret combinations of those sums, which bound the same norm: see [`super::sketch`].
+    SketchedPairs,
     /// Σ w h⁶.
     SixthMoment,
     /// A bound on that, from each block's greatest w and its Σ h⁶. It has no column.
@@ -54,6 +57,7 @@ impl Sum {
         match self {
             Self::Covariates(_) => basis_columns - 1,
             Self::Pairs => basis_columns * (basis_columns - 1) / 2,
+            Self::SketchedPairs => SKETCH_COLUMNS,
             Self::Score => SCORE_DIGITS,
             Self::SixthMomentBound => 0,
             _ => 1,
@@ -76,7 +80,7 @@ const fn term(sum: Sum, plane: Plane) -> Term {
 /// 3e-7 SE, and later reads keep the score even where SE is large.
 pub(super) const SCORE_DIGITS: usize = 3;
 /// The most terms in a recipe.
-pub(super) const TERMS: usize = 15;
+pub(super) const TERMS: usize = 16;
 /// Up to this SE, for dosages with a variance of 1, few rows' β is large enough to need fine sums. Tuned for
 /// speed, as are the next limits; they decide only how many rows are read again.
 const MAX_COARSE_UNIT_SE: f64 = 0.0065;
@@ -90,6 +94,10 @@ const MAX_UNIT_SE_PER_SAMPLE: f64 = 1.5e-7;
 const MIN_PAIRS_UNIT_SE: f64 = 0.014;
 const MAX_PAIRS_SAMPLES: usize = 8000;
 const MAX_PAIRS_COLUMNS: usize = 14;
+/// [`Sum::SketchedPairs`] overstate that norm about eight times, and the norm falls with the root of the samples. So they
+/// pay only from this many analysed samples on. `journal/fewer-later-reads.md` has the measurements.
+const MIN_SKETCH_SAMPLES: usize = 12_000;
+const MIN_SKETCH_UNIT_SE: f64 = 0.012;
 
 /// Returns the sums of a logistic scan at this site. They depend on no other scan.
 pub(super) fn recipe(design: &Design) -> impl Iterator<Item = Term> {
@@ -109,6 +117,7 @@ pub(super) fn recipe(design: &Design) -> impl Iterator<Item = Term> {
         term(Sum::Intercept(1), first_plane),
         term(Sum::Covariates(1), first_plane),
         term(Sum::Pairs, H_BYTES),
+        term(Sum::SketchedPairs, H_BYTES),
         term(Sum::Intercept(2), H2_BYTES),
         term(Sum::Covariates(2), H2_BYTES),
         term(Sum::WeightedSquares, H2_BYTES),
@@ -126,9 +135,13 @@ pub(super) fn recipe(design: &Design) -> impl Iterator<Item = Term> {
     let has_pairs = se >= MIN_PAIRS_UNIT_SE
         && design.analysed.len() <= MAX_PAIRS_SAMPLES
         && (2..=MAX_PAIRS_COLUMNS).contains(&design.basis_columns);
+    let has_sketch = se >= MIN_SKETCH_UNIT_SE
+        && design.outcome.len() >= MIN_SKETCH_SAMPLES
+        && design.basis_columns >= 2;
     all.into_iter().filter(move |term| match term.sum {
         Sum::ExcessSquares => !is_coarse,
         Sum::Pairs => has_pairs,
+        Sum::SketchedPairs => has_sketch,
         _ => true,
     })
 }

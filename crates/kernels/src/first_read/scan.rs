@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use cofit_core::Digest;
 use cofit_regression::linalg::PackedTriangle;
 use cofit_regression::{BasisSummary, Design, SiteBasis};
 
@@ -12,6 +13,7 @@ use super::compact::{CompactColumns, choose_compact, is_worth_compacting};
 use super::places::Places;
 use super::planes::Plane;
 use super::recipe::{Sum, Term, mean_derivatives, recipe};
+use super::sketch::Sketch;
 use crate::simd::register::Register;
 use crate::small_matrix::SmallMatrix;
 use crate::tiled::DesignRows;
@@ -103,7 +105,7 @@ impl ScanColumns {
         });
         let mut ancestry_coordinates = vec![vec![0.0; basis.columns.len()]; ancestry.columns()];
         let (mut dither, mut places) = (Dither::new(&design.dither_key, "columns"), Places::new());
-        let (mut block, mut residual_total) = (BasisBlock::new(basis), 0.0);
+        let (mut block, mut residual_total) = (BasisBlock::new(basis, &design.dither_key), 0.0);
         for (number, analysed) in design.analysed.chunks(BLOCK).enumerate() {
             V::enabled(
                 #[inline(always)]
@@ -163,13 +165,15 @@ struct BasisBlock {
     derivatives: [[f64; BLOCK]; 4],
     leverages: [f64; BLOCK],
     columns: Vec<[f64; BLOCK]>,
+    sketch: Sketch,
 }
 
 impl BasisBlock {
-    fn new(basis: &SiteBasis) -> Self {
+    fn new(basis: &SiteBasis, key: &Digest) -> Self {
         let zeros = [0.0; BLOCK];
         let columns = vec![zeros; basis.columns.len()];
-        Self { residuals: zeros, derivatives: [zeros; 4], leverages: zeros, columns }
+        let sketch = Sketch::new(key, columns.len().saturating_sub(1));
+        Self { residuals: zeros, derivatives: [zeros; 4], leverages: zeros, columns, sketch }
     }
 
     /// Takes the samples at these places.
@@ -207,6 +211,9 @@ impl BasisBlock {
                 let factor = if first == second { 1.0 } else { std::f64::consts::SQRT_2 };
                 let [a, b] = [&self.columns[1 + first], &self.columns[1 + second]];
                 (&self.derivatives[1], &std::array::from_fn(|i| factor * a[i] * b[i]))
+            }
+            Sum::SketchedPairs => {
+                (&self.derivatives[1], &self.sketch.column(entry, &self.columns[1..]))
             }
             Sum::SixthMoment | Sum::SixthMomentBound => (c1, &[1.0; BLOCK]),
             Sum::WeightedSquares | Sum::ExcessSquares => (c1, &self.leverages),

@@ -3,6 +3,7 @@
 mod counts;
 mod residues;
 mod second_read;
+mod series_limits;
 mod site;
 
 use cofit_core::{CHUNK_VARIANTS, Family};
@@ -232,6 +233,33 @@ fn that_holds_too_for_scans_whose_columns_are_compact() {
 }
 
 #[test]
+fn that_holds_too_where_a_large_site_sketches_the_weights_slope() {
+    let rng = &mut Rng::with_seed(12);
+    let mut site = Site::new(20_000, 3, rng);
+    (0..24).for_each(|number| site.add_variant(GRIDS[number % 6], 0.3, 0.01, rng));
+    // These dosages follow the square of one covariate, or the product of two, so the matrix is large and of low rank.
+    for (share, other) in [0.05, 0.1, 0.2, 0.5, 1.0].into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
+        let code = |(a, b): (&f64, &f64)| match rng.f64() < share {
+            true => 200 * u16::from(a * b > 4e-4),
+            false => rng.u16(..200),
+        };
+        let codes = site.components[1].iter().zip(&site.components[other]).map(code).collect();
+        site.variants.push(Dosages::Dense { codes, denominator: 100 });
+    }
+    let (log_odds, components) = (Some(-4.5), 3);
+    let kind = ScanKind { log_odds, components, has_other_covariates: true, halves_males: false };
+    let designs = Vec::from_iter((0..8).map(|_| site.design(kind, rng)));
+    assert!(check_site(&site, &designs).0 > 1000);
+
+    let task = first_read((0..24).collect());
+    let reply = answer(&site.chunks()[0], &PreparedDesign::new(designs[0].clone()), &task);
+    let all = reply.expansions(&task).unwrap();
+    let is_tight =
+        |row: &usize| all.row(*row).0.weight_slope[1] < 0.5 * all.row(*row).0.weighted_h[1];
+    assert!((0..24).filter(is_tight).count() >= 12);
+}
+
+#[test]
 fn that_holds_too_for_linear_scans_that_leave_many_out() {
     let rng = &mut Rng::with_seed(10);
     let (site, mut designs) = (hard_site(0.08, rng).0, Vec::new());
@@ -274,7 +302,9 @@ fn check_site(site: &Site, designs: &[Design]) -> (usize, usize) {
     let (chunks, mut errors, mut without_slopes) = (site.chunks(), Vec::new(), 0);
     for design in designs {
         let (basis, prepared) = (SiteBasis::new(design), PreparedDesign::new(design.clone()));
-        for (chunk, task) in chunks.iter().map(|chunk| (chunk, first_read(variants_of(chunk)))) {
+        for chunk in &chunks {
+            let held = variants_of(chunk).into_iter().filter(|&it| chunk.holds(it));
+            let task = first_read(held.collect());
             let all = answer(chunk, &prepared, &task).expansions(&task).unwrap();
             for (row, &variant) in task.variants().iter().enumerate() {
                 // Rows that skipped the planes have no rounding of this kind.
