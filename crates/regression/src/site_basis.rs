@@ -56,9 +56,9 @@ pub struct BasisSummary {
     pub skew: f64,
     /// The weighted mean of w' / w.
     pub slope_mean: f64,
-    /// The square root of the trace of Σ w (w' / w - `slope_mean`)² z z'.
+    /// A bound on the square root of the norm of Σ w (w' / w - `slope_mean`)² z z'.
     pub slope_spread: f64,
-    /// The square root of the trace of Σ w³ z z'.
+    /// A bound on the square root of the norm of Σ w³ z z'.
     pub weight_spread: f64,
     /// Each of the design's shared columns, as a combination of the columns after the own ones.
     pub shared: Vec<Vec<f64>>,
@@ -174,10 +174,9 @@ impl SiteBasis {
         let (weight, ratios) = (total(weights), Vec::from_iter(both.clone().map(|(p, q)| q - p)));
         let slope_mean = dot(weights, &ratios) / weight;
         let spread = |values: &[f64], centre: f64| {
-            let term = |(value, leverage): (&f64, &f64)| {
-                (value - centre) * (value - centre) * (leverage + 1.0 / weight)
-            };
-            dot(weights, &Vec::from_iter(values.iter().zip(leverages).map(term))).sqrt()
+            let term = |(value, w): (&f64, &f64)| w * (value - centre) * (value - centre);
+            let terms = Vec::from_iter(values.iter().zip(weights).map(term));
+            PackedTriangle::gram(columns, &terms).norm_bound().sqrt()
         };
         let slopes = Vec::from_iter(both.zip(weights).map(|((p, q), w)| (w * (q - p)).abs()));
         BasisSummary {
