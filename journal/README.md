@@ -66,6 +66,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [lone-scans](lone-scans.md) | What limits a lone scan, and a small site's worker? |
 | [less-second-reading](less-second-reading.md) | Which rows are read again, and can that work be left out? |
 | [later-reads](later-reads.md) | What do second reads and Newton-Raphson cost on hard traits, and what cuts that? |
+| [fewer-later-reads](fewer-later-reads.md) | Which tighter bounds spare the largest site a read of everybody? |
 | [rounds-and-bytes](rounds-and-bytes.md) | Which of a row's rounds and bytes can go, without opening more? |
 | [second-reads](second-reads.md) | What does a second read cost, and a separated row? |
 | [earlier-figures](earlier-figures.md) | What did earlier releases measure? |

@@ -8,7 +8,7 @@
 
 **Cause.** A polynomial is exact only at its own point, and one site's carriers can have most of the terms that it leaves out.
 
-**Fix.** It is only narrower. A far row now aims again before it is opened finely, which cut the rows with two fine totals by three quarters or more, and an aim's vectors are coarser. A site with few cases also [repeats a read alone](../weight-slope.md#a-site-that-has-not-settled), which cut failed verdicts by over half with hard traits. [The attempts](../rounds-and-bytes.md#two-rounds-that-differ-by-one-sites-error) include those that failed. Exact Newton-Raphson rounds have the same fault.
+**Fix.** It is only narrower. A far row now aims again before it is opened finely, which cut the rows with two fine totals by three quarters or more, and an aim's vectors are coarser. A site with few cases also [repeats a read alone](../weight-slope.md#a-site-that-has-not-settled), which cut failed verdicts by over half with hard traits. [The attempts](../rounds-and-bytes.md#two-rounds-that-differ-by-one-sites-error) include those that failed. Exact Newton-Raphson rounds have the same fault, [in about one of their rows in twenty](../fewer-later-reads.md#the-series-limits).
 
 **Cost.** A job takes about one more round.
 
