@@ -22,6 +22,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parent / "consortium"))
 import load
 import machines
 from bundle import Bundle
+from meter import cpu_seconds
 from rounds import rounds
 from slow_site import ADDRESS, Throttle, count_rows
 from wide_area import FAR_ADDRESS, add_link_options
@@ -55,11 +56,16 @@ def carried_bytes() -> int:
 
 
 def report_rate(label: str, bundle: Bundle, sites: int, wait: Callable[[], object]) -> None:
-    rows, sent, began = count_rows(bundle), carried_bytes(), time.time()
+    def totals() -> list[float]:
+        cpu = [cpu_seconds(bundle.pid(node)) for node in bundle.nodes if node["role"] != "worker"]
+        return [count_rows(bundle), carried_bytes(), sum(cpu), time.time()]
+
+    before = totals()
     wait()
-    seconds = time.time() - began
-    mbit = 8e-6 * (carried_bytes() - sent) / seconds / (2 * sites)
-    print(f"{label} {(count_rows(bundle) - rows) / seconds:.0f} rows and {mbit:.1f} Mbit a second")
+    rows, sent, cpu_s, seconds = (now - then for now, then in zip(totals(), before, strict=True))
+    mbit = 8e-6 * sent / seconds / (2 * sites)
+    print(f"{label} {rows / seconds:.0f} rows and {mbit:.1f} Mbit a second", end="; ")
+    print(f"{cpu_s / seconds:.2f} cores at the gateways and the coordinator")
 
 
 def measure(bundle: Bundle, options: argparse.Namespace) -> None:
