@@ -256,3 +256,5 @@ The rest was the slow site: 0.4 to 1.1 s until its first upload for a known mode
 | A repeat of an admitted scan on fewer variants skips the checks. | about 12 | Its decision also lists what later scans make it withhold. That is a new disclosure rule. |
 | A conditional null fit starts from the remembered one. | about 3 | Only a few of its 30 rounds are Newton-Raphson steps, and its bits would depend on what is remembered. |
 | One command that submits, waits and exports | about 12 | It saves three connections, and no round of the sites. |
+
+On links that are nearly full, the pace alone is not enough. [Striped links](striped-links.md#short-messages) add a window that follows the delay, and let short rounds overtake at all times.

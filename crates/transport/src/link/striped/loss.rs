@@ -71,6 +71,7 @@ pub(super) struct LossDetector {
     lossy_sending: u8,
     lossy_receiving: u8,
     late: u8,
+    fast: u8,
     sent: f32,
     resent: f32,
 }
@@ -81,11 +82,18 @@ impl LossDetector {
         self.late |= 1;
     }
 
+    /// Notes the bytes a second that were delivered in one round trip. Bursts that overflow a queue also lose packets,
+    /// but a connection that reaches such a rate is not held back by that.
+    pub(super) fn note_rate(&mut self, rate: f64) {
+        self.fast |= u8::from(rate > MAX_HELD_BACK_BYTES as f64);
+    }
+
     /// Ends an interval, given each connection's counts in it.
     pub(super) fn tick(&mut self, connections: impl Iterator<Item = PacketCounts>) {
         self.lossy_sending <<= 1;
         self.lossy_receiving <<= 1;
         self.late <<= 1;
+        self.fast <<= 1;
         self.sent *= 1.0 - 1.0 / AVERAGING_TICKS;
         self.resent *= 1.0 - 1.0 / AVERAGING_TICKS;
         let note = |ticks: &mut u8, losses: u32, bytes| {
@@ -103,7 +111,7 @@ impl LossDetector {
         let lossy_ticks = self.lossy_sending.count_ones().max(self.lossy_receiving.count_ones());
         Report {
             loses_packets: lossy_ticks >= MIN_LOSSY_TICKS,
-            has_late_messages: self.late & 0b110 != 0,
+            has_late_messages: self.late & 0b110 != 0 && self.fast == 0,
             resent_per_mille: (1000.0 * self.resent / self.sent.max(1.0)).round() as u16,
         }
     }

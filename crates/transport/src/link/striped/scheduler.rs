@@ -339,7 +339,10 @@ impl Scheduler {
             self.detector.note_late();
         }
         let target = if self.pace.is_on(now) { HURRIED_QUEUE_TIME } else { USUAL_QUEUE_TIME };
-        self.window.note(bytes, (now - sent).saturating_sub(held), target, now);
+        if let Some(rate) = self.window.note(bytes, (now - sent).saturating_sub(held), target, now)
+        {
+            self.detector.note_rate(rate);
+        }
         Ok(())
     }
 

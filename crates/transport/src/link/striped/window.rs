@@ -56,18 +56,20 @@ impl Window {
     }
 
     /// Notes an acknowledgement of `bytes`. The window aims at a queue of `target`.
+    ///
+    /// If that ends a period, it returns the bytes a second that were delivered in it.
     pub(super) fn note(
         &mut self,
         bytes: usize,
         round_trip: Duration,
         target: Duration,
         now: Instant,
-    ) {
+    ) -> Option<f64> {
         self.period.acked_bytes += bytes;
         self.period.least_round_trip = self.period.least_round_trip.min(round_trip);
         let duration = now - self.period.began;
         if duration < self.period.least_round_trip.max(MIN_PERIOD) {
-            return;
+            return None;
         }
         let Period { acked_bytes, least_round_trip, .. } =
             std::mem::replace(&mut self.period, Period::new(now));
@@ -82,5 +84,6 @@ impl Window {
             let growth = if self.has_met_queue { GROWTH } else { FIRST_GROWTH };
             self.bytes = ((growth * fitting) as usize).max(self.bytes);
         }
+        Some(acked_bytes as f64 / duration.as_secs_f64())
     }
 }

@@ -111,6 +111,18 @@ async fn a_link_that_is_only_full_or_only_lossy_keeps_one_connection() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_fast_link_whose_bursts_overflow_a_queue_keeps_one_connection() {
+    let path = Path::new(50.0);
+    path.overflows.store(true, Relaxed);
+    let (site, mut hub) = path.link();
+    for _ in 0..6 {
+        transfer(&site, &mut hub, 6).await;
+        sleep(2 * SECOND).await;
+    }
+    assert_eq!(path.connections.lock().unwrap().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn connections_that_do_not_help_are_closed_and_tried_ever_more_rarely() {
     let path = Path::new(1.0);
     path.is_lossy.store(true, Relaxed);

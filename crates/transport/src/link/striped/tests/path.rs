@@ -28,6 +28,8 @@ pub(super) struct Path {
     /// Whether only the accepting end's socket can tell, as behind a proxy.
     pub is_proxied: AtomicBool,
     pub loses_large_packets: AtomicBool,
+    /// Whether its sockets count losses that do not slow them.
+    pub overflows: AtomicBool,
     pub refuses_more: AtomicBool,
     pub connections: Mutex<Vec<ModelConnection>>,
 }
@@ -52,6 +54,7 @@ impl Path {
             is_lossy,
             is_proxied,
             loses_large_packets: false.into(),
+            overflows: false.into(),
             refuses_more,
             connections,
         })
@@ -99,7 +102,11 @@ impl Path {
             let (path, gaps) = (self.clone(), std::cell::Cell::new(0));
             let count_packets = Box::new(move || {
                 let is_hidden = is_dialler && path.is_proxied.load(Relaxed);
-                gaps.update(|gaps| gaps + u32::from(path.is_lossy.load(Relaxed) && !is_hidden));
+                gaps.update(|gaps| {
+                    gaps + u32::from(
+                        path.is_lossy.load(Relaxed) && !is_hidden || path.overflows.load(Relaxed),
+                    )
+                });
                 PacketCounts { out_of_order: gaps.get(), ..PacketCounts::default() }
             });
             Connection { stream: Box::pin(stream), count_packets }
