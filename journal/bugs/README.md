@@ -92,7 +92,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A study can need a second approval](second-approval.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
 - [Some scans cost more CPU with the shared pass](shared-pass-costs-more.md)
-- [A slow disk slows everybody](slow-disks.md)
 - [A coordinator that has lost its database reads the whole log](slow-takeover.md)
 - [Sound commands fail or mislead](sound-commands-fail.md)
 - [Age and its square cost a band of ages half of its rows](square-of-age-withholds-rows.md)
@@ -933,6 +932,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [With a skipped event, an export states a false count and has no notice](skipped-event-invents-missing-row.md)
 - [`skip_witnesses` gives rows up with no record](skipped-witness-hides-rollback.md)
 - [Two slow admissions abort each other](slow-admissions-abort.md)
+- [A slow disk made commands fail](slow-disks.md)
 - [A slow expected failure becomes a skip](slow-expected-failures-are-skipped.md)
 - [With two coordinators, neither started on a ledger that was slow to read](slow-ledger-never-starts.md)
 - [The page shows one search's row under another's name](slow-search-replaces-later.md)

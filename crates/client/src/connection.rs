@@ -21,6 +21,7 @@ const CONNECTION_ATTEMPT_DELAY: Duration = Duration::from_millis(300);
 /// How long to wait for the answer to a small request before trying another coordinator. One that is
 /// cut off from the ledger takes much longer to report that.
 const SMALL_REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
+const MAX_TIMEOUT_DOUBLINGS: u32 = 2;
 /// How long to wait at an address that a coordinator has left, and where usually nothing answers.
 const FORMER_ADDRESS_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -253,15 +254,26 @@ impl Analyst {
     }
 
     async fn receive(&mut self, link: &mut Link, request: &Request) -> Result<Reply, Error> {
+        // If all coordinators are slow, as they are with slow disks at the sites, each gets longer in turn.
+        let turns = self.slow_answers / self.charter.coordinators.len().max(1) as u32;
+        let (limit, began) =
+            (SMALL_REQUEST_TIMEOUT * (1 << turns.min(MAX_TIMEOUT_DOUBLINGS)), Instant::now());
         let answer = tokio::select! {
             biased;
             answer = link.receiver.recv::<Response>() => answer,
-            () = sleep(SMALL_REQUEST_TIMEOUT), if self.may_fail_over(request) => {
+            () = sleep(limit), if self.may_fail_over(request) => {
+                self.slow_answers += 1;
                 Ok(Err(RequestError::Unavailable("a coordinator is slow to answer".into())))
             }
         };
         let reason = match answer {
-            Ok(Ok(reply)) => return Ok(reply),
+            Ok(Ok(reply)) => {
+                let is_check = matches!(request, Request::Remembered(_) | Request::Charter);
+                if !is_check && began.elapsed() < SMALL_REQUEST_TIMEOUT {
+                    self.slow_answers = 0;
+                }
+                return Ok(reply);
+            }
             Ok(Err(RequestError::LedgerFault(reason))) if self.is_in_doubt => {
                 let doubt = "an earlier try of this request may have reached the ledger";
                 return Err(Error::InDoubt(format!("{doubt}, but now {reason}")));

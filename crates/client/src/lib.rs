@@ -123,6 +123,8 @@ pub struct Analyst {
     preferred: usize,
     /// How often a coordinator has failed to answer the present request.
     failovers: usize,
+    /// How often a coordinator has been left for being slow, since one last answered in the usual time.
+    slow_answers: u32,
     /// Whether a try of the present request may have taken effect without an answer that says so.
     is_in_doubt: bool,
 }
@@ -257,6 +259,7 @@ impl Analyst {
             early_replies: Vec::new(),
             preferred: 0,
             failovers: 0,
+            slow_answers: 0,
             is_in_doubt: false,
             request_lifetime: None,
             retry_timeout: Duration::from_secs(60),

@@ -215,8 +215,11 @@ pub(crate) struct LedgerView {
     pub before_unreadable: Mutex<Option<LedgerPosition>>,
     /// How often the view has been reset. Sequence numbers from before a reset may name other entries.
     resets: AtomicU64,
-    /// Held while reading new events, so that each is applied once.
-    reading: tokio::sync::Mutex<()>,
+    /// Held while reading new events, so that each is applied once. It has the number of the last such read that
+    /// has succeeded since the view was reset.
+    reading: tokio::sync::Mutex<u64>,
+    /// How many of those reads have begun.
+    reads_begun: AtomicU64,
     /// Why the last write failed, and when. Analysts see it in the status of a scan that makes no progress.
     write_error: Mutex<Option<(LedgerError, Instant)>>,
     /// The progress of complete scans, which never changes, by the number of resets when it was read.
@@ -243,6 +246,7 @@ impl LedgerView {
             head: watch::Sender::default(),
             witnessed: watch::Sender::default(),
             reading: tokio::sync::Mutex::default(),
+            reads_begun: AtomicU64::default(),
             write_error: Mutex::default(),
             published_position: Mutex::default(),
             final_progress: Mutex::default(),
@@ -376,11 +380,17 @@ impl LedgerView {
 
     /// Raises the watermark to at least `witnessed`, and reads any new events.
     ///
-    /// It commits a write, so that what it reads is durable. On a full disk it only reads.
+    /// It commits a write, so that what it reads is durable. On a full disk it only reads. Callers that wait together
+    /// share one write (group commit), unless they raise the watermark.
     pub(crate) async fn confirm(&self, witnessed: u64) -> Result<(), LedgerError> {
-        let _guard = self.reading.lock().await;
+        let begun_before = self.reads_begun.load(SeqCst);
+        let mut last_read = self.reading.lock().await;
+        if witnessed == 0 && *last_read > begun_before {
+            return Ok(());
+        }
+        let number = self.reads_begun.fetch_add(1, SeqCst) + 1;
         let read = self.read_new_events(witnessed).await;
-        read.map_err(|error| self.invalidate_if_corrupt(error))
+        read.map(|()| *last_read = number).map_err(|error| self.invalidate_if_corrupt(error))
     }
 
     /// Applies the events a page at a time, so that a call which fails or is dropped keeps its progress.
@@ -502,7 +512,8 @@ impl LedgerView {
 
     /// Forgets all that was read from the database, and returns how far it was published.
     pub(crate) async fn reset(&self) -> WitnessedPosition {
-        let _guard = self.reading.lock().await;
+        let mut last_read = self.reading.lock().await;
+        *last_read = 0;
         let published = self.witnessed_form(std::mem::take(&mut *lock(&self.published_position)));
         self.resets.fetch_add(1, SeqCst);
         self.ledger.forget_position();

@@ -76,6 +76,8 @@ pub(crate) struct Replication {
     summary: Mutex<Summary>,
     /// The requests for which no round has been started yet.
     readers: Mutex<Vec<Reader>>,
+    /// How long the last of those rounds took that succeeded.
+    last_read_time: Mutex<Duration>,
     wake: Notify,
 }
 

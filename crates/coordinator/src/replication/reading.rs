@@ -18,8 +18,11 @@ use super::{POLL_INTERVAL, Replication, Replicator, WAITING};
 use crate::ledger_view::{LedgerStatus, RegisteredScan};
 use crate::{Coordinator, lock};
 
-/// How long a request waits for the sites. A client tries another coordinator a second later.
+/// How long a request usually waits for the sites. A client tries another coordinator a second later.
 const MAX_READ_WAIT: Duration = Duration::from_secs(5);
+/// Slow disks, here or at the sites, make every round longer than that. So a request waits twice as long as the last
+/// round took, up to this. It is half of the time for which a client keeps trying.
+const MAX_SLOW_READ_WAIT: Duration = Duration::from_secs(30);
 
 /// Lets a request go on, or tells it the obstacle.
 pub(super) type Reader = oneshot::Sender<Result<(), String>>;
@@ -27,6 +30,8 @@ pub(super) type Reader = oneshot::Sender<Result<(), String>>;
 /// The requests that arrived before one round.
 pub(super) struct PendingRead {
     round: ReadRound,
+    began: Instant,
+    is_over: bool,
     /// The sites' time when the round began, in milliseconds since 1970.
     began_ms: u64,
     /// What must be published here first, once the round has shown it.
@@ -129,7 +134,8 @@ impl Replication {
         lock(&self.readers).retain(|earlier| !earlier.is_closed());
         lock(&self.readers).push(reader);
         self.wake.notify_one();
-        let outcome = timeout(MAX_READ_WAIT, outcome).await.ok().and_then(Result::ok);
+        let limit = (2 * *lock(&self.last_read_time)).clamp(MAX_READ_WAIT, MAX_SLOW_READ_WAIT);
+        let outcome = timeout(limit, outcome).await.ok().and_then(Result::ok);
         outcome.unwrap_or_else(|| Err(self.cut_off().unwrap_or_else(|| self.obstacle())))
     }
 
@@ -175,11 +181,17 @@ impl Replicator<'_> {
 
     /// Starts one round for all the requests that have arrived since the last.
     pub(super) fn start_reads(&mut self) {
-        self.reads.retain(|read| !read.readers.iter().all(Reader::is_closed));
+        // A round that its requests have given up still shows how long the next will take.
+        self.reads.retain(|read| {
+            let is_wanted = !read.readers.iter().all(Reader::is_closed);
+            !read.is_over && (is_wanted || read.began.elapsed() < MAX_SLOW_READ_WAIT)
+        });
         let readers = std::mem::take(&mut *lock(&self.coordinator.replication.readers));
         if !readers.is_empty() {
             self.reads.push(PendingRead {
                 round: self.leader.start_read(),
+                began: Instant::now(),
+                is_over: false,
                 began_ms: self.links.median_clock_ms().unwrap_or_default(),
                 position: None,
                 readers,
@@ -191,6 +203,7 @@ impl Replicator<'_> {
     pub(super) async fn finish_reads(&mut self) -> Result<(), LedgerError> {
         let (Coordinator { view, replication, .. }, alive) =
             (self.coordinator, self.linked_primaries());
+        let mut longest = Duration::ZERO;
         for read in &mut self.reads {
             read.position = read.position.or_else(|| self.leader.read_position(read.round));
             let published = *view.witnessed.borrow();
@@ -206,6 +219,8 @@ impl Replicator<'_> {
                 _ if !is_verified && !has_loss => Err(replication.obstacle()),
                 Some(at) if at.sequence <= published && view.has_position(at).await? => {
                     replication.confirmed_ms.fetch_max(read.began_ms, SeqCst);
+                    longest = longest.max(read.began.elapsed());
+                    *lock(&replication.last_read_time) = longest;
                     Ok(())
                 }
                 _ if self.leader.may_read_with(|site| alive.contains(site).then_some(true)) => {
@@ -217,6 +232,7 @@ impl Replicator<'_> {
                     Err(format!("{WAITING}; not ready: {away}"))
                 }
             };
+            read.is_over = true;
             read.readers.drain(..).for_each(|reader| drop(reader.send(outcome.clone())));
         }
         Ok(())

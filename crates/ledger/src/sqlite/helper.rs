@@ -7,6 +7,7 @@
 //! frozen, a timer of the kernel kills it. SQLite treats that as a crash, and the next call starts another.
 
 use cofit_core::LedgerPosition;
+use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -90,16 +91,18 @@ struct QueuedCall {
     reply: oneshot::Sender<Vec<u8>>,
 }
 
-/// A queue of requests that one thread runs in order, in a helper process if possible.
+/// A queue of requests that one thread runs in turn, in a helper process if possible.
 pub(super) struct RequestQueue(mpsc::Sender<QueuedCall>);
 
 impl RequestQueue {
     pub(super) fn start(directory: PathBuf) -> io::Result<Self> {
         let (sender, mut calls) = mpsc::channel::<QueuedCall>(MAX_QUEUED_CALLS);
         let mut database = SqliteDatabase::new(directory.clone());
-        let mut helper = None;
+        let (mut helper, mut waiting) = (None, VecDeque::new());
         std::thread::Builder::new().name("ledger".into()).spawn(move || {
-            while let Some(QueuedCall { acknowledged, request, reply }) = calls.blocking_recv() {
+            while let Some(QueuedCall { acknowledged, request, reply }) =
+                next_call(&mut calls, &mut waiting)
+            {
                 if reply.is_closed() {
                     continue;
                 }
@@ -127,6 +130,24 @@ impl RequestQueue {
         let answer = tokio::time::timeout(CALL_TIMEOUT, call).await.ok().flatten();
         answer.ok_or_else(|| LedgerError::Unavailable("its disk does not answer".into()))
     }
+}
+
+/// Waits for the call whose turn it is. A confirmation goes first, since every answer to an analyst waits for one, and
+/// a slow disk may have a minute of other writes ahead of it. Each caller awaits its calls, so their order is free.
+fn next_call(
+    calls: &mut mpsc::Receiver<QueuedCall>,
+    waiting: &mut VecDeque<QueuedCall>,
+) -> Option<QueuedCall> {
+    if waiting.is_empty() {
+        waiting.push_back(calls.blocking_recv()?);
+    }
+    while waiting.len() < MAX_QUEUED_CALLS
+        && let Ok(call) = calls.try_recv()
+    {
+        waiting.push_back(call);
+    }
+    let is_confirmation = |call: &QueuedCall| matches!(call.request, SqliteRequest::Confirm { .. });
+    waiting.remove(waiting.iter().position(is_confirmation).unwrap_or(0))
 }
 
 /// Sends a request to the helper in `slot`, starting one if necessary. A helper that fails is
@@ -190,4 +211,29 @@ fn read_frame(pipe: &mut impl Read) -> io::Result<Vec<u8>> {
         return Err(io::ErrorKind::UnexpectedEof.into());
     }
     Ok(frame)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_confirmation_goes_before_the_writes_that_wait() {
+        let ((sender, mut calls), mut waiting) = (mpsc::channel(4), VecDeque::new());
+        let begin = SqliteRequest::BeginTerm;
+        for request in [begin(1), begin(2), SqliteRequest::Confirm { witnessed: 3 }, begin(4)] {
+            let (acknowledged, reply) = (LedgerPosition::default(), oneshot::channel().0);
+            assert!(sender.try_send(QueuedCall { acknowledged, request, reply }).is_ok());
+        }
+        drop(sender);
+        let order =
+            std::iter::from_fn(|| next_call(&mut calls, &mut waiting)).map(|call| {
+                match call.request {
+                    SqliteRequest::BeginTerm(number)
+                    | SqliteRequest::Confirm { witnessed: number } => number,
+                    _ => 0,
+                }
+            });
+        assert_eq!(Vec::from_iter(order), [3, 1, 2, 4]);
+    }
 }

@@ -31,6 +31,7 @@ mod saved_rounds;
 mod scan_groups;
 mod scheduling;
 mod scope;
+mod slow_disks;
 mod timeouts;
 mod totals;
 mod witnesses;

@@ -19,6 +19,8 @@ pub(crate) enum Disk {
     Hangs,
     /// It does not even store a promise.
     Frozen,
+    /// Each answer takes this long.
+    Slow(std::time::Duration),
 }
 
 #[derive(Clone)]
@@ -124,10 +126,11 @@ pub(crate) async fn serve(site: Arc<Mutex<ScriptedFollower>>, mut link: Link, di
         link.sender.send(&FromSite::Log(FromFollower::Clock(1000 * seconds)));
     }
     while let Ok(message) = link.receiver.recv().await {
-        if let ToSite::Log(message) = message
-            && let Some(answer) = site.lock().unwrap().answer(message, disk)
-        {
-            link.sender.send(&FromSite::Log(answer));
+        let ToSite::Log(message) = message else { continue };
+        let Some(answer) = site.lock().unwrap().answer(message, disk) else { continue };
+        if let Disk::Slow(time) = disk {
+            tokio::time::sleep(time).await;
         }
+        link.sender.send(&FromSite::Log(answer));
     }
 }

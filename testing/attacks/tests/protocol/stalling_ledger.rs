@@ -1,4 +1,4 @@
-//! A ledger whose check of a position can be made to stall, and then to fail.
+//! A ledger whose check of a position can be made to stall, and then to fail, and whose disk can be slow.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -24,9 +24,18 @@ pub(crate) struct StallingLedger {
     pub stalls: AtomicBool,
     /// Whether every page of entries takes [`SLOW_READ`].
     pub is_slow: AtomicBool,
+    /// How long each append and confirmation takes. They take turns.
+    pub write_time: tokio::sync::Mutex<Duration>,
 }
 
 impl StallingLedger {
+    async fn write(&self) {
+        let time = self.write_time.lock().await;
+        if !time.is_zero() {
+            tokio::time::sleep(*time).await;
+        }
+    }
+
     async fn deliver<T>(&self, page: Vec<T>) -> Result<Vec<T>> {
         if !page.is_empty() && self.is_slow.load(Relaxed) {
             tokio::time::sleep(SLOW_READ).await;
@@ -46,6 +55,7 @@ impl Ledger for StallingLedger {
     }
 
     async fn append_fenced(&self, fences: &[Lease], entries: Vec<Entry>) -> Result<LedgerPosition> {
+        self.write().await;
         self.inner.append_fenced(fences, entries).await
     }
 
@@ -54,6 +64,7 @@ impl Ledger for StallingLedger {
     }
 
     async fn confirm(&self, witnessed: u64) -> Result<Confirmed> {
+        self.write().await;
         self.inner.confirm(witnessed).await
     }
 
