@@ -68,3 +68,13 @@ These are CPU seconds for 300,000 variants at three sites, in turns on a very bu
 The old and the new search gave the same bits on 300 random stretches. A test compares the linkage with a plain computation.
 
 **The gateway is sent no less.** Which of a chunk's patterns are chance depends on all the chunks before it, so leaving any out would change the greedy merge, and with it the rules for rows. Lists of people already take about a byte each.
+
+A list of 2.5 million variants ran once at three sites with 900 people in all, with 80 ms round trips and a load of over 200 on 32 cores. It took 56 s before and 31 s after, and the workers' CPU fell from 38 s to 22.
+Both programs found the same patterns and kept the same 616 variants aside. So did a freeze during which two gateways and two workers were killed.
+
+**What stands in the way.** None of this has run at full size. We project two to two and a half minutes for nine million variants:
+
+- The smallest worker still spends about 6 µs on each variant. Picking the sample's codes and decoding take over a quarter of that, and the limit on carriers a tenth.
+- The vote begins only when the census has ended, so a store that exceeds the page cache is read from the disk twice. That matters most for dosages of two bytes. One pipeline would need a census that can be read while it grows.
+- The vote's 141 rounds are serial, and a gateway prepares each only after the last. Two blocks in a round would save about 7 s, and double the distance at which the patterns follow.
+- The analyst and then the coordinator each read and hash the list before any site begins.

@@ -46,3 +46,5 @@ The gateway learns the chunks' size from the loans, so its first loan is not pri
 Another first form made every worker without a stock wait long, which failed the tests whose workers never read ahead.
 
 **The new rule has not run at full size.**
+
+**Small messages** were suspected too. A profile of all 37 slow machines at full size gave the whole kernel 3.7% of their time, with the loans and the store's reads. So requests for fits were left as they are.
