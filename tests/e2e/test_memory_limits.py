@@ -145,3 +145,30 @@ def test_cox_null_fits_with_many_levels_stay_within_a_gateways_memory(tmp_path):
         plans = lambda: audit_log(cluster, gateway).count("verdict on")
         until(lambda: plans() == len(traits) or not is_within(), "the plans", interval_s=0.5)
         assert watched.peak_mb() < limit_mb
+
+
+def test_new_scores_are_computed_a_few_at_a_time(tmp_path):
+    gateway, limit_mb, names = "site01-gateway", 30, [f"PGS{index}" for index in range(24)]
+    data = synth(tmp_path / "data", sites=3, people=600, variants=30_000)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=1) as cluster:
+        rows = pd.read_csv(cluster.scan(*HEIGHT, "--name", "base"), sep="\t")
+        columns = {
+            "CHROM": "hm_chr",
+            "POS": "hm_pos",
+            "ALT": "effect_allele",
+            "REF": "other_allele",
+        }
+        public, random = rows[list(columns)].rename(columns=columns), np.random.default_rng(1)
+        (data / "scores").mkdir()
+        for name in names:
+            public["effect_weight"] = random.normal(0, 0.01, len(public)).round(5)
+            public.to_csv(tmp_path / "public.txt", sep="\t", index=False)
+            out = data / "scores" / f"{name}.weights"
+            cluster.run("score", "prepare", tmp_path / "public.txt", "--scan", "base", "--out", out)
+        cluster.up()
+        watched = WatchedMemory(cluster, gateway, peer_memory_mb=limit_mb)
+        fit = ["fit", *HEIGHT, "--site-intercepts", "--covar"]
+        cluster.run(*fit, "age", "--out", tmp_path / "plain.tsv")
+        before = watched.peak_mb()
+        cluster.run(*fit, ",".join(names), "--out", tmp_path / "scores.tsv")
+        assert watched.peak_mb() - before < limit_mb / 2

@@ -268,7 +268,7 @@ impl Gateway {
             saved_rounds: RoundStore::new(&self.state_dir, self.peer_memory_bytes).into(),
             null_fits: null_fits::NullFits::new(&self.state_dir),
             site_pcs: site_pcs::SitePcCache::new(&self.state_dir),
-            scores: scores::ScoreCache::new(&self.state_dir),
+            scores: scores::ScoreCache::new(&self.state_dir, self.peer_memory_bytes),
             computing: Default::default(),
             reads: Default::default(),
             coordinators_memory: Arc::default(),

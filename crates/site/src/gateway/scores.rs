@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cofit_core::{Analysis, Digest, VariantIndex};
@@ -14,7 +14,7 @@ use cofit_genotypes::{ScoreWeights, WEIGHTS_EXTENSION};
 use cofit_phenotypes::{RegisteredScore, ScoreSource, find_beside};
 use cofit_transport::{AbortOnDrop, spawn};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use super::worker_pool::SiteManifest;
 use super::worker_pool::dosage_matrix::DosageMatrix;
@@ -23,6 +23,13 @@ use crate::blocking::block_in_place_future;
 
 /// The size of a [`ScoreOutline::sample`]. Derived: a share of a tenth then has a standard error of at most 0.02.
 const SAMPLED_VARIANTS: usize = 256;
+/// The scores that are being computed take at most one part in this many of `peer_memory_mb`, unless there is one.
+const BUDGET_PARTS: usize = 4;
+/// A computation takes this many times the size of its file of weights. A line has 30 bytes or more, and its
+/// weight is held in four forms.
+const BYTES_PER_FILE_BYTE: u64 = 4;
+/// It also has this many vectors with a number for each sample, most of them workers' answers.
+const SCORE_VECTORS: usize = 16;
 
 /// A score of every sample, or why the site cannot compute it.
 type Outcome = Result<Arc<[f64]>, String>;
@@ -32,6 +39,9 @@ pub(super) struct ScoreCache {
     folder: PathBuf,
     entries: Mutex<BTreeMap<String, CacheEntry>>,
     outlines: Mutex<BTreeMap<String, Arc<ScoreOutline>>>,
+    /// Has a permit for each kilobyte of `max_kilobytes` that no computation takes.
+    memory: Arc<Semaphore>,
+    max_kilobytes: u32,
     /// The counts of the scores' variants among the people of recent scans.
     pub counts: super::jobs::CountCache,
 }
@@ -52,9 +62,12 @@ struct Scores {
 }
 
 impl ScoreCache {
-    pub(super) fn new(state_dir: &std::path::Path) -> Arc<Self> {
+    pub(super) fn new(state_dir: &Path, peer_memory_bytes: usize) -> Arc<Self> {
         let (entries, outlines, counts) = Default::default();
-        Arc::new(Self { folder: state_dir.join("scores"), entries, outlines, counts })
+        let max_kilobytes = (peer_memory_bytes / BUDGET_PARTS / 1000).clamp(1, 1 << 28) as u32;
+        let (folder, memory) =
+            (state_dir.join("scores"), Semaphore::new(max_kilobytes as usize).into());
+        Arc::new(Self { folder, entries, outlines, memory, max_kilobytes, counts })
     }
 
     /// Ends the computations, and deletes the scores, of other genotypes. This blocks the thread.
@@ -182,7 +195,13 @@ fn find_or_start(
     let (pool, computing, manifest) = (site.pool.clone(), site.computing.clone(), manifest.clone());
     let (score, path) = (score.clone(), cache.folder.join(&name));
     let phenotypes = site.settings.phenotypes.clone();
+    let file = find_beside(&phenotypes, &weights_name(&score)).and_then(|it| it.metadata().ok());
+    let bytes = BYTES_PER_FILE_BYTE * file.map_or(0, |it| it.len())
+        + (SCORE_VECTORS * size_of::<f64>() * manifest.samples.len()) as u64;
+    let (memory, kilobytes) =
+        (cache.memory.clone(), bytes.div_ceil(1000).min(cache.max_kilobytes.into()));
     let task = async move {
+        let _memory = memory.acquire_many(kilobytes as u32).await;
         let result = async {
             let weights = read_weights(&phenotypes, &score, &manifest)?;
             tracing::info!("begins to compute the score {}", score.name);
@@ -203,13 +222,17 @@ fn find_or_start(
     outcome
 }
 
+fn weights_name(score: &RegisteredScore) -> String {
+    format!("scores/{}.{WEIGHTS_EXTENSION}", score.name)
+}
+
 /// Reads a score's file from the folder `scores` beside the phenotype file, and checks it.
 fn read_weights(
-    phenotypes: &std::path::Path,
+    phenotypes: &Path,
     score: &RegisteredScore,
     manifest: &SiteManifest,
 ) -> Result<ScoreWeights, String> {
-    let name = format!("scores/{}.{WEIGHTS_EXTENSION}", score.name);
+    let name = weights_name(score);
     let path = find_beside(phenotypes, &name);
     let path = path.ok_or_else(|| format!("the site lacks {name}. Put it beside this file"))?;
     let weights = ScoreWeights::read(&path).map_err(|error| {

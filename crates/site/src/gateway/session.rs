@@ -109,15 +109,10 @@ pub(super) async fn serve(
     }
 }
 
-/// Returns the budget of a new link. All coordinators together get about twice the limit of one, so
-/// only three or more need the pool.
+/// Returns the budget of a new link, within the pool of all coordinators.
 fn memory_budget(site: &GatewayState) -> MemoryBudget {
-    let (limit_bytes, count) = (site.settings.peer_memory_bytes, site.charter().coordinators.len());
-    site.coordinators_memory.set_peers(count);
-    match count {
-        ..=2 => MemoryBudget::new(limit_bytes),
-        _ => MemoryBudget::within(limit_bytes, &site.coordinators_memory),
-    }
+    site.coordinators_memory.set_peers(site.charter().coordinators.len());
+    MemoryBudget::within(site.settings.peer_memory_bytes, &site.coordinators_memory)
 }
 
 /// Tells the coordinator the room for scans and the number of worker threads, at first and after every update.

@@ -16,9 +16,10 @@ pub struct MemoryBudget {
     pool: Option<Arc<MemoryPool>>,
 }
 
-/// Keeps any number of peers to about twice the limit of one.
+/// Keeps any number of peers to 1.75 times the limit of one. The default limit is half of a node's memory, so an
+/// eighth is left.
 ///
-/// Once they hold one and a half times that limit, each may keep only an equal share of another half. So no
+/// Once they hold one and a half times that limit, each may keep only an equal share of another quarter. So no
 /// single peer can cut another off, and several can cut off only one that holds more than its share.
 #[derive(Default)]
 pub struct MemoryPool {
@@ -37,7 +38,7 @@ impl MemoryPool {
         match self.used_bytes.fetch_add(bytes, Relaxed) + bytes
             > limit_bytes.saturating_add(limit_bytes / 2)
         {
-            true => limit_bytes / 2 / self.peers.load(Relaxed).max(1),
+            true => limit_bytes / 4 / self.peers.load(Relaxed).max(1),
             false => limit_bytes,
         }
     }
@@ -180,8 +181,8 @@ mod tests {
         let pool = Arc::<MemoryPool>::default();
         pool.set_peers(5);
         let [a, b, c] = [(); 3].map(|()| MemoryBudget::within(100, &pool));
-        assert_eq!([a.take(100, 100), b.take(50, 50), c.take(10, 10)], [None; 3]);
-        assert_eq!(b.take(1, 1), Some(10));
+        assert_eq!([a.take(100, 100), b.take(50, 50), c.take(5, 5)], [None; 3]);
+        assert_eq!(b.take(1, 1), Some(5));
         b.release(51, 51);
         assert_eq!(c.take(40, 40), None);
     }

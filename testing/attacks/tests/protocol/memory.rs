@@ -284,12 +284,10 @@ fn peak_of_stalling_coordinators(others: &[&'static str]) -> usize {
 #[test]
 fn several_coordinators_together_stay_near_a_gateways_limit() {
     let peak = peak_of_stalling_coordinators(&["c2", "c3", "c4", "c5"]);
-    assert!(peak < 3 * BUDGET_BYTES, "the coordinators together took {} MiB", peak / MIB);
+    assert!(peak < 2 * BUDGET_BYTES / 8 * 7, "the coordinators together took {} MiB", peak / MIB);
 }
 
-/// This is an open bug: see `journal/bugs/memory-beyond-one-peer.md`.
 #[test]
-#[should_panic(expected = "two coordinators took")]
 fn two_coordinators_together_leave_a_gateway_some_memory() {
     // The default limit is half of the memory.
     let (peak, memory) = (peak_of_stalling_coordinators(&["c2"]), 2 * BUDGET_BYTES);
