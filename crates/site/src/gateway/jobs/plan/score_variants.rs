@@ -35,6 +35,8 @@ const MAX_READS_FOR_MISSING_CALLS: usize = 256;
 const VARIANTS_PER_STEP: usize = 1 << 15;
 /// The most steps whose counts a site remembers. They take 128 MB.
 const MAX_KEPT_STEPS: usize = 128;
+/// They also take at most one part in this many of `peer_memory_mb`.
+const BUDGET_PARTS: usize = 8;
 
 /// One variant's counts among a scan's people, and whether anybody at the site carries it.
 type Counted = (DosageCounts, bool);
@@ -47,11 +49,12 @@ pub(in crate::gateway) struct CountCache(Mutex<VecDeque<(Digest, SharedCounts)>>
 type SharedCounts = Arc<tokio::sync::OnceCell<Vec<Counted>>>;
 
 impl CountCache {
-    fn entry(&self, key: Digest) -> SharedCounts {
+    fn entry(&self, key: Digest, peer_memory_bytes: usize) -> SharedCounts {
+        let steps = peer_memory_bytes / BUDGET_PARTS / (VARIANTS_PER_STEP * size_of::<Counted>());
         let mut entries = self.0.lock();
         let known = entries.iter().position(|it| it.0 == key).and_then(|at| entries.remove(at));
         let (_, counts) = known.unwrap_or_default();
-        entries.truncate(MAX_KEPT_STEPS - 1);
+        entries.truncate(steps.clamp(1, MAX_KEPT_STEPS) - 1);
         entries.push_front((key, counts.clone()));
         counts
     }
@@ -164,12 +167,13 @@ impl Planning<'_> {
         let Self { site, data, .. } = *self;
         let cap = site.charter().rules.carriers_counted_per_site();
         let inputs = (data.manifest.dosage_digest(), people, variants, cap);
+        let key = Digest::of("cofit counts of a score", &inputs);
         let count = || async {
             let _computation = site.computing.begin();
             let all = DosageMatrix::moments(&site.pool, &data.manifest, people, variants).await;
             all.into_iter().map(|it| counted(it, cap)).collect()
         };
-        let counts = site.scores.counts.entry(Digest::of("cofit counts of a score", &inputs));
+        let counts = site.scores.counts.entry(key, site.settings.peer_memory_bytes);
         counts.get_or_init(count).await.clone()
     }
 
