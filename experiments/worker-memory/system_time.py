@@ -27,6 +27,17 @@ WORKER = "site01-worker-1"
 LACKED = ("rare02", "rare03")
 
 
+def usage(pid: int) -> str:
+    stat, io, status = (Path(f"/proc/{pid}/{it}").read_text() for it in ("stat", "io", "status"))
+    user, system = (int(it) / 100 for it in stat.rpartition(")")[2].split()[11:13])
+    read, peak = (
+        int(re.search(rf"{name}:\s*(\d+)", io + status)[1]) for name in ("rchar", "VmHWM")
+    )
+    return (
+        f"user {user} s, system {system} s, read {read // 10**6} MB, peak {peak * 1024 // 10**6} MB"
+    )
+
+
 def run(data: Path, core: int, memory_mb: int, program: Path) -> str:
     scans = [with_own_components(without_constant_sex(scan), "diverse") for scan in week()]
     # Some of the three sites lack these traits, which can therefore share no covariate.
@@ -48,17 +59,9 @@ def run(data: Path, core: int, memory_mb: int, program: Path) -> str:
             complete = 0
             for scan_id in submit(cluster, scans):
                 complete += cluster.outcome(scan_id)["state"] == "complete"
-            stat, io, status = (
-                Path(f"/proc/{pid}/{it}").read_text() for it in ("stat", "io", "status")
-            )
-    fields = stat.rpartition(")")[2].split()
-    read, peak = (
-        int(re.search(rf"{name}:\s*(\d+)", io + status)[1]) for name in ("rchar", "VmHWM")
-    )
-    return (
-        f"{complete} scans, user {int(fields[11]) / 100} s, system {int(fields[12]) / 100} s, {fields[7]} faults, "
-        f"read {read // 10**6} MB, peak {peak * 1024 // 10**6} MB, {time.monotonic() - start:.0f} s in all"
-    )
+            gateway = cluster.node(name="site01-gateway")["pid"]
+            seconds = time.monotonic() - start
+            return f"{complete} scans in {seconds:.0f} s; worker {usage(pid)}; gateway {usage(gateway)}"
 
 
 if __name__ == "__main__":

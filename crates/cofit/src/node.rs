@@ -105,7 +105,15 @@ fn max_extra_connections() -> usize {
 
 /// Builds a Tokio runtime with this many worker threads.
 pub(crate) fn runtime(threads: usize) -> Result<Runtime> {
-    Ok(tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?)
+    /// The blocking pool takes its threads in turn, so with Tokio's ten seconds it hardly ever shrinks. The allocator
+    /// keeps megabytes for each thread. Tuned in `journal/worker-memory.md`.
+    const IDLE_THREAD_LIFETIME: Duration = Duration::from_millis(500);
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    Ok(builder
+        .worker_threads(threads)
+        .thread_keep_alive(IDLE_THREAD_LIFETIME)
+        .enable_all()
+        .build()?)
 }
 
 /// Runs a coordinator, and its web page if one is configured, until the process is killed.
