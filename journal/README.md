@@ -140,6 +140,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [slots](slots.md) | How many scans run at once? |
 | [long-history](long-history.md) | Why does admission slow down after thousands of scans? |
 | [look-ups](look-ups.md) | What does a scan of 2,000 variants wait for? |
+| [worker-memory](worker-memory.md) | How does a worker stay within its memory without deadlock, and what does its chunk cache gain? |
 | [largest-sites-memory](largest-sites-memory.md) | What fills the largest site's workers and gateway, and how many scans could a worker hold? |
 | [trade-offs](trade-offs.md) | In whole scans, do lists, layers, float32, light rounds and batches of 512 beat their rivals? |
 | **Genotypes** | |

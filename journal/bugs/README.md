@@ -32,6 +32,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Exact results reveal counts, membership and withdrawals](exact-results-reveal.md)
 - [Some faults leave no trace in a file](faults-without-trace.md)
 - [Two scans can still differ in a few people at variants that others lack](few-people-with-calls.md)
+- [A worker's work on the site's files reserves no memory](file-work-reserves-no-memory.md)
 - [A site's own fill can show its allele frequency](fill-shows-sites-frequency.md)
 - [Four scans leave one person at the sites that carry a variant](four-scans-leave-one-carrier.md)
 - [Retiring scans does not free a full disk](full-disk-is-a-dead-end.md)
@@ -55,7 +56,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Rows that nobody has any more cannot be given up](lost-rows-cannot-be-given-up.md)
 - [While a shard is unreadable, a new scan gets no rows](lost-shard-stops-new-scans.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
-- [Workers and gateways exceed their limits of memory](memory-is-estimated.md)
 - [The new checks of `meta` refused sound files, and dropped harmful alleles](meta-refuses-or-drops-sound-rows.md)
 - [A copied file blocks freezes at a site whose earlier store lacks another](new-date-blocks-freezes.md)
 - [A new freeze forgot which variants had been open without the groups' rules](new-freeze-forgets-groups.md)
@@ -587,6 +587,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A mask shows one site's product of two allele counts](mask-shows-one-sites-product.md)
 - [A scan that 0.5.0 had run with masks could not be read](masks-of-last-release-unreadable.md)
 - [A scan with `--masks` never completes after an unrelated withdrawal](masks-stuck-after-changed-planes.md)
+- [Workers and gateways exceeded their limits of memory](memory-is-estimated.md)
 - [A worker ignores a limit of cgroup version 1, and takes a whole Slurm node's memory as its share](memory-limits-unread.md)
 - [A site that was lost for declining never rejoined](mended-site-never-rejoins.md)
 - [A merged batch that has only HDS in some records was missing there](merged-batch-loses-hds.md)

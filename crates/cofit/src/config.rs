@@ -188,8 +188,8 @@ pub struct WorkerConfig {
     /// The directory for working files. By default, imputation uses the system's temporary one, and
     /// reading ahead the store's.
     pub scratch: Option<PathBuf>,
-    /// The memory within which the worker stays, which limits how many scans run at once. The
-    /// default is its threads' share of the machine or of its job, or 4 GB if that is more.
+    /// The memory within which the worker stays, which limits how many scans run at once, and how wide
+    /// a model can be. The default is its threads' share of the machine or of its job, or 4 GB if that is more.
     pub memory_mb: Option<NonZeroU32>,
 }
 
