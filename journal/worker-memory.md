@@ -42,6 +42,8 @@ Dividing a group by its missing calls was not built, since a site with 5% of the
 
 Two wide models ran with the least memory that admits them. They peaked at 949 MB of 1,340 and 951 of 1,300, so the refusal has about a quarter to spare.
 
+The week below also ran once with 900 MB. The worker peaked at 702 MB and took 37 s of CPU, against 740 MB and 86 s before. Faster kernels account for some 5 s of that gain, by the runs with 4 GB.
+
 ## Freed memory
 
 We first took an eighth of the memory to cover what the allocator keeps. That was wrong. These are single runs with many missing calls, four threads and a limit of 400 MB.
@@ -65,7 +67,8 @@ A gateway's scores showed a second cause. With their weights under a budget it h
 | **0.5 s** | 10 to 17 | 178 |
 | 0.02 s | 10 to 14 | 159 |
 
-In three pairs of runs of the week below, half a second changed neither the gateway's CPU time (30 to 31 s) nor the worker's beyond the noise. The gateway peaked at 1,120 to 1,150 MB, against 1,140 to 1,240.
+In five pairs of runs of the week below, half a second changed neither the gateway's CPU time (30 to 34 s) nor the worker's beyond the noise. The gateway peaked at 1,120 to 1,190 MB, against 1,140 to 1,240.
+Three pairs ran in turn on a busy machine, and took 67 to 77 s against 62 to 67. Two then ran side by side, and took 104 and 112 s against 116 and 130. So we take both differences for noise.
 
 ## The chunk cache and the system's time
 

@@ -11,11 +11,17 @@
 #[path = "../tests/first_read/site.rs"]
 mod site;
 
+use cofit_core::allocation::{CountingAllocator, allocated_bytes};
 use cofit_kernels::{PreparedDesign, Scratch};
 use cofit_regression::{NullPoint, SampleGroup, Task, Work};
+use mimalloc::MiMalloc;
 use rustix::time::{ClockId, clock_gettime};
 
 use self::site::{Grid, ScanKind, Site};
+
+/// The program uses this allocator too, which gives the designs their huge pages.
+#[global_allocator]
+static ALLOCATOR: CountingAllocator<MiMalloc> = CountingAllocator(MiMalloc);
 
 /// Returns the seconds of CPU that `work` takes.
 fn seconds<T>(work: impl FnOnce() -> T) -> (f64, T) {
@@ -79,8 +85,9 @@ fn main() {
         times.sort_by(f64::total_cmp);
         format!("{:.3} (best {:.3})", times[repeats / 2], times[0])
     });
-    let bytes: usize = designs.iter().map(PreparedDesign::memory_bytes).sum();
-    let each = (people * designs.len()) as f64;
+    let (each, with_designs) = ((people * designs.len()) as f64, allocated_bytes());
+    drop(designs);
+    let bytes = with_designs - allocated_bytes();
     println!(
         "ns a dosage a scan: first read {reads}, counts {counts}, with regressions {first_count:.3}; \
          a person a scan: {:.0} ns to prepare, {:.0} bytes",

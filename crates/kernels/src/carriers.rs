@@ -22,8 +22,6 @@ pub(crate) struct CarrierLimits {
     all: CarrierLimit,
     /// The limits for the females and for the males, if the males' dosages are halved.
     by_sex: Option<[CarrierLimit; 2]>,
-    /// The memory that the limits and their regressions take, apart from what is stored elsewhere.
-    pub memory_bytes: usize,
 }
 
 impl CarrierLimits {
@@ -31,7 +29,6 @@ impl CarrierLimits {
     /// take the place of its site covariates.
     pub(crate) fn new(design: &Design, stored: Option<CovariateRows>) -> Self {
         let (analysed, covariates) = (&design.analysed, design.site_covariates());
-        let own_bytes = if stored.is_some() { 0 } else { covariates.len() * size_of::<f64>() };
         let all = match stored {
             Some(rows) => CarrierLimit::over(analysed.clone(), rows, covariates.len()),
             None => CarrierLimit::new(analysed, covariates),
@@ -39,8 +36,7 @@ impl CarrierLimits {
         let by_sex = design.males.as_ref().map(|males| {
             [0.0, 1.0].map(|sex| all.among(males.indicator.iter().map(|&male| male == sex)))
         });
-        let own_bytes = own_bytes + design.conditioning.len() * size_of::<f64>();
-        Self { all, by_sex, memory_bytes: analysed.len() * (2 + own_bytes) }
+        Self { all, by_sex }
     }
 
     /// Returns the regression of each [`SampleGroup`] that `design` has, in the order of that type.

@@ -86,10 +86,6 @@ impl Engine {
     }
 }
 
-/// About how many matrices over its columns a prepared design keeps: changes of basis, moments, and the
-/// carrier limit's factors. They matter only with hundreds of columns.
-const SQUARE_MATRICES: usize = 16;
-
 /// A scan's design, in the memory layout that its engine reads.
 ///
 /// Preparing takes a pass over all samples, so a worker does it once per scan and shares the result
@@ -163,20 +159,6 @@ impl PreparedDesign {
 
     fn level(&self) -> Option<SimdLevel> {
         if let DesignLayout::Tiled(_, level) = self.layout { Some(level) } else { None }
-    }
-
-    /// Estimates the memory that this design takes, in bytes.
-    pub fn memory_bytes(&self) -> usize {
-        let layout = match &self.layout {
-            DesignLayout::Tiled(layouts, _) => layouts.memory_bytes(),
-            _ => self.samples * (self.shape.columns + 2) * size_of::<f64>(),
-        };
-        layout
-            + SQUARE_MATRICES * self.shape.columns.pow(2) * size_of::<f64>()
-            + self.part_sets.memory_bytes()
-            + size_of_val(&self.weightless[..])
-            + self.cox.as_ref().map_or(0, CoxRows::memory_bytes)
-            + self.carrier_limits.as_ref().map_or(0, |limits| limits.memory_bytes)
     }
 }
 

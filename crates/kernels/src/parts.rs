@@ -70,13 +70,6 @@ impl PartSets {
             by_status: design.options.case_frequencies.then(|| [0.0, 1.0].map(with_status)),
         }
     }
-
-    /// Estimates the memory that the sets take.
-    pub(crate) fn memory_bytes(&self) -> usize {
-        let sets = self.analysed.iter().chain(self.by_status.iter().flatten().map(|it| &it.0));
-        let sets = sets.chain(self.diploid.iter().map(|it| &it.0));
-        sets.map(|set| 2 * set.is_member.len() + size_of_val(&set.minority[..])).sum()
-    }
 }
 
 impl PreparedDesign {

@@ -49,14 +49,6 @@ impl VectorLayouts {
         let counted = limits.regressions(design).into_iter().enumerate().map(count).collect();
         (Self { rows, counted, columns }, limits)
     }
-
-    /// Returns the memory that the rows and columns take.
-    pub(crate) fn memory_bytes(&self) -> usize {
-        let counted: usize = self.counted.iter().map(CountedSamples::memory_bytes).sum();
-        self.rows.memory_bytes()
-            + counted
-            + self.columns.as_ref().map_or(0, FirstReadColumns::memory_bytes)
-    }
 }
 
 /// A task that suits its design.

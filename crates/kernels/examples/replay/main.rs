@@ -22,10 +22,12 @@ mod worker;
 use std::path::{Path, PathBuf};
 
 use clap::Parser;
+use cofit_core::allocation::CountingAllocator;
 use cofit_core::sum::{LocalSum, local_sums};
 use cofit_core::{Digest, DisclosureThresholds, Row};
 use cofit_regression::{GroupMember, IterationBudget, NullModel, fit_group};
 use futures::executor::block_on;
+use mimalloc::MiMalloc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -34,7 +36,7 @@ use self::worker::{Costs, Job, Worker};
 
 /// The program uses this allocator too.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: CountingAllocator<MiMalloc> = CountingAllocator(MiMalloc);
 
 /// The chunks of one job.
 const JOB_CHUNKS: usize = 4;

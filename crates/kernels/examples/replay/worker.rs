@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::CString;
 
+use cofit_core::allocation::allocated_bytes;
 use cofit_core::{CHUNK_VARIANTS, Columns};
 use cofit_genotypes::{Chunk, Store};
 use cofit_kernels::{ChunkTask, EarlyRead, PreparedDesign, Scratch};
@@ -145,7 +146,9 @@ impl<'a> Worker<'a> {
                 later.flat_map(|(scan, task)| task.variants().iter().map(move |it| (scan, it)));
             thrice += rows.clone().count() - BTreeSet::from_iter(rows).len();
         }
-        let design_bytes = self.designs.iter().map(PreparedDesign::memory_bytes).sum();
+        let with_designs = allocated_bytes();
+        drop(self.designs);
+        let design_bytes = with_designs.saturating_sub(allocated_bytes());
         Costs {
             people: self.store.inventory().sample_ids.len(),
             design_bytes,

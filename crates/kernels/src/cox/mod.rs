@@ -56,11 +56,6 @@ impl CoxRows {
         }
     }
 
-    /// Returns roughly how much memory the design takes.
-    pub(crate) fn memory_bytes(&self) -> usize {
-        self.samples.len() * (2 * self.design.columns.len() + 8) * size_of::<f64>()
-    }
-
     /// Computes all sums from their definitions. `columns` is a copy of the design's.
     fn full_round(
         &self,

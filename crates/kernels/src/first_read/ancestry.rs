@@ -214,8 +214,4 @@ impl PreparedAncestry {
         let fitted = f64::from(fit.intercept) - terms.map(term).sum::<f64>();
         (self.blocks[sample / BLOCK].factors[sample % BLOCK], fitted)
     }
-
-    pub(super) fn memory_bytes(&self) -> usize {
-        size_of_val(&self.negated[..]) + size_of_val(&self.blocks[..]) + self.members.memory_bytes()
-    }
 }

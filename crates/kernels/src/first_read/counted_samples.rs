@@ -94,12 +94,6 @@ impl CountedSamples {
         Self { subset, indicator: Columns::indicator(chosen), columns, regression }
     }
 
-    /// Returns the memory that the set takes, with its share of the members'.
-    pub(crate) fn memory_bytes(&self) -> usize {
-        let columns = self.indicator.blocks.len() + self.columns.own.blocks.len();
-        columns + size_of_val(&self.columns.marked[..]) + self.subset.memory_bytes()
-    }
-
     /// Returns each record's calls, dosage and variation, given the codes `origin` of its `sums` and `one` of a
     /// dosage of 1. Its counted carriers are as many as the variation proves that the [`CarrierLimit`] allows.
     #[inline(always)]

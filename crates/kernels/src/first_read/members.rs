@@ -65,12 +65,6 @@ impl Members {
         let count = members.iter().filter(|&&is| is).count();
         Self { key: *key, flags: members.clone(), count, columns, totals, list, rows }
     }
-
-    /// Returns one holder's share of the memory.
-    pub(super) fn memory_bytes(self: &Arc<Self>) -> usize {
-        let columns = self.columns.blocks.len() + size_of_val(&self.rows[..]);
-        (self.flags.len() + columns + self.list.memory_bytes()) / Arc::strong_count(self)
-    }
 }
 
 /// Some of the members, whose sums are those over all of them less those over the others. Under half of them are
@@ -106,10 +100,5 @@ impl Subset {
     #[inline(always)]
     pub(super) fn sum<T: Sub<Output = T>>(&self, listed: T, all: impl FnOnce() -> T) -> T {
         if self.subtracts { all() - listed } else { listed }
-    }
-
-    /// Returns one holder's share of its memory, and of the members'.
-    pub(super) fn memory_bytes(self: &Arc<Self>) -> usize {
-        (self.list.memory_bytes() + self.members.memory_bytes()) / Arc::strong_count(self)
     }
 }

@@ -129,11 +129,6 @@ impl SampleList {
         [words().sum(), words().map(i32::abs).sum()]
             .map(|sum: i32| f64::from(sum) * panel.units[block][column])
     }
-
-    pub(super) fn memory_bytes(&self) -> usize {
-        let of_panel = |it: &ListedColumns| size_of_val(&it.words[..]) + size_of_val(&it.units[..]);
-        size_of_val(&self.places[..]) + self.panels.iter().map(of_panel).sum::<usize>()
-    }
 }
 
 /// One plane's running sums over a list.

@@ -149,13 +149,6 @@ impl ScanColumns {
             columns: [plain, sampled],
         }
     }
-
-    /// Returns the memory that the scan takes, with its share of what it has in common with others.
-    pub(super) fn memory_bytes(&self) -> usize {
-        let own = self.columns.iter().map(|it| it.blocks.len()).sum::<usize>();
-        own + self.compact.memory_bytes()
-            + self.ancestry.memory_bytes() / Arc::strong_count(&self.ancestry)
-    }
 }
 
 /// One block of a [`SiteBasis`], with zeros for the samples that are not analysed.

@@ -23,15 +23,7 @@ pub(crate) enum FirstReadColumns {
     Logistic(ScanColumns),
 }
 
-impl FirstReadColumns {
-    /// Returns the memory that the scan takes, with its share of what it has in common with others.
-    pub(crate) fn memory_bytes(&self) -> usize {
-        match self {
-            Self::Linear(scan) => scan.memory_bytes(),
-            Self::Logistic(scan) => scan.memory_bytes(),
-        }
-    }
-}
+impl FirstReadColumns {}
 
 /// The work of rounding a design's columns. The design must be whole, and the basis must be its own and
 /// have a column.

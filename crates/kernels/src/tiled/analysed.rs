@@ -37,10 +37,6 @@ impl AnalysedSamples {
             .then(|| Self { indices, masks: analysed.chunks(SELECTED_CODES).map(mask).collect() })
     }
 
-    pub(super) fn memory_bytes(&self) -> usize {
-        size_of_val(&self.indices[..]) + self.masks.len()
-    }
-
     #[inline(always)]
     pub(super) fn contains(&self, sample: u32) -> bool {
         self.masks[sample as usize / SELECTED_CODES] >> (sample as usize % SELECTED_CODES) & 1 == 1

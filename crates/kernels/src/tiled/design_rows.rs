@@ -144,16 +144,6 @@ impl DesignRows {
         self.sources.count
     }
 
-    /// Returns the memory that the rows take, with their share of what they have in common with others.
-    pub(crate) fn memory_bytes(&self) -> usize {
-        let shared = self.sources.shared.as_ref().map_or(0, |rows| {
-            (rows.singles.memory_bytes() + rows.doubles.memory_bytes()) / Arc::strong_count(rows)
-        });
-        let conditioning = self.conditioning.len() * self.samples * size_of::<f64>();
-        let listed = self.analysed.as_ref().map_or(0, AnalysedSamples::memory_bytes);
-        self.singles.memory_bytes() + self.doubles.memory_bytes() + conditioning + shared + listed
-    }
-
     /// Returns the sources that can stand for the site covariates of `design`, if there are such.
     pub(crate) fn site_covariates(self: &Arc<Self>, design: &Design) -> Option<CovariateRows> {
         let (rows, count) = (self.clone(), self.sources.own_among(design.site_covariates().len())?);

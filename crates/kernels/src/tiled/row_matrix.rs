@@ -25,10 +25,6 @@ impl RowMatrix {
         Self { stride, samples: samples as u32, pages: Aligned::zeros::<u8>(bytes) }
     }
 
-    pub(super) fn memory_bytes(&self) -> usize {
-        self.pages.len()
-    }
-
     #[inline(always)]
     pub(super) fn words(&self) -> &[f32] {
         cast_slice(&self.pages)

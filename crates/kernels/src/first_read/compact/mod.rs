@@ -80,11 +80,6 @@ impl CompactColumns {
         new
     }
 
-    pub(super) fn memory_bytes(&self) -> usize {
-        let picks = self.picks.iter().flatten().map(|it| size_of_val(&it.picks[..]));
-        picks.chain(self.panels.iter().map(|it| size_of_val(&it.values[..]))).sum()
-    }
-
     fn picks(&self, panel: &CompactPanel) -> &Picks {
         let picks = &self.picks[usize::from(!panel.plane.precision.is_byte())];
         picks.as_ref().expect("they were made for the panel")

@@ -186,15 +186,6 @@ impl LinearColumns {
             summary: basis.summary.clone(),
         }
     }
-
-    pub(in crate::first_read) fn memory_bytes(&self) -> usize {
-        let lists = self.analysed.memory_bytes()
-            + self.males.as_deref().map_or(0, SampleList::memory_bytes);
-        lists
-            + self.columns.blocks.len()
-            + self.compact.memory_bytes()
-            + self.shared.as_ref().map_or(0, SharedColumns::memory_bytes)
-    }
 }
 
 /// Returns the numbers of digits of the residuals, and of each column of the basis.

@@ -111,9 +111,4 @@ impl SharedColumns {
         let rounded = all.rounded.iter().enumerate().map(of_column).collect();
         (Self { all, digits, rounded }, analysed)
     }
-
-    /// Returns the scan's share of the digits' memory.
-    pub(super) fn memory_bytes(&self) -> usize {
-        (MAX_DIGITS - 1) * self.all.later_digits[0].blocks.len() / Arc::strong_count(&self.all)
-    }
 }
