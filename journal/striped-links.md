@@ -33,6 +33,8 @@ Its figures are single runs of 8 to 30 s, with a load average of 40 to 100 on 32
 | 60 jobs without pauses: no loss, plain | 82 | | |
 | 1% each way, striped | 62 to 67 | | |
 
+Through tinyproxy, with the loss beyond it, the 20 jobs got 22 Mbit/s. So did a direct link beside them, at a load average of 230.
+
 - **Acknowledgements go by four connections of their own,** three times each. On a piece's own connection they waited behind each loss of the other direction. With equally loaded relays, that raised the pieces carried from about 6.5 to 9 MB/s.
 - The gain then went into repeats, 400 a second, of pieces that were only queued. **A piece now gets five round trips while new ones wait,** and two otherwise. Repeats fell to between 0 and 130 a second.
 - Two, three or four pieces for each connection could not be told apart in that noise. Nor did repeating after 1.3 round trips shorten the rounds.
@@ -53,10 +55,10 @@ These lines have 50 Mbit/s, packets of 60,000 bytes and 24 jobs. Each cell has a
 |---|---|---|---|
 | CUBIC; 30 ms | 506; 27.7 | 235; 35.9 | 112; 32.9 |
 | CUBIC; 200 ms | 280; 36.6 | 233; 39.2 | 105; 38.3 |
-| BBR; 30 ms | 438; 31.9 | spoilt by the wrong rule above | 109; 36.4 |
-| BBR; 200 ms | 272; 37.9 | the same | 105; 37.6 |
+| BBR; 30 ms | 438; 31.9 | 284; 35.0, in a later run | 109; 36.4 |
+| BBR; 200 ms | 272; 37.9 | 323; 33.2, likewise | 105; 37.6 |
 
-Overtaking is what a job's last small rounds get. It needs a socket that holds at most 128 KB unsent. The window is not applied without a look-up, since a mistake in it would slow the week, and a full link would then always be paying for it.
+The later runs had a load average of 230. Overtaking is what a job's last small rounds get, and it helps mainly where the network's queue is short. It needs a socket that holds at most 128 KB unsent. The window is not applied without a look-up, since a mistake in it would slow the week, and a full link would then always be paying for it.
 
 ## The real programs
 
@@ -81,5 +83,5 @@ The last rule above, on the rate of a round trip, came after these runs.
 - **A look-up still misses 10 s.** On a busy link its round is now within a third of the bare round trip, but it has 70 to 130 of them in series, which take 9 and 15 s on an idle link. Only [fewer rounds](look-ups.md#the-roofline) can mend that, and none was removed.
 - At 1% loss a large round takes twice as long, because some piece of it always meets a loss. Parity pieces would avoid that, and were not tried.
 - 64 connections carry about 65 Mbit/s at 1% and 80 ms, and less with more loss or delay. A link that reaches 32 Mbit/s gets no more connections, even if it could use them.
-- The real programs were run at 12 to 19 Mbit/s, and not at the full size's 26 to 40. Loss behind a proxy was tried only on the model, and nothing was timed at 250 sites.
+- The real programs were run at 12 to 19 Mbit/s, and not at the full size's 26 to 40. Nothing was timed at 250 sites.
 - Only Linux gives the counters. A coordinator allows 4,096 further connections, or half of its open files, to the sites that ask first.

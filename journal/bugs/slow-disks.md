@@ -14,6 +14,8 @@
 
 **Fix.** Callers that wait together share one confirmation, and SQLite takes it before other writes. A request waits twice as long as the last round took, up to 30 s. A client that finds all coordinators slow gives each up to 24 s.
 
+With 0.5 s a sync while 34 scans start, `scan list` in `bench/slow_disks.py` failed after 61 s. It still did with all but the precedence in SQLite, and with that the slowest of 53 took 20 s.
+
 **Cost.** After a slow round, a request takes up to 30 s to say that the sites hang.
 
 A scan still takes one sync for each of its rounds, because a gateway sends nothing before its audit log has it on the disk. In `bench/slow_disks.py`, a short scan's 71 to 74 syncs at each site took 28 s at 0.4 s each, 53 s at 0.8 s and 168 s at 2.5 s.

@@ -2,13 +2,13 @@
 //!
 //! Jobs upload messages of the week's sizes, and get totals of the same size back. Beside them, one small round
 //! follows another. The arguments are the address to dial, the number of jobs, each job's pause between rounds in
-//! milliseconds, the seconds to run, and any of `plain`, `one-connection` and `look-up`.
+//! milliseconds, the seconds to run, and any of `plain`, `one-connection` and `look-up`. It heeds `HTTPS_PROXY`.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use cofit_masking::Identity;
-use cofit_transport::{Dial, Frame, Link, Listener, Precedence, Sender, TlsDialer};
+use cofit_transport::{Dial, Frame, Link, Listener, Precedence, ProxyRules, Sender, TlsDialer};
 use serde_bytes::ByteBuf;
 use tokio::time::{Instant, sleep};
 
@@ -50,7 +50,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let listener = listener.striped(if has("one-connection") { 0 } else { 1000 });
     let own = identity.public();
     let mut links = listener.serve(identity.clone(), Arc::new(move |key| *key == own));
-    let dialer = TlsDialer::new(identity);
+    let dialer = TlsDialer::new(identity).with_proxy(ProxyRules::new(None));
     let dialer = if has("plain") { dialer } else { dialer.striped() };
     let Link { sender, mut receiver, .. } = dialer.dial(address, own).await?;
     let mut hub = links.recv().await.ok_or("the listener has stopped")?;
