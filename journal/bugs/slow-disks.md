@@ -8,7 +8,7 @@
 
 **Cause.** There were three.
 
-- Each task that found new entries in the ledger made a write of its own to confirm them, one after another.
+- Each task that found new entries in the ledger made a write of its own to confirm them, one after another. In virtual time, 150 requests then waited up to 37 s at 0.25 s a write, and now under 5.
 - That write waited behind all others. The starts of 34 scans queue about a minute of them at 0.5 s a sync.
 - A request gave the sites' confirmation five seconds, and each retry began a new round. A client likewise gave each of two coordinators six. So a round that took longer never counted.
 

@@ -50,10 +50,14 @@ fn requests_that_wait_together_share_their_writes_to_a_slow_ledger() {
         let testbed = Testbed::without_admission();
         let (ledger, _tasks) = start(&testbed, Disk::Saves).await;
         let _writing = keep_busy(ledger, SECOND / 4).await;
-        sleep(SECOND).await;
-        let began = Instant::now();
-        join_all((0..30).map(async |_| testbed.analyst("analyst").list().await.unwrap())).await;
-        assert!(began.elapsed() < 5 * SECOND, "{:?}", began.elapsed());
+        let time_list = async |number| {
+            sleep(number * SECOND / 30).await;
+            let began = Instant::now();
+            testbed.analyst("analyst").known_scans(&cofit_protocol::ScanFilter::All).await.unwrap();
+            began.elapsed()
+        };
+        let slowest = join_all((0..150).map(time_list)).await.into_iter().max();
+        assert!(slowest < Some(5 * SECOND), "{slowest:?}");
     });
 }
 
@@ -62,7 +66,7 @@ fn scans_are_listed_although_the_ledger_makes_each_round_of_the_sites_long() {
     run(None, async {
         let testbed = Testbed::without_admission();
         let (ledger, _tasks) = start(&testbed, Disk::Saves).await;
-        let _writing = keep_busy(ledger, 3 * SECOND / 2).await;
+        let _writing = keep_busy(ledger, 5 * SECOND / 2).await;
         sleep(10 * SECOND).await;
         testbed.analyst("analyst").list().await.unwrap();
     });
