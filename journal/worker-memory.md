@@ -31,7 +31,7 @@ One reservation for both stages would be simpler, but every queued request would
 | step | largest share of its reservation |
 |---|---|
 | reading records | 0.97 |
-| preparing a design | 0.83 with six copies of the columns. A wide one takes 4.5, or 5.9 for Cox, so the bound is now five or seven. |
+| preparing a design | 0.83 with six copies of the columns. A wide one takes 4.5, or 5.9 for Cox, so the bound is now five or seven. That gave at most 0.84 with the later kernels. |
 | a first read | 0.65 |
 | later reads | 0.61 |
 | Newton-Raphson and Cox rounds | 0.20 |

@@ -1,5 +1,8 @@
 """A worker stays within `memory_mb` and gives the same rows, or the scan names that setting."""
 
+import shutil
+from contextlib import contextmanager
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -30,9 +33,22 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
-def results(cluster, *model):
+@contextmanager
+def planned(cluster, *model):
+    """Yields the scans of a submission once they all have their plans. No batch starts meanwhile."""
+    point = cluster.state / "pause-points" / "batch"
+    point.mkdir(parents=True)
     submitted = cluster.run("scan", "submit", *model).stdout.splitlines()
     scans = [line.split()[0] for line in submitted]
+    states = lambda: {cluster.scan_status(scan)["state"] for scan in scans}
+    until(lambda: "queued" not in states(), "the plans", interval_s=0.2)
+    yield scans
+    shutil.rmtree(point)
+
+
+def results(cluster, *model):
+    with planned(cluster, *model) as scans:
+        pass
     assert {cluster.outcome(scan)["state"] for scan in scans} == {"complete"}
     return [cluster.results(scan).read_text() for scan in scans]
 
@@ -68,9 +84,7 @@ def test_a_model_that_cannot_fit_alone_fails_before_any_work(cluster):
 
 def test_a_running_scan_waits_for_a_worker_that_can_fit_it(cluster):
     WatchedMemory(cluster, WORKER, memory_mb=4000)
-    with cluster.only_one("batch"):
-        scan = cluster.submit("--pheno", "height", *WIDE, "--site-timeout", "1h")
-        until(lambda: cluster.scan_status(scan)["state"] == "running", "the plan")
+    with planned(cluster, "--pheno", "height", *WIDE, "--site-timeout", "1h") as (scan,):
         worker = WatchedMemory(cluster, WORKER, memory_mb=100)
     until(lambda: "`memory_mb`" in (cluster.scan_status(scan)["reason"] or ""), "the reason")
     assert worker.peak_mb() < 100
