@@ -18,6 +18,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | **Running a scan** | |
 | [jobs-and-epochs](jobs-and-epochs.md) | How can one mechanism recover every joint computation? |
 | [scan-groups](scan-groups.md) | Why is a batch of many scans one job, and what happens when one of them fails? |
+| [shorter-jobs](shorter-jobs.md) | Why did a restart cost a minute, and what bound the rate after an outage? |
 | [larger-jobs](larger-jobs.md) | How large is a job, what counts in the window, and what happens while a worker is absent? |
 | [fair-shares](fair-shares.md) | How do several analysts share one pass, without one waiting for another's week? |
 | [shared-pass](shared-pass.md) | How do scans share their reading, and how much is in flight? |
