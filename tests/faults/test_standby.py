@@ -7,10 +7,11 @@ import subprocess
 from contextlib import ExitStack, closing, suppress
 
 import pytest
-from e2e.cluster import COFIT, NO_ADMISSION, pause, paused, synth, until
+from e2e.cluster import COFIT, NO_ADMISSION, cofit, pause, paused, synth, until
 from e2e.settings import amend, settings_of
 
 from .network import Network
+from .rig import Rig
 from .test_export_files import mounted
 from .test_rollbacks import DISEASE, HEIGHT, HUB, Consortium
 
@@ -123,6 +124,18 @@ def test_a_backup_of_a_stopped_former_leader_is_written_but_fails(cluster, tmp_p
     cluster.ledger("check", at=backup, check=True)
     cluster.ledger("backup", backup, at=settings_of(cluster.config(STANDBY))["ledger"], check=True)
     cluster.ledger("backup", tmp_path / "declared", "--led-last", check=True)
+
+
+def test_a_backup_of_a_leader_that_was_cut_off_and_replaced_fails(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=900, variants=100)
+    with Rig(data, tmp_path / "rig", old_disks=False, standby=True) as rig:
+        with rig.dead(STANDBY):
+            rig.cluster.scan(*HEIGHT)
+        words = ["ledger", "backup", tmp_path / "backup", "--ledger", rig.disk("ledger")]
+        with rig.cut([*rig.sites, None], [HUB]):
+            rig.cluster.scan(*DISEASE)
+            said = lambda: cofit(*words, check=False).stderr
+            until(lambda: "a standby may have published more" in said(), "the backup to fail")
 
 
 def test_a_leader_that_was_replaced_while_paused_answers_nothing_from_its_old_database(cluster):

@@ -101,8 +101,8 @@ pub(crate) async fn run(
             ensure!(
                 led_last || maintenance::is_still_leading(&source).await?,
                 "the backup has all {} entries of this database, but may lack results: its coordinator \
-                 is not leading, and a standby may have published more. Back up the database of the \
-                 coordinator that leads. If all are stopped and this one led last, pass --led-last",
+                 is not leading or is cut off from the sites, and a standby may have published more. \
+                 Back up the database of the coordinator that leads. If all are stopped and this one led last, pass --led-last",
                 head.sequence
             );
             print_head(&backup.display().to_string(), head, output)

@@ -174,6 +174,8 @@ struct Replicator<'a> {
     unmarked_in: Option<Term>,
     /// When the leader's mark is next renewed, or `None` if the database is known to have none.
     next_leader_mark: Option<Instant>,
+    /// Whether this process has written that mark.
+    has_leader_mark: bool,
     sharers: Sharers,
     following: Following,
     next_round: Instant,
@@ -206,6 +208,7 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
         marked_at: None,
         unmarked_in: None,
         next_leader_mark: Some(now),
+        has_leader_mark: false,
         sharers: Sharers::new(&coordinator),
         following: Following::default(),
         next_round: now,

@@ -161,8 +161,11 @@ impl Replicator<'_> {
     async fn mark_as_leading(&mut self) -> Result<(), LedgerError> {
         let (ledger, charter) = (&*self.coordinator.view.ledger, self.coordinator.charter());
         let (now, is_replaceable) = (Instant::now(), !self.sharers.include_all(&charter));
+        let is_cut_off = lock(&self.coordinator.replication.summary).cut_off.is_some();
         let written = match self.next_leader_mark {
             Some(due) if now < due => return Ok(()),
+            // A leader that too few sites hear may have been replaced without learning of it.
+            _ if is_replaceable && is_cut_off && self.has_leader_mark => return Ok(()),
             None if !is_replaceable => return Ok(()),
             _ if is_replaceable => {
                 let names = Vec::from_iter(charter.coordinators.iter().map(|it| it.name.as_str()));
@@ -170,6 +173,7 @@ impl Replicator<'_> {
             }
             _ => remove_leader_mark(ledger).await,
         };
+        self.has_leader_mark = is_replaceable && written.is_ok();
         self.next_leader_mark =
             (is_replaceable || written.is_err()).then(|| now + LEADER_MARK_INTERVAL);
         match written {
