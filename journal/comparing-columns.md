@@ -92,7 +92,8 @@ So the sites say whether anybody at all has a further value. A site with five su
 The first weights, in steps of five, missed five people in 600 beside four sites with none. Steps of three find them.
 
 **Times.** A profile of the times would show each site's follow-up, and its unit does not matter. Each site gives only a class: near zero, far from zero, unclear, or calendar dates.
-A ratio of the earliest to the latest time alone was rejected for the last class, since a cohort of 85-year-olds has 0.98. Far from zero needs 50 events, or a trial with few late events would count.
+A ratio of the earliest to the latest time alone was rejected for the last class, since a cohort of 85-year-olds has 0.98. Far from zero needs enough events, or a trial with few late events would count.
+That was first a fixed 50, which let dates pass at a site with 40. It now falls as the earliest time nears the latest. Times from 16 to 115 count as ages even if they reach nearer to zero.
 
 **Trends outside the scan.** Trying every shared column would read thousands, and cases go with batches, arrays and years of recruitment in either direction.
 So the anchors are age, sex, ten usual measurements and up to twelve other positive ones, which the sites choose by the hashes of their allowed columns' names. Gathering the names would have cost a round.

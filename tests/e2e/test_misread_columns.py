@@ -13,6 +13,7 @@ def add_codes(study):
     short, long = np.array([["N", "Y", "Unknown"], ["No", "Yes", "Unknown"]])[:, answer]
     table["diabetes"] = np.where(at_a, short, long)
     table["smoker"] = np.where(answer == 2, np.where(at_a, 2, np.nan), answer)
+    table["smoker_visit1"] = table.smoker
     table["drinker"] = np.where(at_a & (table.index % 120 == 0), 2, table.index % 3 == 0)
     table["pain"] = random.integers(1, 6 + at_a)
     change = np.where(at_a & (answer == 2), -9, (10 * study.normal()).round())
@@ -30,9 +31,11 @@ def add_times(study):
         "dates": 10_000 * year + 630,
         "serial": 365 * (year - 1970),
         "ages": table.age + follow_up,
+        "young_ages": 19 + table.index % 45 + follow_up,
         "days": 365 * follow_up,
     }.items():
         table[f"in_{name}"] = np.where(at_a, own, follow_up)
+    table["rare_event"] = 1 * (table.index % 20 == 0)
     table["age_in"] = np.where(at_a, 0, table.age)
     table["age_out"] = table.age_in + follow_up
 
@@ -43,6 +46,7 @@ def add_reversed(study):
     table["bmi"] = (27 + 4 * study.normal()).round(1)
     table["sex"] = np.where(study.normal() > 0, 1, np.where(study.at("b"), 2, 0))
     table["ill"] = 1 * ((table.age + 5 * study.normal() > 54.5) ^ at_a)
+    table["hospital_stay"] = table.ill
     table["fat"] = np.where(at_a, -1, 1) * ((table.bmi - 27) / 6 + study.normal() / 2).round(3)
     table["aspirin"] = 1 * ((study.normal() + (table.sex == 1) > 1.3) ^ at_a)
     table["array"] = 1 * ((table.age + 5 * study.normal() > 54.5) ^ at_a)
@@ -95,12 +99,16 @@ def confirm(cluster, column):
         ("y --covar smoker", "smoker"),
         ("y --keep-if smoker!=0", "smoker"),
         ("y --keep-if smoker>0", "smoker"),
+        ("y --covar smoker_visit1", "smoker_visit1"),
         ("y --covar drinker", "drinker"),
         ("pain", "pain"),
         ("event --model cox --time in_years", "the origin of in_years"),
         ("event --model cox --time in_dates", "the origin of in_dates"),
         ("event --model cox --time in_serial", "the origin of in_serial"),
         ("event --model cox --time in_ages", "the origin of in_ages"),
+        ("event --model cox --time in_young_ages", "the origin of in_young_ages"),
+        ("rare_event --model cox --time in_serial", "the origin of in_serial"),
+        ("hospital_stay", "the trend of hospital_stay with age"),
         ("ill", "the trend of ill with age"),
         ("fat", "the trend of fat with bmi"),
         ("rint(fat)", "the trend of fat with bmi"),

@@ -117,7 +117,7 @@ pub(super) fn is_unsettled(
     trends::is_ordered(profile)
         && trends::is_reversible(profile, is_trait)
         && profile.values.scale().is_some()
-        && !names_origins(name)
+        && (is_trait || !names_origins(name))
         && !own_trends.keys().any(|it| (is_trait || *it == with_trait) && is_voted_on(it))
 }
 

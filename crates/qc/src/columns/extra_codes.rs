@@ -39,9 +39,10 @@ fn count(own: &OwnColumns, name: &str, codes: &[f64]) -> (Vec<usize>, usize) {
     (of_codes, others)
 }
 
-/// Returns whether a further number in a column would be used as a value, or kept by a filter.
+/// Returns whether a further number in a column would be used as a value, or kept by a filter. A filter is meant
+/// to keep a site's own batches or ancestries.
 fn would_use_extra(role: &Role) -> bool {
-    (!role.is_levels || role.keeps_others) && !role.names_origins
+    !role.is_levels || role.keeps_others && !role.names_origins
 }
 
 /// Returns a profile's numeric codes, if it has several. A cohort of women says nothing about the codes for sex.

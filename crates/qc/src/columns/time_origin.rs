@@ -18,11 +18,13 @@ pub(super) const YEARS: Range<f64> = 1900.0..2200.0;
 const DATE_FACTORS: [f64; 3] = [1.0, 1e2, 1e4];
 /// A follow-up's earliest times are at most this share of its latest, which lets whole years run from 1 to 9.
 const MAX_EARLY_SHARE: f64 = 0.12;
-/// No adult's age, and no date that is counted in days, is under this share of the latest.
+/// No date that is counted in days is under this share of the latest, and few ages are.
 const MIN_LATE_SHARE: f64 = 0.3;
-/// With this many events, a follow-up has none before that share in under 1 of 100 cohorts, even if its hazard
-/// rises in proportion to time.
-const MIN_EVENTS_FOR_LATE: usize = 50;
+/// The ages in years that a cohort with young adults has, although they reach below that share.
+const ADULT_AGES: Range<f64> = 16.0..115.0;
+/// A follow-up would have this many events before the earliest time, even if its hazard rose in proportion to time.
+/// It has none in about 1 of 100 cohorts.
+const MIN_EXPECTED_EARLIER_EVENTS: f64 = 4.5;
 
 /// Where a site's times begin.
 #[derive(Clone, Copy, PartialEq)]
@@ -54,13 +56,14 @@ impl Origin {
         let event = *events.select_nth_unstable_by(middle, f64::total_cmp).1;
         let is_date =
             |factor: f64| [low, event, high].iter().all(|it| YEARS.contains(&(it / factor)));
+        let are_ages = ADULT_AGES.contains(&least) && ADULT_AGES.contains(&high);
         Some(if DATE_FACTORS.into_iter().any(is_date) {
             Self::Calendar
         } else if least >= 0.0 && early <= MAX_EARLY_SHARE * high {
             Self::Early
-        } else if least >= MIN_LATE_SHARE * high
+        } else if (least >= MIN_LATE_SHARE * high || are_ages)
             && least > 0.0
-            && events.len() >= MIN_EVENTS_FOR_LATE
+            && events.len() as f64 * (least / high).powi(2) >= MIN_EXPECTED_EARLIER_EVENTS
         {
             Self::Late
         } else {
