@@ -34,6 +34,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Two scans can still differ in a few people at variants that others lack](few-people-with-calls.md)
 - [A worker's work on the site's files reserves no memory](file-work-reserves-no-memory.md)
 - [A site's own fill can show its allele frequency](fill-shows-sites-frequency.md)
+- [A failed check counts only against one trait, and only until any of its values changes](finding-covers-one-unchanged-trait.md)
 - [Four scans leave one person at the sites that carry a variant](four-scans-leave-one-carrier.md)
 - [Retiring scans does not free a full disk](full-disk-is-a-dead-end.md)
 - [Everyone less each privacy group can be one person](groups-leave-one-person.md)
@@ -76,6 +77,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A power cut breaks the audit log for good](power-cut-breaks-audit-log.md)
 - [A primary that was away during a rebuild kept a withdrawn person's values](primary-keeps-withdrawn-values.md)
 - [A queued scan gave up over hung work that it did not need](queued-scan-gives-up-untried.md)
+- [A sound ranked trait is outvoted where it falls with age](ranked-trait-of-old-cohort-is-outvoted.md)
 - [A reader stays on a branch of the charter that the sites have left](reader-stays-on-abandoned-branch.md)
 - [A rebuild gives up what a site's disk and files have both lost](rebuild-gives-up-lost-values.md)
 - [No report can be replaced during a long refill](refill-refuses-overwrites.md)
@@ -174,6 +176,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A backup fails during a retirement](backup-fails-during-retirement.md)
 - [A sector that failed during one backup left that backup damaged](backup-keeps-failed-read.md)
 - [A backup calls a starting leader's database a standby's](backup-meets-passing-mark.md)
+- [The backup of a leader that is cut off passes without the newer results](backup-of-cut-off-leader.md)
 - [A backup fails if root has filled the ledger's disk](backup-on-disk-filled-by-root.md)
 - [A backup of a damaged ledger gave up the only good copy of some rows](backup-sets-aside-only-copy.md)
 - [A damaged list of variants stops every backup](backup-stops-at-damaged-list.md)
@@ -1110,6 +1113,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A withdrawn person's line can fail a scan](withdrawn-line-fails-scan.md)
 - [Withdrawn people's values were still counted, and decided scans](withdrawn-values-still-used.md)
 - [A site of women loses a short X that has DS and no calls](women-lose-short-x-without-calls.md)
+- [A word such as "visit" in a column's name waives its comparison](word-in-name-waives-comparison.md)
 - [`worker_group` opens the store to every group of an inherited list](worker-group-revives-acl.md)
 - [Workers stayed with a primary gateway that had failed but still ran](workers-stay-with-failed-primary.md)
 - [The example workflow took study 1.10 for 1.1](workflow-reads-study-as-number.md)
@@ -1119,4 +1123,5 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A start with a wrong clock deleted the running scans' columns](wrong-clock-deletes-columns.md)
 - [One site's XY file makes much of X pseudoautosomal](xy-file-renames-x.md)
 - [A DS without calls is halved on Y and MT](y-and-mt-halved-without-calls.md)
+- [Ages of young adults, and dates with few events, pass for lengths of follow-up](young-ages-pass-as-follow-up.md)
 - [A coordinator did not notice a zeroed page of a PostgreSQL ledger](zeroed-postgres-page-unnoticed.md)

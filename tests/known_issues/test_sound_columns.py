@@ -19,3 +19,15 @@ def test_the_same_people_have_the_logarithm_of_every_trait(start, tmp_path):
     cluster.run("study", "wait", "panel")
     people = cluster.scan_status("first")["people"]
     require(people == 894, f"{people} people are analysed, and 894 have both logarithms")
+
+
+@known_issue("a ranked trait always counts as reversible")
+def test_a_ranked_trait_may_fall_with_age_in_an_old_cohort(start, tmp_path):
+    study = Study(tmp_path, people=1000)
+    table = study.table
+    table["age"] = np.where(study.at("a"), 60 + table.index % 21, 35 + table.index % 31)
+    table["ldl"] = (4.5 - ((table.age - 62) / 20) ** 2 + 0.5 * study.normal()).round(2)
+    cluster = start(study.write())
+    cluster.scan("--pheno", "ldl")
+    status = cluster.outcome(cluster.submit("--pheno", "rint(ldl)"))
+    require(status["state"] == "complete", status["reason"])
