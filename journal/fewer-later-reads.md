@@ -1,6 +1,6 @@
 # Fewer later reads at the largest site
 
-**The problem.** With hard traits, second reads and Newton-Raphson rounds took 44% of the slow workers' time at full size on `diverse`, and 26% on `borealis`. The week's targets needed about 18% off the whole worker. **These changes give less: about 8% with exact zeros, 6% on `borealis` and 4% on `diverse`.**
+**The problem.** With hard traits, second reads and Newton-Raphson rounds took 44% of the slow workers' time at full size on `diverse`, and 26% on `borealis`. The week's targets needed about 18% off the whole worker. These changes gave less: about 8% with exact zeros, 6% on `borealis` and 4% on `diverse`. **The first of them was then [taken out again](#why-the-limits-were-taken-out),** which by the tables leaves about 3%, 4% and 4%.
 
 ## How it was measured
 
@@ -31,7 +31,7 @@ On a fresh seed of `borealis`, the share of rows read again fell from 13.7% to 1
 
 ## The series' limits
 
-The old radius took the series' relative error in the weights for that of the genotype's information. But the non-carriers hold about a thousandth of that information. [The manual](../docs/shared-pass.md#the-series-for-non-carriers) derives the new bounds.
+The old radius took the series' relative error in the weights for that of the genotype's information. But the non-carriers hold about a thousandth of that information. [The patch](../experiments/later-reads/series-limits.patch) derives the new bounds.
 
 | option | result |
 |---|---|
@@ -49,6 +49,14 @@ The old radius took the series' relative error in the weights for that of the ge
 | **and a site drops a measured correction that is within its limits** | 46 and 9 | 81 and 16 |
 
 So the first count is about the same, if slightly higher, and the second has fallen. No correction is larger than it was.
+
+### Why the limits were taken out
+
+A second reader checked the proofs of all three changes, and compared 31,120 rows of hostile scans with the pooled fit. None was wrong, and the worst error was 2.0e-7. Rows had the same bits in other groups, threads and instruction sets.
+
+But no change may widen that bug, and the count of rows that one site dominates rose from 51 to 55. That may be chance, and nobody showed that it is. The bug's test cannot tell, since it measures no Newton-Raphson round.
+The reader also found three gaps in the proof, none of which showed in a run. The effect on `SE` is an estimate, the loss's error has no bound, and `max_discontinuity` assumes the old budget.
+So the program keeps its old radius. The patch can return once those gaps are closed, and a count on many more rows shows no rise.
 
 ## The sketch
 

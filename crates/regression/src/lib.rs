@@ -85,8 +85,7 @@ pub use task::{
     Centring, CodeSum, CoxPoint, CrossProducts, DosageCounts, Evaluation, ExactCentre, ExactCoding,
     Expansion, ExpansionVectors, Expansions, GAMMA_TERMS, GammaEstimate, GenotypeCoding,
     NewtonPoint, NullPoint, PHI_TERMS, PackedExpansions, PackedPart, Packer, Partials, Precision,
-    Residues, SampleGroup, SeriesLimits, SeriesPoint, SeriesPoints, Task, WeightlessSums, Work,
-    Workers,
+    Residues, SampleGroup, SeriesPoint, SeriesPoints, Task, WeightlessSums, Work, Workers,
 };
 pub use unexplained::{FilledDosages, unexplained_people};
 pub use variation::{DosageRegression, Variation};

@@ -23,8 +23,6 @@ pub(crate) enum FirstReadColumns {
     Logistic(ScanColumns),
 }
 
-impl FirstReadColumns {}
-
 /// The work of rounding a design's columns. The design must be whole, and the basis must be its own and
 /// have a column.
 pub(crate) struct Preparation<'a>(pub &'a Design, pub &'a SiteBasis, pub Arc<DesignRows>);

@@ -3,7 +3,6 @@
 mod counts;
 mod residues;
 mod second_read;
-mod series_limits;
 mod site;
 
 use cofit_core::{CHUNK_VARIANTS, Family};

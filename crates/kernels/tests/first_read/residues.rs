@@ -93,7 +93,6 @@ fn an_estimate_of_the_residues_is_far_nearer_than_dropping_them() {
                 coefficients: coefficients.clone(),
                 hat_root: None,
                 series_radius: 0.25,
-                series_limits: None,
                 residues,
             };
             let points = [Residues::Estimated, Residues::Dropped].map(point);

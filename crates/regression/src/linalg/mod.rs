@@ -196,7 +196,7 @@ impl PackedTriangle {
 
     /// Returns the Cholesky factor L of this symmetric matrix LL', or `None` if the matrix is not
     /// positive definite.
-    pub fn cholesky(&self) -> Option<Self> {
+    pub(crate) fn cholesky(&self) -> Option<Self> {
         let mut factor = Self::zeros(self.dimension);
         for i in 0..self.dimension {
             let pivot = factor.eliminate_row(self, i);

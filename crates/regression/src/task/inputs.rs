@@ -45,33 +45,8 @@ pub struct NewtonPoint {
     /// The worker may take the non-carriers' sums from a Taylor series at the null fit, if no
     /// non-carrier's linear predictor has changed by more than this. Zero forbids the series.
     pub series_radius: f64,
-    /// Beyond that radius, the worker may still use the series if it can bound its errors within these limits.
-    pub series_limits: Option<Box<SeriesLimits>>,
     /// How exact the sums over the dosages within [`Self::MAX_RESIDUE`] of the major homozygote must be.
     pub residues: Residues,
-}
-
-/// The errors that the non-carriers' series may cause at one site, in a fit without Firth's penalty.
-///
-/// Below, h is the genotype column's residual on the design, and W a sample's weight at the point.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct SeriesLimits {
-    /// This site's coefficients in the genotype's weighted regression on the design, at a nearby point.
-    pub regression: Vec<f64>,
-    /// A bound on the root of Σ W (h - h')², where h' is the residual that those coefficients give.
-    pub regression_error: f64,
-    /// The limit for the Newton decrement of the score's error.
-    pub max_decrement: f64,
-    /// The limit for the error in the score along h.
-    pub max_score_error: f64,
-    /// The limit for the error in Σ W h².
-    pub max_information_error: f64,
-}
-
-impl SeriesLimits {
-    /// A combination of the design's columns counts as zero at a site if it has less information there. The columns
-    /// are orthonormal over all sites, so other sites then have it all.
-    pub const ALIASED_INFORMATION: f64 = 1e-9;
 }
 
 /// What a worker may do with a rare variant's *residues*, which imputation leaves in the dosages of clear

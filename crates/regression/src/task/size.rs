@@ -36,7 +36,7 @@ impl Task {
             Work::EvaluateCox(_) => 3 * vector + design.matrix_bytes(),
             Work::Evaluate(points) => {
                 let has_hats = points.iter().any(|point| point.hat_root.is_some());
-                4 * vector + (1 + usize::from(has_hats)) * design.matrix_bytes()
+                3 * vector + (1 + usize::from(has_hats)) * design.matrix_bytes()
             }
         }
     }

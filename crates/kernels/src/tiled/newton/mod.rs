@@ -8,10 +8,9 @@ mod residues;
 use std::f64::consts::LN_2;
 
 use cofit_regression::linalg::{PackedTriangle, add_scaled};
-use cofit_regression::{Evaluation, NewtonPoint, Residues, SeriesLimits};
+use cofit_regression::{Evaluation, NewtonPoint, Residues};
 
 pub(super) use self::non_carriers::NonCarrierExpansion;
-use self::non_carriers::Series;
 use self::residues::ResidueSums;
 use super::accumulators::Accumulators;
 use super::decoder::is_residue;
@@ -43,41 +42,31 @@ pub(super) fn evaluate<V: SimdVector<Real = f32>>(
         (Vec::<Evaluation>::with_capacity(requests.len()), CarrierLists::default());
     let most = requests.iter().map(|(_, point)| sum_count(point)).max().unwrap_or(1);
     for requests in requests.chunks(MAX_ACCUMULATOR_BYTES.div_ceil(2 * most * size_of::<V>())) {
-        // Each request has the number of its visit, and says whether it relies on its limits.
-        let (mut visits, mut answers) = (Vec::new(), Vec::with_capacity(requests.len()));
+        let (mut visits, mut repeats) = (Vec::new(), Vec::with_capacity(requests.len()));
         let (mut of_residues, mut estimated) = (Vec::new(), Vec::new());
         for &(genotype, point) in requests {
             if visits.last().is_some_and(|last| serves_too(last, (&genotype, point))) {
-                answers.push((visits.len() - 1, false));
+                repeats.push(true);
                 continue;
             }
-            let visit = plan::<V::Wide>(genotype, (point, true), &mut lists)?;
+            let visit = plan::<V::Wide>(genotype, point, &mut lists)?;
             if visit.sums.drops_residues && point.residues == Residues::Estimated {
                 let sums = ResidueSums::new(genotype, point);
                 of_residues.push(Visit { genotype, carriers: None, sums });
-                estimated.push(all.len() + answers.len());
+                estimated.push(all.len() + repeats.len());
             }
-            let needs_limits = visit.sums.series.is_some() && !visit.sums.has_series_for(point);
             // A measured remainder asks for one point twice, and often gets the same method.
-            if !visits.last().is_some_and(|last| is_same(last, &visit)) {
+            let is_repeat = visits.last().is_some_and(|last| is_same(last, &visit));
+            if !is_repeat {
                 visits.push(visit);
             }
-            answers.push((visits.len() - 1, needs_limits));
+            repeats.push(is_repeat);
         }
         doubles.run(&mut visits)?;
-        let (mut of_everybody, mut replaced) = (Vec::new(), Vec::new());
-        for (&(genotype, point), (number, needs_limits)) in requests.iter().zip(answers) {
-            let sums = &mut visits[number].sums;
-            if needs_limits && !sums.leaves_most_to_non_carriers() {
-                of_everybody.push(plan::<V::Wide>(genotype, (point, false), &mut lists)?);
-                replaced.push(all.len());
-            }
-            all.push(sums.finish());
-        }
-        drop(visits);
-        doubles.run(&mut of_everybody)?;
-        for (place, mut visit) in replaced.into_iter().zip(of_everybody) {
-            all[place] = visit.sums.finish();
+        let mut visits = visits.into_iter();
+        for is_repeat in repeats {
+            let repeated = all.last().filter(|_| is_repeat).cloned();
+            all.push(repeated.or_else(|| Some(visits.next()?.sums.finish()))?);
         }
         singles.run(&mut of_residues)?;
         for (place, visit) in estimated.into_iter().zip(of_residues) {
@@ -88,10 +77,10 @@ pub(super) fn evaluate<V: SimdVector<Real = f32>>(
 }
 
 /// Chooses the samples to visit. They are only the carriers if the series gives the others' sums and
-/// that saves time. The point's limits count only if `takes_limits` is true.
+/// that saves time.
 fn plan<'a, V: Doubles>(
     genotype: Genotype<'a>,
-    (point, takes_limits): (&'a NewtonPoint, bool),
+    point: &'a NewtonPoint,
     lists: &mut CarrierLists,
 ) -> Option<Visit<'a, PointSums<'a, V>>> {
     let is_few = |count: usize| count * MIN_SAMPLES_PER_CARRIER <= genotype.rows.samples;
@@ -111,11 +100,9 @@ fn plan<'a, V: Doubles>(
         None => None,
     };
     let list = list.filter(|list| is_few(list.indices.len()));
-    let may_exceed = takes_limits && is_sparse && point.hat_root.is_none();
-    let limits = point.series_limits.as_deref().filter(|_| may_exceed);
     let series = expansion
         .filter(|_| list.is_some())
-        .and_then(|it| it.evaluate::<V>(genotype.to_coding(&point.genotype), (point, limits)));
+        .and_then(|it| it.evaluate::<V>(genotype.to_coding(&point.genotype), point));
     // An estimate needs the series' radius too.
     let drops_residues =
         list.is_some() && !is_sparse && (series.is_some() || point.residues == Residues::Dropped);
@@ -144,7 +131,10 @@ fn is_at<V>(visit: &Visit<PointSums<V>>, (genotype, point): (&Genotype, &NewtonP
 
 /// Returns whether a `visit` to a sparse record's carriers is certainly the one that a `request` would plan.
 fn serves_too<V>(visit: &Visit<PointSums<V>>, request: (&Genotype, &NewtonPoint)) -> bool {
-    visit.sums.has_series_for(request.1) && !visit.sums.drops_residues && is_at(visit, request)
+    visit.carriers.is_some()
+        && !visit.sums.drops_residues
+        && visit.sums.point.series_radius <= request.1.series_radius
+        && is_at(visit, request)
 }
 
 /// Returns whether two visits give the same sums.
@@ -165,37 +155,15 @@ struct PointSums<'a, V> {
     coding: TileCoding<'a>,
     drops_residues: bool,
     /// The sums as if nobody were a carrier, if only the carriers are visited.
-    series: Option<Series>,
+    series: Option<Evaluation>,
     /// The visited samples' sums. With a series, they are followed by their sums as non-carriers.
     sums: Accumulators<V>,
 }
 
-impl<V> PointSums<'_, V> {
-    /// Returns whether there is a series, and it is within the radius of `point`.
-    fn has_series_for(&self, point: &NewtonPoint) -> bool {
-        point.series_radius > 0.0
-            && self.series.as_ref().is_some_and(|it| it.reach <= point.series_radius)
-    }
-}
-
 impl<V: Doubles> PointSums<'_, V> {
-    /// Returns whether the carriers, taken for non-carriers, have under half of the series' information on every
-    /// combination of the design's columns.
-    fn leaves_most_to_non_carriers(&mut self) -> bool {
-        let (Some(series), order) = (&self.series, self.point.coefficients.len()) else {
-            return false;
-        };
-        let gram = &self.sums.totals()[sum_count(self.point) + SCORE + order..];
-        let margin = |i: usize, j: usize| {
-            series.sums.information[(i, j)] - 2.0 * gram[WeightedGram { order }.index(i, j)]
-                + if i == j { SeriesLimits::ALIASED_INFORMATION } else { 0.0 }
-        };
-        PackedTriangle::from_fn(order - 1, margin).cholesky().is_some()
-    }
-
-    fn finish(&mut self) -> Evaluation {
-        if let Some(series) = self.series.as_ref().filter(|_| self.sums.is_untouched()) {
-            return series.sums.clone();
+    fn finish(mut self) -> Evaluation {
+        if let Some(series) = self.series.take_if(|_| self.sums.is_untouched()) {
+            return series;
         }
         let (own, as_non_carriers) = self.sums.totals().split_at(sum_count(self.point));
         let (mut sums, order) = (own.to_vec(), self.point.coefficients.len());
@@ -204,7 +172,7 @@ impl<V: Doubles> PointSums<'_, V> {
         let information =
             PackedTriangle::from_fn(order, |i, j| gram[WeightedGram { order }.index(i, j)]);
         let mut all = Evaluation { loss: sums[LOSS], score: score.to_vec(), information };
-        self.series.iter().for_each(|series| all.add_scaled(1.0, &series.sums));
+        self.series.inspect(|series| all.add_scaled(1.0, series));
         all
     }
 }

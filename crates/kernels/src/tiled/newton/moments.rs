@@ -32,10 +32,10 @@ impl NonCarrierExpansion {
     fn new<V: Doubles>(rows: &DesignRows, pairs: usize) -> Self {
         let (columns, zeros) = (rows.design_columns, [V::zeroed(); TILE_VECTORS]);
         let mut sums = Accumulators::new(
-            columns + (2 + columns) * pairs + WeightedGram { order: pairs }.sums(),
+            columns + (1 + columns) * pairs + WeightedGram { order: pairs }.sums(),
         );
         let (mut tile, mut products) = (Tile::<V>::new(), vec![zeros; pairs]);
-        let [weights, slopes, curvatures, tails, spare] = &mut *Box::new([zeros; 5]);
+        let [weights, slopes, curvatures, spare] = &mut *Box::new([zeros; 4]);
         let (mut losses, mut longest) = (Vec::new(), V::zeroed());
         for first in (0..rows.samples).step_by(Tile::<V>::SAMPLES) {
             tile.load(rows, Samples::From(first));
@@ -56,7 +56,6 @@ impl NonCarrierExpansion {
                             squares = column[step].mul_add(column[step], squares);
                         }
                         longest = longest.max(squares);
-                        tails[step] = weights[step] * squares * squares * squares;
                     }
                 },
             );
@@ -69,8 +68,6 @@ impl NonCarrierExpansion {
             add_products(score, [&tile.derived().residuals], design, steps);
             let (second, sums) = sums.split_at_mut(pairs);
             add_products(second, [weights], &products, steps);
-            let (of_tails, sums) = sums.split_at_mut(pairs);
-            add_products(of_tails, [tails], &products, steps);
             let (third, fourth) = sums.split_at_mut(columns * pairs);
             for (sums, column) in third.chunks_mut(pairs).zip(design) {
                 multiply(spare, slopes, column, steps);
@@ -81,7 +78,6 @@ impl NonCarrierExpansion {
 
         let (score, sums) = sums.totals().split_at(columns);
         let (second, sums) = sums.split_at(pairs);
-        let (tails, sums) = sums.split_at(pairs);
         let (third, gram) = sums.split_at(columns * pairs);
         let entries = (0..pairs * pairs).map(|at| (at / pairs, at % pairs));
         Self {
@@ -89,7 +85,6 @@ impl NonCarrierExpansion {
             loss: total(&losses),
             score: score.to_vec(),
             second: second.to_vec(),
-            tails: tails.to_vec(),
             third: third.to_vec(),
             fourth: entries
                 .map(|(i, j)| gram[WeightedGram { order: pairs }.index(i.max(j), i.min(j))])

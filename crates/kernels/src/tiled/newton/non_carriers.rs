@@ -10,7 +10,7 @@
 //! weight at the null fit, and `w'` the derivative of `w` in the linear predictor.
 
 use cofit_regression::linalg::{PackedTriangle, add_scaled, dot};
-use cofit_regression::{Evaluation, NewtonPoint, SeriesLimits};
+use cofit_regression::{Evaluation, NewtonPoint};
 
 use crate::simd::SimdVector;
 
@@ -26,21 +26,12 @@ pub(in crate::tiled) struct NonCarrierExpansion {
     pub score: Vec<f64>,
     /// The second moments, Σ w x x, by pair.
     pub second: Vec<f64>,
-    /// The same with each sample's weight times the sixth power of its covariates' norm. They bound the series' errors.
-    pub tails: Vec<f64>,
     /// The third moments, Σ w' x x x, by column and pair.
     pub third: Vec<f64>,
     /// The fourth moments, Σ w'' x x x x, by pair and pair.
     pub fourth: Vec<f64>,
     /// The largest Euclidean norm of any sample's covariates.
     pub max_row_norm: f64,
-}
-
-/// A site's sums as if nobody were a carrier.
-pub(super) struct Series {
-    pub sums: Evaluation,
-    /// A bound on the change of any linear predictor.
-    pub reach: f64,
 }
 
 impl NonCarrierExpansion {
@@ -51,43 +42,17 @@ impl NonCarrierExpansion {
         constant.abs() + dot(rest, rest).sqrt() * self.max_row_norm
     }
 
-    /// Returns whether the series' errors are within the `limits`, where the linear predictors have changed by the
-    /// combination `delta` of the design's columns, and the genotype column is the combination `genotype`.
-    ///
-    /// It takes the carriers to have at most half of the information in any direction, which the caller must check.
-    /// `docs/shared-pass.md` derives the bounds.
-    fn keeps(&self, limits: &SeriesLimits, delta: &[f64], genotype: &[f64]) -> bool {
-        let (constant, rest) = ((delta[0] * self.constant).abs(), dot(&delta[1..], &delta[1..]));
-        // These are the roots of Σ w y² and, by Minkowski's inequality, a bound on that of Σ w δ⁶ y².
-        let lengths = |y: &[f64]| {
-            let [plain, tail] =
-                [&self.second, &self.tails].map(|it| dot(it, &outer(y)).abs().sqrt());
-            let root = constant * libm::cbrt(plain) + rest.sqrt() * libm::cbrt(tail);
-            [plain, root * root * root]
-        };
-        let mut h = genotype.to_vec();
-        add_scaled(&mut h, -1.0, &limits.regression);
-        let ([h_plain, h_tail], reach) = (lengths(&h), self.largest(delta));
-        let growth = libm::exp(reach);
-        let (doubled, errors) = ((2.0 * growth).sqrt(), growth * lengths(delta)[1] / 24.0);
-        let unknown = doubled * limits.regression_error;
-        let root = (h_plain * h_tail).sqrt() + unknown * reach * reach.sqrt();
-        doubled * errors <= limits.max_decrement
-            && errors * (h_plain + unknown) <= limits.max_score_error
-            && growth * root * root / 6.0 <= limits.max_information_error
-    }
-
     /// Computes the loss, score and information at `point` as if every sample's genotype column were
     /// the combination `genotype` of the design's columns. Returns `None` if some linear predictor may change by more than the point's series
-    /// radius, unless the series [keeps](Self::keeps) the `limits`.
+    /// radius.
     ///
     /// Firth's hat values enter the score but not the information. There they would only affect the
     /// direction of a step, and not the solution.
-    pub(super) fn evaluate<V: SimdVector>(
+    pub(crate) fn evaluate<V: SimdVector>(
         &self,
         mut genotype: Vec<f64>,
-        (point, limits): (&NewtonPoint, Option<&SeriesLimits>),
-    ) -> Option<Series> {
+        point: &NewtonPoint,
+    ) -> Option<Evaluation> {
         let columns = self.score.len();
         genotype.resize(columns, 0.0);
         let without_genotype = |coefficients: &[f64]| {
@@ -98,10 +63,7 @@ impl NonCarrierExpansion {
             folded
         };
         let predictor_change = without_genotype(&point.coefficients);
-        let reach = self.largest(&predictor_change);
-        if reach > point.series_radius
-            && !limits.is_some_and(|limits| self.keeps(limits, &predictor_change, &genotype))
-        {
+        if self.largest(&predictor_change) > point.series_radius {
             return None;
         }
         let series = self.series::<V>(&predictor_change);
@@ -126,8 +88,7 @@ impl NonCarrierExpansion {
         let with_genotype = times(&packed, &genotype);
         packed.extend(&with_genotype);
         packed.push(dot(&genotype, &with_genotype));
-        let information = PackedTriangle::try_from(packed).ok()?;
-        Some(Series { sums: Evaluation { loss, score, information }, reach })
+        Some(Evaluation { loss, score, information: PackedTriangle::try_from(packed).ok()? })
     }
 
     fn series<V: SimdVector>(&self, predictor_change: &[f64]) -> SeriesTerms {

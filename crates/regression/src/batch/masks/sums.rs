@@ -163,9 +163,7 @@ impl<N: NonCarrierSums> MaskSums<'_, N> {
             let mut genotype = GenotypeCoding::centred(0.0);
             genotype.projection_coefficients = vec![0.0; self.design.columns.len()];
             genotype.projection_coefficients[0] = shift?;
-            // Only a worker that sees the carriers can check the series' limits.
-            let (residues, series_limits) = (Residues::Exact, None);
-            Some(NewtonPoint { genotype, residues, series_limits, ..point.clone() })
+            Some(NewtonPoint { genotype, residues: Residues::Exact, ..point.clone() })
         });
         let mut without_carriers =
             self.non_carriers.evaluate(without_carriers.collect()).into_iter();

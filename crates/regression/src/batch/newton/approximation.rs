@@ -11,8 +11,7 @@ use crate::batch::calls::GenotypeColumn;
 const MAX_RARE_MEAN_DOSAGE: f64 = 0.05;
 /// The largest change of a linear predictor for which the approximate stage uses the series. Tuned.
 pub(super) const APPROXIMATE_SERIES_RADIUS: f64 = 0.25;
-/// The error in β or SE that the series may cause within the bounded stage's radius. Tuned. Beyond it,
-/// [`super::series_limits`] applies.
+/// The error in β or SE that the series may cause in the bounded stage. Tuned.
 const MAX_SERIES_ERROR: f64 = 2e-8;
 
 /// The limits on the use of the series for one fit.
@@ -69,10 +68,6 @@ impl ApproximationPolicy {
 
     pub(super) fn is_approximate(self) -> bool {
         self.stage == ApproximationStage::Approximate
-    }
-
-    pub(super) fn is_bounded(self) -> bool {
-        matches!(self.stage, ApproximationStage::Bounded { .. })
     }
 
     /// Returns the policy for a fit that starts again from the null fit.

@@ -13,7 +13,6 @@ mod limits;
 mod log_f;
 mod precision;
 mod remainder;
-mod series_limits;
 mod system;
 #[cfg(test)]
 mod tests;
@@ -62,7 +61,7 @@ pub(crate) async fn run(
         if newton_fits.is_empty() || is_spent {
             break;
         }
-        let requests = newton_fits.iter_mut().map(|fit| fit.request(model, site_count)).collect();
+        let requests = newton_fits.iter_mut().map(NewtonFit::request).collect();
         let mut evaluations = remainder::evaluate(context, requests).await?;
         newton_fits
             .iter_mut()

@@ -10,7 +10,6 @@
 use cofit_core::{SecureSum, VariantIndex};
 
 use super::approximation::{APPROXIMATE_SERIES_RADIUS, ApproximationPolicy, ApproximationStage};
-use super::series_limits::is_negligible;
 use crate::batch::context::{BatchContext, BatchError};
 use crate::linalg::dot;
 use crate::{Evaluation, NewtonPoint, Partials, Residues, SiteModel, Work, Workers};
@@ -67,9 +66,8 @@ pub(super) async fn evaluate(
         }
         if !matches!(mode, EvaluationMode::Direct) {
             let residues = if is_firth { Residues::Exact } else { Residues::Dropped };
-            let (series_radius, series_limits) = (APPROXIMATE_SERIES_RADIUS, None);
-            let quick = NewtonPoint { series_radius, series_limits, residues, ..point.clone() };
-            points.push((variant, quick));
+            let series_radius = APPROXIMATE_SERIES_RADIUS;
+            points.push((variant, NewtonPoint { series_radius, residues, ..point.clone() }));
         }
     }
     let unpack = |reply| if let Partials::Evaluations(all) = reply { Some(all) } else { None };
@@ -83,14 +81,8 @@ pub(super) async fn evaluate(
             (answer(), &mut corrections.0[usize::from(point.hat_root.is_some())]);
         match (mode, &*correction) {
             (EvaluationMode::Measure, _) => {
-                let (mut remainder, quick) = (sums.clone(), answer());
-                remainder.add_scaled(-1.0, &quick);
-                // Other sites leave out remainders of this size, so this one would stand alone in the totals' change.
-                let limits = point.series_limits.as_deref();
-                if limits.is_some_and(|it| is_negligible(&remainder, &sums.information, it)) {
-                    sums = quick;
-                    remainder.add_scaled(-1.0, &remainder.clone());
-                }
+                let mut remainder = sums.clone();
+                remainder.add_scaled(-1.0, &answer());
                 *correction =
                     Some(Measurement { at: point.coefficients, stage: policy.stage, remainder });
             }

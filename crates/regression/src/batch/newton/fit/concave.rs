@@ -13,7 +13,6 @@ use super::super::limits::{
 };
 use super::super::log_f::{ExponentialProfile, LogFPenalty};
 use super::super::precision::Outlook;
-use super::super::series_limits::NearbySystem;
 use super::super::system::NewtonSystem;
 use super::{NewtonFit, NewtonPhase, last};
 use crate::batch::calls::GenotypeColumn;
@@ -63,7 +62,7 @@ impl NewtonFit {
         let decrement = system.decrement();
         let converged = self.has_converged(null, system);
         let is_within = (beta + change).abs() <= MAX_ML_BETA_OR_SE && se <= MAX_ML_BETA_OR_SE;
-        let rate = se_change_rate(null, se);
+        let rate = (MAX_SE_CHANGE_RATE * se).max(0.5 * null.leverage.longest_covariates());
         let too_flat = se > 1.1 * MAX_ML_BETA_OR_SE * libm::exp(rate * decrement);
         if converged && (is_within || self.policy.is_approximate() && !too_flat) {
             self.set_trusted_step(null, system, &system.inverse_factor.transposed_times(&whitened));
@@ -103,10 +102,6 @@ impl NewtonFit {
     fn has_converged(&mut self, null: &NullModel, system: &NewtonSystem) -> bool {
         let decrement = system.decrement();
         let is_near = decrement <= self.tolerated_decrement(system);
-        let may_need_limits = self.policy.is_bounded() || is_near && self.policy.is_approximate();
-        self.nearby = may_need_limits
-            .then(|| NearbySystem::new(system, se_change_rate(null, system.se())))
-            .flatten();
         if !is_near || self.policy.is_approximate() {
             self.settling = Settling::default();
             // A climb's first round is so coarse that the next stage would have to measure its remainder twice.
@@ -186,9 +181,4 @@ impl NewtonFit {
             Some(Outlook::at_start(null, profile.information_at(beta, null, &self.column)));
         *self = Self { phase: NewtonPhase::LogF, outlook, has_guessed_start: true, ..restarted };
     }
-}
-
-/// Returns the most that the logarithm of `se` changes along a step of one standard error.
-fn se_change_rate(null: &NullModel, se: f64) -> f64 {
-    (MAX_SE_CHANGE_RATE * se).max(0.5 * null.leverage.longest_covariates())
 }

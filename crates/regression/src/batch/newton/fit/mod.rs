@@ -30,7 +30,6 @@ use super::limits::{
 use super::log_f::ExponentialProfile;
 use super::precision::{Outlook, Precision};
 use super::remainder::{EvaluationRequest, RemainderCorrections};
-use super::series_limits::NearbySystem;
 use super::system::{self, NewtonSystem};
 use crate::batch::calls::GenotypeColumn;
 use crate::batch::settling::{MIN_HIDING_DECREMENT, Settling};
@@ -50,8 +49,6 @@ pub(crate) struct NewtonFit {
     outlook: Option<Outlook>,
     phase: NewtonPhase,
     policy: ApproximationPolicy,
-    /// The system at `best_point`, once the fit is near its maximum. Firth's fit has none.
-    nearby: Option<NearbySystem>,
     corrections: RemainderCorrections,
     round_count: u32,
     /// Whether the present climb started at a guess, and not at the null fit.
@@ -137,7 +134,6 @@ impl NewtonFit {
             profile: ExponentialProfile::default(),
             baseline: 0.0,
             policy,
-            nearby: None,
             corrections: RemainderCorrections::default(),
             precision: Precision::Adaptive,
             outlook: None,
@@ -195,11 +191,7 @@ impl NewtonFit {
     }
 
     /// Returns the point that the next round must evaluate.
-    pub(super) fn request(
-        &mut self,
-        model: &SiteModel,
-        site_count: usize,
-    ) -> EvaluationRequest<'_> {
+    pub(super) fn request(&mut self) -> EvaluationRequest<'_> {
         let mut coefficients = self.best_point.clone();
         add_scaled(&mut coefficients, 1.0, &self.step);
         let hat_root = match &self.phase {
@@ -208,13 +200,11 @@ impl NewtonFit {
         };
         let (genotype, policy, is_firth) =
             (self.column.genotype.clone(), self.policy, self.is_firth());
-        let nearby = self.nearby.as_ref().filter(|_| policy.is_bounded());
         let point = NewtonPoint {
             genotype,
             coefficients,
             hat_root,
             series_radius: policy.series_radius(is_firth),
-            series_limits: nearby.map(|it| Box::new(it.limits(model, site_count))),
             residues: Residues::Exact,
         };
         EvaluationRequest {
