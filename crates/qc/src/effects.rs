@@ -21,6 +21,9 @@ const MAX_REVERSED_SLOPE: f64 = -0.5;
 /// second below one. A distant ancestry weakens a score, but leaves a slope that this can see.
 const MAX_ABSENT_Z: f64 = 2.5;
 const MIN_SHORTFALL_Z: f64 = 7.0;
+/// The site's own intercept is fitted in at most so many steps, and to this precision.
+const MAX_INTERCEPT_STEPS: usize = 20;
+const MIN_INTERCEPT_STEP: f64 = 0.01;
 
 /// The slope of one site's trait on the score of the strongest hits.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -67,12 +70,15 @@ impl OwnEffect {
     }
 
     /// Estimates the slope by one Newton step from the null fit, with this site's own coefficients for
-    /// the covariates. Returns `None` if there are too few
-    /// people, or if the covariates explain the score.
+    /// the covariates. Returns `None` if there are too few people, if they lack cases or controls, or
+    /// if the covariates explain the score.
     pub fn estimate(score: &HitScore, columns: &Columns, null: &NullModel) -> Option<Self> {
         let people = Some(columns.analysed_count()).filter(|&people| people >= MIN_PEOPLE)?;
         let score = score.scaled()?;
-        let design = null.plain_design(columns);
+        let mut design = null.plain_design(columns);
+        if design.family.is_binary() {
+            fit_own_intercept(&mut design.predictor, design.outcome.iter().sum())?;
+        }
         let roots: Vec<f64> = design.null_weights().into_iter().map(f64::sqrt).collect();
         let weighted = |column: &[f64]| column.iter().zip(&roots).map(|(x, r)| x * r).collect();
         let pearson = |((&outcome, &predictor), &root): ((&f64, &f64), &f64)| match design.family {
@@ -96,6 +102,22 @@ impl OwnEffect {
         let slope = dot(&score, &residual) / information;
         Some(Self { slope, se: (variance / information).sqrt() })
     }
+}
+
+/// Shifts the `predictors` until they expect the site's own number of `cases`, which a model without site
+/// intercepts does not. Returns `None` if there are no cases or no controls.
+fn fit_own_intercept(predictors: &mut [f64], cases: f64) -> Option<()> {
+    let people = predictors.len() as f64;
+    let log_odds = |cases: f64| libm::log(cases / (people - cases));
+    for _ in 0..MAX_INTERCEPT_STEPS {
+        let expected = predictors.iter().map(|it| 1.0 / (1.0 + libm::exp(-it))).sum();
+        let step = Some(log_odds(cases) - log_odds(expected)).filter(|it| it.is_finite())?;
+        if step.abs() < MIN_INTERCEPT_STEP {
+            break;
+        }
+        predictors.iter_mut().for_each(|it| *it += step);
+    }
+    Some(())
 }
 
 fn wrong_sign(name: &str, family: Family, detail: String) -> SiteWarning {
@@ -159,6 +181,16 @@ pub async fn compare_effects(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_site_is_judged_at_its_own_rate_of_cases() {
+        let mut predictors = Vec::from_iter((0..1000).map(|it| f64::from(it) / 500.0 - 1.0));
+        assert!(fit_own_intercept(&mut predictors, 0.0).is_none());
+        assert!(fit_own_intercept(&mut predictors, 1000.0).is_none());
+        fit_own_intercept(&mut predictors, 10.0).unwrap();
+        let expected: f64 = predictors.iter().map(|it| 1.0 / (1.0 + (-it).exp())).sum();
+        assert!((expected - 10.0).abs() < 0.2, "{expected}");
+    }
 
     #[test]
     fn copies_of_one_hit_count_once() {
