@@ -930,6 +930,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A site of five people failed a logistic scan with `--site-pcs`](site-pc-taken-for-vast.md)
 - [A site's principal components absorb a locus](site-pcs-absorb-a-locus.md)
 - [The site timeout never fired, or fired for a sound site](site-timeout-counts-other-work.md)
+- [A site with few or no cases was said to have shuffled its people](site-without-cases-doubted.md)
 - [A revoked approver's earlier approval counts until the sites have read the charter](sites-lag-behind-revocation.md)
 - [Three sites that leave are not counted at each variant](sites-that-leave-together.md)
 - [A skipped event stops the export of a complete reduced scan](skipped-event-hides-reduced-plan.md)

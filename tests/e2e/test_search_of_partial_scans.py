@@ -66,7 +66,7 @@ def test_a_search_of_all_scans_marks_those_that_lack_rows_or_sites(cluster, page
     assert statuses(variant.ID, "published in 2 scans") == {
         "whole": "OK",
         "reduced": "OK 3 of 6 sites",
-        "stopped": "PENDING",
+        "stopped": f"Not run; cofit scan resume {stopped} continues the scan",
         "empty": "REFUSED",
     }
     count, refused = len(there), sum(there.STATUS == "REFUSED")
