@@ -91,6 +91,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A run of refused variants stops a scan](run-of-refusals-stops-scan.md)
 - [`--same-people` misses zeros under a logarithm](same-people-misses-zeros.md)
 - [A score shows a withheld variant, or one genotype of a variant](score-shows-withheld-variant.md)
+- [A search uses steps that failed a check](search-uses-doubted-steps.md)
 - [A study can need a second approval](second-approval.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
 - [Some scans cost more CPU with the shared pass](shared-pass-costs-more.md)
