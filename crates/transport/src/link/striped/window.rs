@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// The window is never smaller. At 80 ms it carries 10 Mbit/s.
-const MIN_WINDOW_BYTES: usize = 100_000;
+/// The window is never smaller, since a machine that is short of CPU delays every piece as a queue does.
+/// At 80 ms it carries 30 Mbit/s, which a week needs: see `journal/the-hard-week.md`.
+const MIN_WINDOW_BYTES: usize = 300_000;
+const FIRST_WINDOW_BYTES: usize = 400_000;
 /// Without a queue, the window is this much larger than what was used of it.
 const GROWTH: f64 = 1.25;
 /// It grows this fast until it has met its first queue, as in TCP's slow start.
@@ -42,7 +44,7 @@ impl Period {
 impl Window {
     pub(super) fn new(now: Instant) -> Self {
         let (minima, period) = (VecDeque::new(), Period::new(now));
-        Self { bytes: 4 * MIN_WINDOW_BYTES, minima, period, has_met_queue: false }
+        Self { bytes: FIRST_WINDOW_BYTES, minima, period, has_met_queue: false }
     }
 
     /// Returns the round trip without a queue.
@@ -85,5 +87,23 @@ impl Window {
             self.bytes = ((growth * fitting) as usize).max(self.bytes);
         }
         Some(acked_bytes as f64 / duration.as_secs_f64())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_machine_that_delays_every_piece_still_carries_a_week() {
+        let (mut now, target) = (Instant::now(), Duration::from_millis(10));
+        let mut window = Window::new(now);
+        for millis in [80].into_iter().chain([120; 200]) {
+            let round_trip = Duration::from_millis(millis);
+            now += round_trip;
+            window.note(window.bytes, round_trip, target, now);
+        }
+        let mbit_per_second = window.bytes as f64 * 8e-6 / 0.12;
+        assert!(window.has_met_queue && mbit_per_second > 19.0, "{mbit_per_second}");
     }
 }
