@@ -11,7 +11,7 @@ forgot that a scan can be retired, cancelled or reduced. Published rows never ch
   A test holds the phrases of 0.5.0.
 
 `ScanStatus::rows` turns that and the rest of a status into one enum. The refusal is in `ScanReader::over`, which every reader of whole scans calls, so a new command is safe by default.
-Verification, retirement, the check for a last copy, `scan withheld`, the steps of a search and a scan's own web page opt out with `despite_checks`.
+Verification, retirement, the check for a last copy, `scan withheld` and a scan's own web page opt out with `despite_checks`. So does [a search's step](bugs/search-uses-doubted-steps.md) that has no new finding.
 
 ## Which notices count
 

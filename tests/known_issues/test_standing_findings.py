@@ -46,7 +46,6 @@ def test_one_corrected_value_does_not_clear_a_reversed_trait(start, tmp_path):
     require(found == "failed", f"the chromosome's checks are {found}")
 
 
-@known_issue("a search reads its steps whatever their checks found")
 def test_a_search_does_not_use_steps_that_failed_a_check(start, tmp_path):
     study = with_strong_hit(tmp_path)
     study.table.loc[study.at("b"), "y"] *= -1
@@ -56,4 +55,5 @@ def test_a_search_does_not_use_steps_that_failed_a_check(start, tmp_path):
     words = ["scan", "loci", earlier, "--stepwise", "--out", tmp_path / "signals.tsv"]
     done = cluster.run(*words, check=False)
     assert cluster.run("scan", "list").stdout.count("complete, doubted") > 1
-    require(done.returncode, "the search wrote its signals from doubted steps")
+    assert done.returncode and "failed a check" in done.stderr, done.stderr
+    assert not (tmp_path / "signals.tsv").exists()

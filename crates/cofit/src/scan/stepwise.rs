@@ -16,7 +16,7 @@ use cofit_client::stepwise::{
     repeat_name, repeat_request, scan_name, variant_name,
 };
 use cofit_client::{Analyst, snapshot};
-use cofit_core::{Coding, Digest, Policy};
+use cofit_core::{Coding, DataError, Digest, Policy};
 use cofit_protocol::analyst::{ScanState, Snapshot};
 use cofit_protocol::{FitDefinition, ScanId, ScanLabels, ScanRequest, SourceInputs};
 use cofit_report::Results;
@@ -185,15 +185,28 @@ fn people(results: &Results) -> u32 {
 }
 
 impl Rows {
-    /// Reads the complete scan `id`, which must answer `request`.
-    async fn read(analyst: &mut Analyst, request: &ScanRequest, id: &ScanId) -> Result<Self> {
+    /// Reads the complete scan `id`, which must answer `request`, a step of the search of `source`.
+    async fn read(
+        analyst: &mut Analyst,
+        source: &Source,
+        request: &ScanRequest,
+        id: &ScanId,
+    ) -> Result<Self> {
         let snapshot = snapshot(analyst, id).await?;
         ensure!(
             snapshot.request.body.asks_the_same_as(request),
             "the coordinator answered with scan {id}, which is not the one that was asked for"
         );
-        // The followed scan has been checked, and a lead that a site has set aside gets a flag.
-        let (results, ..) = analyst.results_as_of(snapshot.clone().despite_checks()).await?;
+        // The analyst has accepted the followed scan's errors, and a lead that a site has set aside gets a flag.
+        let errors = |of: &Snapshot| {
+            Vec::from_iter(of.status.notices.iter().filter_map(|it| DataError::reported_by(it)))
+        };
+        let accepted = [errors(&source.snapshot), vec![DataError::UnusedCondition]].concat();
+        let readable = match errors(&snapshot).iter().all(|it| accepted.contains(it)) {
+            true => snapshot.clone().despite_checks(),
+            false => snapshot.clone(),
+        };
+        let (results, ..) = analyst.results_as_of(readable).await?;
         ensure!(results.published() == request.variants.count(), cofit_client::Error::MissingRows);
         Ok(Self { id: id.clone(), snapshot, results })
     }
@@ -332,7 +345,7 @@ impl Search {
             let scan = format!("scan {id} of locus {}", locus.number);
             match status.state {
                 ScanState::Complete => {
-                    let rows = Rows::read(analyst, request, id).await?;
+                    let rows = Rows::read(analyst, &self.source, request, id).await?;
                     locus.scans.entry(step.given.clone()).or_insert(id.clone());
                     region.add_scan(step.given, |_, variant| rows.results.in_freeze(variant));
                 }
@@ -412,7 +425,7 @@ impl Search {
             };
             let status = follow_printing(analyst, &id, false).await?;
             if status.state == ScanState::Complete {
-                let rows = Rows::read(analyst, &request, &id).await?;
+                let rows = Rows::read(analyst, &self.source, &request, &id).await?;
                 if people(&rows.results) < self.people {
                     return Ok(Some(rows));
                 }
