@@ -57,6 +57,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [Rows that nobody has any more cannot be given up](lost-rows-cannot-be-given-up.md)
 - [While a shard is unreadable, a new scan gets no rows](lost-shard-stops-new-scans.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
+- [`meta` is inflated by a file of hits only, and by an effective N under `OBS_CT`](meta-inflated-by-two-kinds-of-file.md)
 - [The new checks of `meta` refused sound files, and dropped harmful alleles](meta-refuses-or-drops-sound-rows.md)
 - [A copied file blocks freezes at a site whose earlier store lacks another](new-date-blocks-freezes.md)
 - [A new freeze forgot which variants had been open without the groups' rules](new-freeze-forgets-groups.md)
@@ -91,7 +92,6 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A run of refused variants stops a scan](run-of-refusals-stops-scan.md)
 - [`--same-people` misses zeros under a logarithm](same-people-misses-zeros.md)
 - [A score shows a withheld variant, or one genotype of a variant](score-shows-withheld-variant.md)
-- [A search uses steps that failed a check](search-uses-doubted-steps.md)
 - [A study can need a second approval](second-approval.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
 - [Some scans cost more CPU with the shared pass](shared-pass-costs-more.md)
@@ -568,6 +568,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [The logarithm of a score chooses people](log-of-score-chooses-people.md)
 - [A gateway's log can quote a participant's value](log-quotes-value.md)
 - [A look-up waits for its analyst's long scans](look-up-waits.md)
+- [Look-ups slowed a week fivefold if one gateway was short of CPU](look-ups-slow-the-week.md)
 - [A look-up leaves out the scans in which a variant has another ID](lookup-drops-renamed-variant.md)
 - [Look-ups fail while scans are being retired](lookup-fails-during-retirement.md)
 - [`lookup` took MungeSumstats' A1 for the effect allele](lookup-takes-ref-for-a1.md)
@@ -892,6 +893,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [The search keeps a variant that only tags two others](search-keeps-a-tag.md)
 - [No search for signals could follow a scan with offsets and masks](search-refused-after-masks.md)
 - [`--stepwise` breaks ties by chance, and its probabilities are approximate](search-trusts-approximate-rows.md)
+- [A search uses steps that failed a check](search-uses-doubted-steps.md)
 - [A sound scan with two coded covariates was refused](second-coded-covariate-refuses-scan.md)
 - [A second coordinator serves nothing on a full embedded ledger](second-coordinator-on-full-disk.md)
 - [`covariates.csv` beside `covariates.tsv` is ignored](second-covariate-file-ignored.md)
