@@ -316,6 +316,8 @@ impl NodeFiles {
         let deleted = self.outgoing.as_mut().map_or(Ok(()), |outgoing| outgoing.delete(&installed));
         tracing::info!(key = %new, "switched to the new key");
         self.identity.set(installed);
+        // An edition that came before this endorsement would take the key for one that was never used.
+        self.coordinator.iter().for_each(|it| it.endorse_newest_edition());
         deleted
     }
 

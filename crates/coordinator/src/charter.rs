@@ -149,12 +149,7 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
         if std::mem::replace(&mut known, coordinator.charter().fingerprint()) != known {
             coordinator.site_charters.follow_again();
         }
-        let (mut charter, identity) = (coordinator.charter(), coordinator.identity.get());
-        let newest = charter.editions().len() - 1;
-        if newest > 0 && !charter.is_endorsed_by(newest, &identity.public()) {
-            Arc::make_mut(&mut charter).endorse_as_node(&identity);
-            coordinator.charter.update(|own| own.with_endorsements_of(&charter));
-        }
+        coordinator.endorse_newest_edition();
         if *coordinator.view.status.borrow() == LedgerStatus::Verified
             && (coordinator.view.head.borrow().sequence > 0 || known != at_start)
             && let Err(error) =
@@ -170,6 +165,16 @@ impl Coordinator {
     /// Returns the charter as this coordinator knows it now.
     pub fn charter(&self) -> Arc<CharterChain> {
         self.charter.get()
+    }
+
+    /// Endorses the charter's newest edition with the key in use. Only that shows a new key to be in use.
+    pub fn endorse_newest_edition(&self) {
+        let (mut charter, identity) = (self.charter(), self.identity.get());
+        let newest = charter.editions().len() - 1;
+        if newest > 0 && !charter.is_endorsed_by(newest, &identity.public()) {
+            Arc::make_mut(&mut charter).endorse_as_node(&identity);
+            self.charter.update(|own| own.with_endorsements_of(&charter));
+        }
     }
 
     /// Returns whether this coordinator has read the sites' log, and so every recorded endorsement.
