@@ -56,7 +56,10 @@ def test_every_reader_gets_the_rows_of_the_pooled_fit(data, tmp_path, kind):
         wanted, place = rows[5::1999], header.index("ID")
         (names := tmp_path / "names").write_text("\n".join(row[place] for row in wanted))
         cluster.run("lookup", names, "--out", found := tmp_path / "found.tsv")
-        assert [line.split("\t")[3:] for line in found.read_text().splitlines()[1:]] == wanted
+        shown = [line.split("\t")[3:] for line in found.read_text().splitlines()[1:]]
+        # The vote's secret limits may set a variant aside. Only files with such a row have its column.
+        width, marks = header.index("SITES") + 1, {row[-1] for row in wanted}
+        assert shown == ([row[:width] for row in wanted] if marks == {"NA"} else wanted)
 
         address, token = sign_in(cluster)
         fetch(f"{address}/api/scans/{scan}", token)
