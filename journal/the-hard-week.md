@@ -61,3 +61,75 @@ So on the same machines, the week's workers take what the replay takes, within t
 Each worker is one thread of a host that it shares with strangers, and the same replay varies nearly twofold between them. That is also why chunks must be lent. The tunnel takes a further 7% outside the worker's process.
 
 This visit held 64 core-hours.
+
+## After the changes
+
+A second visit ran `038303d7` and the new code in turn, on the same 128 machines and the same files. **These were all of the Zen 4 family,** as in the runs that set the targets.
+Each figure is one stretch of about four minutes, and each rate is a line fitted to the published rows after the first 60 to 130 s. The hosts' speed drifts, so differences of a tenth prove little. The week has the three covariate sets of `bench/consortium`, and three more for traits of one sex.
+The projections of 73 and 189 minutes had 6 and 10 sets, and were of `e7129cda`.
+
+| with hard traits | `borealis` | `diverse --exact-zeros` | `diverse` |
+|---|---|---|---|
+| variants | 2.5 million | 0.7 million | 0.5 million |
+| the new commit, and the order | `c4044a11`, second | just before `c80869d1`, first | `fdd2c5d9`, first |
+| rows a second | 74,000 to 93,000 | 60,600 to 70,700 | 29,600 to 33,700 |
+| seconds lost to the start | 77 to 61 | 86 to 69 | 111 to 62 |
+| **minutes for 270 million rows, projected** | **62 to 49** | **76 to 65** | **154 to 135** |
+| the target | 60 | 15% less, which is 64: **just missed** | 155 |
+| the freeze, in seconds | 72 to 54 | 38 to 33 | 49 to 34 |
+| the share of chunks that the slow site lent | 17% to 6% | 14% to 7% | 19% to 14% |
+| peak GB of its workers | 1.5 to 1.9 | 1.8 to 2.5 | 1.9 to 2.4 |
+| peak GB of its gateway | 2.8 to 3.3, after an outage | 2.9 to 2.2 | 2.7 to 2.1 |
+| the new code's refitted rows, and their worst error | 555; 1.2e-7 | 365 within 1e-6 | 368 within 1e-6 |
+
+- The new `borealis` run still had [the wider series](fewer-later-reads.md#why-the-limits-were-taken-out), which gave it about 2%. Its rate from 100 s on was 104,000.
+- The old `diverse` run reached 33,700 in its last 50 s, so only its shorter start is a clear gain.
+- One more sampled row of each `diverse` run differed from the refit, by up to 2e-3. Both name a site under `SITES_SET_ASIDE`, whose dosages the refit had kept. `bench/consortium check` does not read that column, and we did not refit them without that site.
+- These were the first runs of the new kernels with AVX-512.
+
+On exact zeros, the new code's gateways had built the models after 27 to 29 s, and its workers had answered 20 requests after 30, 43 and 50 s (half, 90%, all).
+The slow workers computed for 28% of the time, spent 5% in the system and 3% taken by the host, and waited for 1%. So they still set the pace.
+
+### Faults
+
+These hit the `borealis` runs.
+
+| | `038303d7` | new | aim |
+|---|---|---|---|
+| the coordinator is killed, and restarted after 3 s | 45 s lost | no rows for 20 s, and 0 to 15 s lost | 20 s |
+| rows a second after an outage of 80 s | not run | 155,000 | 180,000: **missed** |
+| one site with 1% loss each way, CUBIC and 1,500-byte packets | not run; 6,000 rows a second were projected for `e7129cda` | 115,000, on 64 connections, which `doctor` named | under a half more time |
+
+### Look-ups
+
+With each pair of sites sharing 100 Mbit/s, four look-ups took 16.5 and 9.3 s, and 23.7 and 19.1 s with `--condition`. They began at 150,000 rows a second, but [slowed the week to 24,000](bugs/look-ups-slow-the-week.md).
+After that fix, three in the `diverse` week took 23.3, 23.5 and 8.2 s, and left its rate at 33,000. That is too slow a week to prove the fix. **The aim of 10 s is missed.**
+
+This visit held 142 core-hours.
+
+## On one machine, beside 0.5.0
+
+`bench/week.py` ran `e7129cda` and `c80869d1` in turn, three times, on the same 2,048 variants of 620,000 people. The machine had AVX2, and ran the three weeks and `bench/paper` side by side. The worst error was 8.9e-8.
+
+| with own PCs | `borealis` | with hard traits | `diverse` |
+|---|---|---|---|
+| ns a dosage, all processes | 2.19, 2.15, 2.14 to 2.17, 2.18, 2.06 | 4.32, 4.35, 4.56 to 4.11, 4.14, 3.94 | 3.71, 3.54, 3.51 to 3.57, 3.51, 3.31 |
+| the workers' part | 1.50, 1.49, 1.53 to 1.49, 1.46, 1.41 | 3.22, 3.24, 3.43 to 2.90, 2.89, 2.76 | 2.96, 2.82, 2.79 to 2.75, 2.70, 2.51 |
+| a gateway's µs a row, median | 24.6 to 24.8 | 24.4 to 26.4 | 26.4 to 29.3 |
+| the coordinator's | 34 to 41 | 36 to 44 | 41 to 50 |
+| the largest worker's peak, GB | 1.19 to 1.35 | 1.26 to 1.43 | 1.37 to 2.03 |
+
+So the easy week costs what it did, and the hard one's workers a tenth less. The coordinator costs a fifth more, probably for the striped links' copies and acknowledgements. The workers' memory is the chunk cache, which now uses what the budget has free.
+
+The paper held 22 scans in its plan's order with both programs, on each of the seeds 2811 to 2813, and took one round. Of rows with a MAF under 1%, 23.5%, 22.4% and 23.1% were withheld, and now 25.3%, 22.9% and 25.0%.
+On the first seed, the rows that are withheld in only one order of submission rose from 1.9% to 4.3%.
+
+## What stands in the way
+
+1. **The slow site's arithmetic.** Its workers never wait, the replay explains their time, and no change that is left is estimated at over 5%. The largest is [the wider series](fewer-later-reads.md#why-the-limits-were-taken-out).
+2. **The start** still loses about 60 s against an aim of 45. Admission and null fits take 22 to 25 s of that, and the designs are built on a third of a core.
+3. **A look-up** is still 38 to 104 serial rounds, so it needs fewer rounds and not faster ones.
+4. **The freeze** gained a quarter, which projects to three minutes against an aim of two. The largest gateway still takes in all patterns of missing calls.
+5. **The rate after an outage** is 155,000. One gateway's host took half of its cores then, and we did not separate that from the window.
+
+The whole `borealis` week, whose target is 45 minutes, has not run on this code.

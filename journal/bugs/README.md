@@ -904,6 +904,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [A second probe on the other strand is subtracted as a third allele](second-probe-spoils-snp.md)
 - [A second record in one file does not fill the first one's missing calls](second-record-calls-lost.md)
 - [A region of a panel can be released twice](second-release-of-region.md)
+- [A coordinator's second rotation within 200 ms locked every site out](second-rotation-before-endorsement.md)
 - [A separated level stays in N at a site without cases](separated-level-stays-in-n.md)
 - [The null fit missed separation](separation-missed.md)
 - [A scan fails if its separation needs a site covariate's code](separation-needs-coded-covariate.md)
@@ -1008,6 +1009,7 @@ That list and this one are generated from the pages, by [a script](../../docs/bu
 - [`synth --store` replaces a real store](synth-replaces-store.md)
 - [A test gave a freeze only four attempts](test-counted-freeze-attempts.md)
 - [A test damaged a chunk that its scan needed](test-damaged-chunk-by-chance.md)
+- [A test failed whenever the vote set a variant aside by chance](test-expected-no-set-aside-column.md)
 - [A test of elections waited for a member that had rightly lost](test-expected-one-successor.md)
 - [Tests held a scan part done by timing](test-held-scan-by-time.md)
 - [A test failed for want of twelve free ports in a row](test-ports-run-out.md)
